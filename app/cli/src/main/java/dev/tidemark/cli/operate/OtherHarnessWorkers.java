@@ -6,6 +6,7 @@ import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.trial.Harness;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
@@ -84,7 +85,7 @@ final class OtherHarnessWorkers {
     Path launcher = jars.unpack(client.harness(version), folderOf(version).resolve("release"));
     List<String> command = new ArrayList<>(List.of(launcher.toString(), "worker"));
     command.addAll(OlderHeaps.completed(version, options));
-    command.add("--name=" + name + "@" + version);
+    command.add("--name=" + SideWorkers.name(name, version));
     command.add("--data=" + folderOf(version).resolve("data"));
     command.addAll(List.of("--stop-with-input", "--no-warm-up"));
     LOG.info("A run needs harness {}, so its worker starts beside this one", version);

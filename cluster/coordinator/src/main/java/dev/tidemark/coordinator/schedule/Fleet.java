@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.FleetSize;
+import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
@@ -101,12 +102,8 @@ final class Fleet {
             .count());
   }
 
-  /** A machine's second worker is named {@code NAME@VERSION}, after its first. */
   private @Nullable WorkerState mainWorkerBeside(WorkerInfo info) {
-    String suffix = "@" + info.harness();
-    return info.id().endsWith(suffix)
-        ? agents.get(info.id().substring(0, info.id().length() - suffix.length()))
-        : null;
+    return SideWorkers.mainOf(info.id(), info.harness()).map(agents::get).orElse(null);
   }
 
   /** One of release 0.4.0 states no limits, but has those of its machine. */
