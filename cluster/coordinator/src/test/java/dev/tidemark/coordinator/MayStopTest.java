@@ -66,6 +66,22 @@ class MayStopTest {
     }
   }
 
+  /** The leader finishes a change whose command was cut short, at any moment of the repeat. */
+  @Test
+  void aRemovalOrReplacementThatHasJustTakenEffectCanBeRepeated() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      String leaver = ready(cluster).get(2);
+      Administration admin = cluster.client(ClusterSetup.ADMIN).administration();
+      admin.remove(leaver);
+
+      admin.remove(leaver);
+      admin.replace(leaver, cluster.members.get(0));
+
+      assertThat(admin.members())
+          .containsExactlyInAnyOrderElementsOf(cluster.members.subList(0, 2));
+    }
+  }
+
   @Test
   void aYesOutlivesTheLeaderThatGaveIt() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 5)) {

@@ -97,7 +97,7 @@ final class Membership {
   private void admit(ClusterClient client, Member joiner, @Nullable String leaver)
       throws IOException, InterruptedException {
     try {
-      if (leaver == null || !isMember(client, leaver)) {
+      if (leaver == null) {
         client.administration().add(joiner);
       } else {
         client.administration().replace(leaver, joiner);

@@ -10,7 +10,6 @@ import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
-import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -58,14 +57,13 @@ public final class Administration {
     }
   }
 
+  /** It can be repeated, so a name that is not a member's is no error. */
   public void remove(String id) {
-    requireMember(id);
     failover.call(Call.post(path(id, "remove"), Map.of()).within(MEMBERSHIP_MILLIS));
   }
 
-  /** Adds one coordinator and removes another. */
+  /** Adds one coordinator and removes another. It too can be repeated. */
   public void replace(String id, Member member) {
-    requireMember(id);
     failover.call(Call.post(path(id, "replace"), member).within(MEMBERSHIP_MILLIS));
   }
 
@@ -168,13 +166,6 @@ public final class Administration {
         }
       }
     }
-  }
-
-  /** Checked here, since the leader cannot tell a typing error from a repeated request. */
-  private void requireMember(String id) {
-    List<String> ids = members().stream().map(Member::id).toList();
-    SubmissionRules.require(
-        ids.contains(id), "'" + id + "' is not a member; the members are " + ids);
   }
 
   private static String path(String id, String action) {
