@@ -148,6 +148,9 @@ public final class Coordinator implements AutoCloseable {
     config.members().forEach(ClusterSetup::check);
     own(DataFolder.lock(data));
     DataFolder.requireWhole(data);
+    if (logConfig(config, data).isAlone()) {
+      DataFolder.requireLog(data);
+    }
     DataFolder.deleteLeftovers(data);
     ExecutorService executor =
         Threads.pool(

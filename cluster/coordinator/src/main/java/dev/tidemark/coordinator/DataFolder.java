@@ -77,6 +77,23 @@ final class DataFolder {
             + " did not finish. Repeat it, or empty the folder to start without it.");
   }
 
+  /**
+   * For a cluster of one, whose state may be unflushed and so cannot tell. A chunk is stored only
+   * once there is a log.
+   */
+  static void requireLog(Path data) throws IOException {
+    Path log = data.resolve("log");
+    if (listIfThere(log).isEmpty()
+        && listIfThere(data.resolve("chunks")).stream().anyMatch(Files::isRegularFile)) {
+      throw new BadInputException(
+          new DamageException(log, "it is gone, though the node has stored jars").withCure());
+    }
+  }
+
+  private static List<Path> listIfThere(Path folder) throws IOException {
+    return Files.exists(folder) ? Folders.list(folder) : List.of();
+  }
+
   /** It can be cut at any point, and repeated. */
   static void restore(Path backup, LogConfig log, Path data) throws IOException {
     SubmissionRules.require(Files.isRegularFile(backup), backup + " is not a file");

@@ -114,6 +114,37 @@ class DamageTest {
   }
 
   @Test
+  void aLoneNodeThatLostItsWholeLogBeforeItFlushedDoesNotStart() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      StoredRun.in(cluster, 1);
+      String id = cluster.members.get(0).id();
+      cluster.stop(id);
+      Folders.delete(cluster.data(id).resolve("log"));
+      // A kill before the first flush leaves no more than this.
+      Folders.delete(cluster.data(id).resolve("state"));
+
+      assertThatThrownBy(() -> cluster.start(id))
+          .hasMessageContainingAll("log is damaged", "restore a backup");
+    }
+  }
+
+  @Test
+  void aTableThatIsFoundDamagedAtTheStartIsNamedWithTheCure() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      StoredRun.in(cluster, 1);
+      String id = cluster.members.get(0).id();
+      cluster.database(id).flush();
+      cluster.stop(id);
+      Path table = largestTable(cluster.data(id).resolve("state"));
+      // In its magic number.
+      StoredRun.flip(table, 8 * Files.size(table) - 1);
+
+      assertThatThrownBy(() -> cluster.start(id))
+          .hasMessageContainingAll(table.getFileName().toString(), "Empty the data folder");
+    }
+  }
+
+  @Test
   void aChunkThatIsDamagedJustAfterItWasCheckedGetsIntoNoIndex() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
       StoredRun stored = StoredRun.in(cluster, 1);

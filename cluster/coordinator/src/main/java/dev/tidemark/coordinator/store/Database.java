@@ -186,7 +186,7 @@ public final class Database implements Store, AutoCloseable {
       compacts = true;
       justOpened = true;
     } catch (RocksDBException e) {
-      throw new IOException(folder + " cannot be opened: " + e.getMessage(), e);
+      throw failure(e, " cannot be opened: ");
     }
   }
 
@@ -198,14 +198,17 @@ public final class Database implements Store, AutoCloseable {
       }
       return action.on(rocks);
     } catch (RocksDBException e) {
-      Status status = e.getStatus();
-      throw new UncheckedIOException(
-          status != null && status.getCode() == Status.Code.Corruption
-              ? new DamageException(folder, String.valueOf(e.getMessage()))
-              : new IOException(folder + ": " + e.getMessage(), e));
+      throw new UncheckedIOException(failure(e, ": "));
     } finally {
       handle.readLock().unlock();
     }
+  }
+
+  private IOException failure(RocksDBException cause, String what) {
+    Status status = cause.getStatus();
+    return status != null && status.getCode() == Status.Code.Corruption
+        ? new DamageException(folder, String.valueOf(cause.getMessage()))
+        : new IOException(folder + what + cause.getMessage(), cause);
   }
 
   @Override
