@@ -28,10 +28,15 @@ public final class ClusterSubjects implements Subjects, JarFiller {
 
   @Override
   public Subject fetch(String id) throws IOException {
-    Commit commit = client.commit(id);
+    Commit commit = read(id);
     Subject subject = Subject.of(commit.spec(), cache.fetchSparse(commit));
     held.put(id, commit);
     return subject;
+  }
+
+  /** One at a time, since parsing a large spec takes several times its size. */
+  private synchronized Commit read(String id) {
+    return client.commit(id);
   }
 
   @Override

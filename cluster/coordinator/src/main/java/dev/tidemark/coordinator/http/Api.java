@@ -80,7 +80,7 @@ public record Api(
         Route.of("GET /v1/workers", call -> work.workers(), Right.READ),
         Route.of(
             "GET /v1/commits/*",
-            call -> proposer.read(() -> queries.commit(first(call))),
+            call -> proposer.read(() -> new Route.Raw(Call.JSON, queries.commitJson(first(call)))),
             Right.READ,
             Right.WORK),
         Route.of(

@@ -41,9 +41,11 @@ public final class Queries {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final Store rows;
+  private final CommitReader commits;
 
   public Queries(Store rows) {
     this.rows = rows;
+    commits = new CommitReader(rows);
   }
 
   /** Whether other content could take this label. */
@@ -55,7 +57,8 @@ public final class Queries {
   public Optional<Commit> commitBoundTo(String pipeline, String label) {
     return Optional.ofNullable(Labels.holder(rows, pipeline, label))
         .filter(holder -> !Labels.wasOnlyRefused(rows, holder))
-        .map(holder -> rows.get(Key.commit(holder), Commit.class));
+        .map(commits::read)
+        .map(CommitReader.Stored::commit);
   }
 
   public StopPermits stopPermits() {
@@ -98,9 +101,16 @@ public final class Queries {
   }
 
   public Commit commit(String id) {
-    return present(
-        rows.get(Key.commit(id), Commit.class),
-        "There is no commit '" + id + "', or it has expired");
+    return stored(id).commit();
+  }
+
+  /** Callers share the array. */
+  public byte[] commitJson(String id) {
+    return stored(id).json();
+  }
+
+  private CommitReader.Stored stored(String id) {
+    return present(commits.read(id), "There is no commit '" + id + "', or it has expired");
   }
 
   public Optional<String> harnessOf(String commit) {

@@ -7,7 +7,10 @@ public final class Limits {
   public static final int JARS_PER_COMMIT = 1_000;
   public static final int CHUNKS_PER_COMMIT = 20_000;
   public static final int CHUNK_BYTES = 4 << 20;
-  public static final int SPEC_BYTES = 1 << 20;
+
+  /** Room for the 4 MiB of a job's files, as Base64. */
+  public static final int SPEC_BYTES = 7 << 20;
+
   public static final int REQUEST_BYTES = 8 << 20;
   public static final int TRIALS_PER_RUN = 1_000_000;
   public static final int RUNS_PER_COMMIT = 1_000;

@@ -2,17 +2,23 @@ package dev.tidemark.worker.runner;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator.Feature;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import dev.tidemark.verdict.Json;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.OutputStream;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** One end of the pipes between a supervisor and its runner: one JSON object a line. */
 public final class Lines<I, O> {
+  private static final ObjectWriter WRITER =
+      Json.MAPPER
+          .writer()
+          .withoutFeatures(Feature.AUTO_CLOSE_TARGET, Feature.FLUSH_PASSED_TO_STREAM);
+
   private final BufferedReader input;
   private final Class<I> incoming;
   private final OutputStream output;
@@ -30,11 +36,10 @@ public final class Lines<I, O> {
   }
 
   public void send(O message) throws IOException {
-    byte[] json = Json.MAPPER.writeValueAsBytes(message);
-    byte[] line = Arrays.copyOf(json, json.length + 1);
-    line[json.length] = '\n';
     synchronized (output) {
-      output.write(line);
+      // Not as one array: every slot of a worker may be sending a spec of megabytes.
+      WRITER.writeValue(output, message);
+      output.write('\n');
       output.flush();
     }
   }
