@@ -42,6 +42,7 @@ public final class HeldTrials {
 
   private static final int MAX_HELD = 20_000;
   private static final int KEPT_COMMITS = 8;
+  private static final int MOST_OVERTAKINGS = 500;
 
   /** A trial that a slot has taken. */
   public record Task(Lease.Trial trial, Subject subject) {}
@@ -59,6 +60,7 @@ public final class HeldTrials {
   private final Set<String> putOff = new HashSet<>();
   private final Map<String, Subject> subjectsByLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
+  private int overtakings;
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
   public HeldTrials(WorkerInfo worker) {
@@ -146,7 +148,7 @@ public final class HeldTrials {
 
   /**
    * The first trial that is ready. A recheck of what this slot's runner computed is left to another
-   * slot; a lone slot takes it last, and must then change its runner.
+   * slot. A lone slot must change its runner for it, and so takes the commit's other trials first.
    */
   public synchronized @Nullable Task poll(TrialSlot slot) {
     Task chosen = null;
@@ -156,7 +158,9 @@ public final class HeldTrials {
         continue;
       }
       if (!avoids(trial, slot)) {
-        chosen = new Task(trial, subject);
+        if (chosen == null || mayOvertake(trial, chosen.trial())) {
+          chosen = new Task(trial, subject);
+        }
         break;
       }
       if (worker.slots() == 1 && chosen == null) {
@@ -164,11 +168,17 @@ public final class HeldTrials {
       }
     }
     if (chosen != null) {
+      overtakings = avoids(chosen.trial(), slot) ? 0 : overtakings;
       waiting.remove(chosen.trial().id());
       running.put(chosen.trial().id(), slot);
       changed();
     }
     return chosen;
+  }
+
+  /** The backlog is topped up before it is empty, so the recheck would never come to be last. */
+  private boolean mayOvertake(Lease.Trial trial, Lease.Trial recheck) {
+    return trial.id().commit().equals(recheck.id().commit()) && ++overtakings <= MOST_OVERTAKINGS;
   }
 
   static boolean avoids(Lease.Trial trial, TrialSlot slot) {

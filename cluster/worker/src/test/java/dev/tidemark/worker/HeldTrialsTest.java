@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class HeldTrialsTest {
   private static final Subject SUBJECT = new Subject("{}", List.of());
@@ -73,6 +75,21 @@ class HeldTrialsTest {
 
     assertThat(held.poll(slot).trial().recheck()).isNull();
     assertThat(HeldTrials.avoids(held.poll(slot).trial(), slot)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"long,0", "a,500"})
+  void aBacklogThatNeverEndsDoesNotPutThatOffForEver(String commit, int trialsBefore) {
+    held = new HeldTrials(new WorkerInfo("w", "1", 1));
+    lease(recheckOf(slot));
+
+    for (int seed = 10; seed < 10 + trialsBefore; seed++) {
+      lease(trial(commit, seed));
+      assertThat(held.poll(slot).trial().recheck()).isNull();
+    }
+    lease(trial(commit, 9));
+
+    assertThat(held.poll(slot).trial().recheck()).isNotNull();
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The live workers. Times here are by the leader's monotonic clock. */
@@ -72,15 +72,7 @@ final class Fleet {
 
   /** Brings {@link #usual} up to date. */
   void measure(long nowMillis) {
-    // While an older commit runs, a machine has a second worker, of that commit's harness.
-    Map<String, List<WorkerInfo>> byHarness =
-        agents.values().stream()
-            .map(agent -> agent.info)
-            .collect(Collectors.groupingBy(WorkerInfo::harness));
-    FleetSize live =
-        byHarness.values().stream()
-            .map(FleetSize::of)
-            .reduce(FleetSize.of(List.of()), FleetSize::max);
+    FleetSize live = FleetSize.of(machines().map(agent -> agent.info).toList());
     usual = nowMillis - usualAtMillis > MEMORY_MILLIS ? live : usual.max(live);
     // After a night without workers, the first to come back is not the whole fleet.
     if (usual.equals(live) || agents.isEmpty()) {
@@ -96,10 +88,20 @@ final class Fleet {
   /** Whether no more than a few workers have been silent since then. */
   boolean allHeardSince(long sinceMillis) {
     return usual.isNearlyAll(
-        agents.values().stream()
-            .filter(agent -> agent.heardAtMillis >= sinceMillis)
-            .filter(agent -> mainWorkerBeside(agent.info) == null)
-            .count());
+        machines().filter(agent -> agent.heardAtMillis >= sinceMillis).count());
+  }
+
+  boolean everyMachineHas(String harness) {
+    return machines()
+        .allMatch(
+            main ->
+                main.info.harness().equals(harness)
+                    || agents.containsKey(SideWorkers.name(main.id, harness)));
+  }
+
+  /** While a commit of another harness runs, a machine has a second worker. */
+  private Stream<WorkerState> machines() {
+    return agents.values().stream().filter(agent -> mainWorkerBeside(agent.info) == null);
   }
 
   private @Nullable WorkerState mainWorkerBeside(WorkerInfo info) {

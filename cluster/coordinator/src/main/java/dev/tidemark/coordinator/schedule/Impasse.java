@@ -79,7 +79,7 @@ final class Impasse {
   private boolean canAddNothing(WorkerState agent, long seed, long nowMillis) {
     return quorum.doubts(agent, seed)
         || !quorum.mayTry(agent, seed, nowMillis)
-        || (thrown.awaitsWitness(agent, seed) && !thrown.mayConfirmItself(agent));
+        || (thrown.awaitsWitness(agent, seed) && !thrown.mayConfirmItself(agent, nowMillis));
   }
 
   private boolean isStuck(WorkerState agent, boolean drained, long nowMillis) {

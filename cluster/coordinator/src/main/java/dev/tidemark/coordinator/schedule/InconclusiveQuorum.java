@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.FleetSize;
+import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -146,11 +147,24 @@ final class InconclusiveQuorum {
     countDoubts(seen, 1);
     seen.lastAtMillis = nowMillis;
     firstDoubtAtMillis = Math.min(firstDoubtAtMillis, nowMillis);
+    weighExceptions(verdict.seed());
     if (settle(seen, agent, nowMillis)) {
       seen.like(agent).commonCause().ifPresent(confirmedCauses::add);
       return true;
     }
     return false;
+  }
+
+  /** A worker that threw has fallen short, if another ran the seed to its end. */
+  void weighExceptions(long seed) {
+    Witnesses seen = witnesses.get(seed);
+    if (seen != null) {
+      countDoubts(seen, -1);
+      for (WorkerState thrower : thrown.contradict(seed, seen::ranToEndOnOtherThan)) {
+        seen.add(thrower, roster.proven(thrower), Ending.Kind.CRASH_LOOP, "");
+      }
+      countDoubts(seen, 1);
+    }
   }
 
   /** Whether this witness's result may be saved. Only those who saw the same ending back it. */

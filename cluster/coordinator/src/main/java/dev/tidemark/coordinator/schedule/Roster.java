@@ -25,6 +25,7 @@ final class Roster {
   private final Fleet fleet;
   private final Set<String> proven = new HashSet<>();
   private final Set<String> heardFrom = new HashSet<>();
+  private final Set<String> handedBackSinceLease = new HashSet<>();
   private final Map<String, Integer> conclusionsOverDoubts = new HashMap<>();
   private final Map<String, String> refusals = new LinkedHashMap<>();
   private final List<WorkerInfo> refusers = new ArrayList<>();
@@ -54,15 +55,22 @@ final class Roster {
     conclusionsOverDoubts.merge(agent.id, ranToEnd ? 1 : -1, Integer::sum);
   }
 
-  void problem(WorkerState agent, Report.Problem problem, long nowMillis) {
+  void leased(WorkerState agent) {
+    handedBackSinceLease.remove(agent.id);
+  }
+
+  /** Returns false if the worker has had no trial since it last said so: reports are repeated. */
+  boolean problem(WorkerState agent, Report.Problem problem, long nowMillis) {
+    boolean isNews = handedBackSinceLease.add(agent.id);
     heard(agent);
     proven.remove(agent.id);
     if (!problem.refused()) {
       pausedUntilMillis.put(agent.id, nowMillis + TROUBLE_PAUSE_MILLIS);
-      troublesInARow.merge(agent.id, 1, Integer::sum);
+      troublesInARow.merge(agent.id, isNews ? 1 : 0, Integer::sum);
     } else if (refusals.put(agent.id, problem.message()) == null) {
       refusers.add(agent.info);
     }
+    return isNews;
   }
 
   /** Whether the worker could run this commit, now or after a short pause. */

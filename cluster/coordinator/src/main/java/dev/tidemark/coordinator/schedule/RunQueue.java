@@ -88,7 +88,7 @@ final class RunQueue {
     this.run = run;
     this.claims = claims;
     plan = run.plan();
-    thrown = new ThrownFailures(fleet);
+    thrown = new ThrownFailures(plan.harness(), fleet);
     roster = new Roster(plan, fleet);
     quorum = new InconclusiveQuorum(fleet, roster, thrown);
     impasse = new Impasse(plan, fleet, roster, quorum, thrown, nowMillis);
@@ -209,6 +209,7 @@ final class RunQueue {
       handed.put(seed, new Handed(nowMillis, turns, agent));
       fresh.remove(plan.seeds().indexOf(seed));
       join(agent, nowMillis);
+      roster.leased(agent);
       if (agent.slowness > SLOW) {
         lagging.add(seed);
       }
@@ -315,7 +316,7 @@ final class RunQueue {
 
   private boolean suits(WorkerState agent, long seed, long nowMillis) {
     if (thrown.awaitsWitness(agent, seed)) {
-      return thrown.isNextToRetry(agent, seed)
+      return thrown.isNextToRetry(agent, seed, nowMillis)
           && quorum.isLeftTo(agent, seed, other -> thrown.awaitsWitness(other, seed), nowMillis);
     }
     Saved first = rechecks.get(seed);

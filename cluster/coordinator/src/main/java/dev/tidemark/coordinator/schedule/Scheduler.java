@@ -152,11 +152,14 @@ public final class Scheduler {
         active.of(problem.commit()).forEach(queue -> queue.pause.until(problem));
         continue;
       }
+      boolean isNews = false;
       for (RunQueue queue : active.of(problem.commit())) {
-        queue.roster.problem(agent, problem, nowMillis);
+        isNews |= queue.roster.problem(agent, problem, nowMillis);
+        queue.thrown.fellShort(agent);
         queue.impasse.handedBack(agent, problem.message());
       }
-      if (active.of(problem.commit()).stream().anyMatch(queue -> queue.roster.anyProven())) {
+      if (isNews
+          && active.of(problem.commit()).stream().anyMatch(queue -> queue.roster.anyProven())) {
         strike(agent, problem.message(), nowMillis);
       }
     }
@@ -190,6 +193,8 @@ public final class Scheduler {
         queue.timed(agent, seed, result.wallMillis(), clock.epochMillis());
         if (conclusive || ranToEnd) {
           queue.loops.concluded(seed);
+        } else {
+          queue.thrown.fellShort(agent);
         }
         if (conclusive) {
           wrong.addAll(queue.quorum.concluded(agent, seed));
@@ -207,6 +212,9 @@ public final class Scheduler {
           if (queue.quorum.doubted(agent, result.verdict(), nowMillis)) {
             confirmed = true;
             wrong.addAll(queue.quorum.fellShort(seed));
+            if (ranToEnd) {
+              threwAlone.addAll(queue.thrown.concluded(agent, result.verdict()));
+            }
           } else {
             queue.impasse.unconfirmed(agent, result.verdict());
           }
@@ -216,6 +224,7 @@ public final class Scheduler {
     if (conclusive || ranToEnd) {
       agent.concluded(result.wallMillis());
     }
+    wrong.removeAll(threwAlone);
     strikeAll(wrong, "Its trials are inconclusive, but other workers conclude them", nowMillis);
     if (!threwAlone.isEmpty()) {
       LOG.warn(
@@ -236,6 +245,7 @@ public final class Scheduler {
       if (exception.isPresent() && queue.needs(seed)) {
         queue.roster.heard(agent);
         queue.thrown.seen(agent, result.verdict(), exception.get(), result.process());
+        queue.quorum.weighExceptions(seed);
       }
     }
   }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ final class ThrownFailures {
   /** A worker's withheld result. */
   private record Word(String exception, int process) {}
 
+  private final String harness;
   private final Fleet fleet;
   private final Set<String> confirmed = new HashSet<>();
   private final Map<String, Map<String, WorkerState>> workersByException = new HashMap<>();
@@ -34,9 +36,13 @@ final class ThrownFailures {
   /** Workers whose exception another did not meet on the same seed. They confirm nothing. */
   private final Set<String> contradicted = new HashSet<>();
 
+  /** Workers that could not take some trial of this run to its end, or begin it. */
+  private final Set<String> fellShort = new HashSet<>();
+
   private String lastWord = "";
 
-  ThrownFailures(Fleet fleet) {
+  ThrownFailures(String harness, Fleet fleet) {
+    this.harness = harness;
     this.fleet = fleet;
   }
 
@@ -118,6 +124,18 @@ final class ThrownFailures {
     return wrong;
   }
 
+  /** Returns those of the workers with a word on this seed that another has contradicted. */
+  List<WorkerState> contradict(long seed, Predicate<String> isContradicted) {
+    List<String> wrong =
+        wordsBySeed.getOrDefault(seed, Map.of()).keySet().stream().filter(isContradicted).toList();
+    contradicted.addAll(wrong);
+    return wrong.stream().map(fleet::get).filter(Objects::nonNull).toList();
+  }
+
+  void fellShort(WorkerState agent) {
+    fellShort.add(agent.id);
+  }
+
   void close(long seed) {
     Map<String, Word> words = wordsBySeed.remove(seed);
     if (words != null) {
@@ -142,9 +160,17 @@ final class ThrownFailures {
     return openSeeds().findAny().map(seed -> lastWord);
   }
 
-  /** A sick machine is sick in every runner, so a worker that is away is worth waiting for. */
-  boolean mayConfirmItself(WorkerState agent) {
-    return !contradicted.contains(agent.id) && fleet.allHeardSince(agent.joinedAtMillis);
+  /**
+   * A sick machine is sick in every runner. So any other is worth waiting for: one that is away,
+   * has yet to start this harness, or was set aside over some other commit.
+   */
+  boolean mayConfirmItself(WorkerState agent, long nowMillis) {
+    return !contradicted.contains(agent.id)
+        && fleet.allHeardSince(agent.joinedAtMillis)
+        && fleet.everyMachineHas(harness)
+        && fleet.all().stream()
+            .filter(other -> other.info.harness().equals(harness) && !other.equals(agent))
+            .allMatch(other -> other.setAside(nowMillis) == null || fellShort.contains(other.id));
   }
 
   /** Whether more of its results would only wait with those that it has given. */
@@ -154,11 +180,11 @@ final class ThrownFailures {
   }
 
   /** A new runner is dear, so of the seeds with one exception only the oldest gets one. */
-  boolean isNextToRetry(WorkerState agent, long seed) {
+  boolean isNextToRetry(WorkerState agent, long seed, long nowMillis) {
     Word word = openWord(agent, seed);
     return word != null
-        && mayConfirmItself(agent)
-        && seedsOf(word).stream().findFirst().orElse(seed) == seed;
+        && seedsOf(word).stream().findFirst().orElse(seed) == seed
+        && mayConfirmItself(agent, nowMillis);
   }
 
   /** Notes that the worker is to run the seed in a new runner, and returns its former one. */

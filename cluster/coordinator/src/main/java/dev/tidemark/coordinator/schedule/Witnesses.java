@@ -58,6 +58,11 @@ final class Witnesses {
     return byId.values().stream().anyMatch(word -> word.ending.ranToEnd());
   }
 
+  boolean ranToEndOnOtherThan(String id) {
+    return byId.values().stream()
+        .anyMatch(word -> word.ending.ranToEnd() && !word.worker.id.equals(id));
+  }
+
   /** Those that did not get to the end, if another did. */
   Set<String> fellShort() {
     Set<String> ids = ranToEnd() ? ids() : new HashSet<>();

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
 import dev.tidemark.protocol.message.RunStatus.State;
+import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
@@ -194,6 +195,56 @@ class SickWorkersTest {
     assertThat(fleet.finish(fleet.submit("a", 2)).failed()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {5, 5_000})
+  void anExceptionDoesNotOutvoteATrialThatRanToItsEndUndecided(int sickMillis) {
+    fleet.add(1, 2, sickMillis).get(0).verdict = DISK_ERROR;
+    Model sound = fleet.add(1, 2, 500).get(0);
+    sound.verdict = endsAs(Ending.Kind.UNASSUMED);
+
+    RunStatus ended = fleet.finish(fleet.submit("a", 12));
+
+    assertThat(ended.state()).isEqualTo(State.COMPLETE);
+    assertThat(saved(ended, 12)).allMatch(verdict -> verdict.ending() == Ending.Kind.UNASSUMED);
+    assertThat(fleet.scheduler.isSetAside(sound.info.id())).isFalse();
+  }
+
+  @Test
+  void aWorkerThatWasSetAsideOverAnotherCommitIsWaitedFor() {
+    Model sick = fleet.addWithHeap(4_096);
+    Model sound = fleet.addWithHeap(256);
+    sound.verdict = NO_HEAP;
+    fleet.finish(fleet.submit("large", 20));
+    assertThat(fleet.scheduler.isSetAside(sound.info.id())).isTrue();
+    sick.verdict = DISK_ERROR;
+    sound.verdict = Stubs::pass;
+
+    assertThat(fleet.finish(fleet.submit("small", 6)).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aWrongJobStillFailsIfTheOnlyOtherWorkerIsTooSmallForIt() {
+    Model able = fleet.addWithHeap(4_096);
+    fleet.addWithHeap(32).verdict = NO_HEAP;
+    fleet.finish(fleet.submit("a", 20));
+    able.verdict = OWN_BUG;
+
+    assertThat(fleet.finish(fleet.submit("b", 6)).failed()).isEqualTo(6);
+  }
+
+  @Test
+  void aMachineThatHasYetToStartTheHarnessIsWaitedFor() {
+    fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
+    fleet.workers.add(new Model(new WorkerInfo("sound", "older", 1), 100));
+    RunStatus run = fleet.submit("a", 6);
+    fleet.runFor(15_000);
+
+    String beside = SideWorkers.name("sound", TestCluster.HARNESS);
+    fleet.workers.add(new Model(new WorkerInfo(beside, TestCluster.HARNESS, 1), 100));
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
+  }
+
   @Test
   void aWrongJobIsSavedWithItsOwnExceptionAndNotASickWorkers() {
     fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
@@ -287,6 +338,21 @@ class SickWorkersTest {
     }
 
     assertThat(fleet.state.status(run.run()).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aHandBackThatIsReportedAgainCountsOnce() {
+    Model only = fleet.add(1, 1, 1_000).get(0);
+    RunStatus run = fleet.submit("a", 5);
+    fleet.runFor(500);
+    only.drop(only.holding());
+    var problem = new Report.Problem(run.commitId(), false, "No space left on device");
+    Report report = new Report(only.info, List.of(), List.of(), List.of(problem));
+
+    fleet.scheduler.reported(report);
+    fleet.scheduler.reported(report);
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 
   @Test
