@@ -13,6 +13,6 @@ A window counts as long only if its first timer is beyond what those events allo
 
 **Test.** In `NeverWritesIT`: `aWatermarkThatIsHoursBehindTheContractsFails`, `withFewCheckpointsToShowItSuchAWatermarkKeepsTheRunFromPassing` and `aLongWindowDoesNotExcuseAnotherOutputsTimer`. The finder's SQL job now fails, in one of its four trials.
 
-**What else.** Under `compare` and a query, a lag of less than about the span still passes. A trial with a rescale, or with few checkpoints between its restarts, does not fail by it.
+**What else.** Under `compare` and a query, a lag of less than about the span [passed until a later fix](bug-watermark-minutes-behind-passes.md). A trial with a rescale, or with few checkpoints between its restarts, does not fail by it.
 
 **Cost.** A job that waits longer than its spec's `disorder` says must now say so.

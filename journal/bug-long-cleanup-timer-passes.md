@@ -13,6 +13,6 @@ a longer span, or `assume.harmless-expiry`.
 
 **Test.** `JobClocksIT.aTimerThatOnlyClearsStateAfterADayIsNotTested`.
 
-**What else.** A long timer that emits is checked by its rows, as that of a daily total is. What it clears is still not put to the test.
+**What else.** A long timer that emits is checked by its rows, as that of a daily total is. What it clears was [put to the test later](bug-long-timer-that-emits-passes.md).
 
 **Cost.** A right job with such a timer needs one of the cures. No example has one.

@@ -23,7 +23,7 @@ than the trial. That is now `bad-watermark`, and has [a page of its own](bug-lag
 
 **Where no trial can decide.** Under `compare`, a query of another shape, or an `unchecked` stage, nothing says when a row is due. The very same jar is right if the
 wait is meant, as in "remind after 16 hours", and its spec is the same too. So are all its trials. That run is inconclusive, and names the cure: with a span of
-two days the job passes, and under a contract that gives the time it fails. Some queries of other shapes, such as a join of two windows, do imply a time, and [are not yet read for it](bug-silent-job-under-nested-query.md).
+two days the job passes, and under a contract that gives the time it fails. Some queries of other shapes, such as a join of two windows, do imply a time, and [were read for it later](bug-silent-job-under-nested-query.md).
 
 **Test.** In `NeverWritesIT`: `aTimerThatIsHoursLaterThanTheModelsFails` and the three after it, `aComparisonCannotTellSuchAWaitFromOneThatIsMeant` and
 `aWatermarkThatIsHoursBehindTheContractsFails`. `ClosedWindowsTest` has the shapes of query.

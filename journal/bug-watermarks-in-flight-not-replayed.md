@@ -17,7 +17,7 @@ and a channel whose watermark is ahead starts 15 seconds late. The job then fail
 
 **Test.** `WatermarksInFlightIT`.
 
-**What else.** It was found in none of 100 trials under `compare`, whose backlogs are short, nor under `model`. With the same senders, watermarks in flight are still left out.
+**What else.** It was found in none of 100 trials under `compare`, nor under `model`, [until a later fix](bug-overtaken-events-pass-without-a-window.md). With the same senders, watermarks in flight are still left out.
 That can only delay a task's watermark, as a checkpoint with no backlog does. Idleness in flight is left out too.
 
 **Cost.** Every trace with unaligned checkpoints changes. A job that is rescaled from them now fails, unless the guard's is its only shuffle.

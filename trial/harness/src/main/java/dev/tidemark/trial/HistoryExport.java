@@ -176,6 +176,11 @@ final class HistoryExport implements Witness {
     }
 
     @Override
+    public void inherited(long watermark) {
+      next.inherited(watermark);
+    }
+
+    @Override
     public void dropsBeforeItsAssigner() {
       write("drops-before-assigner", Map.of());
       next.dropsBeforeItsAssigner();

@@ -18,6 +18,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClosedWindowsTest {
   private static final String MINUTES =
       "TABLE(TUMBLE(TABLE e, DESCRIPTOR(ts), INTERVAL '1' MINUTE))";
+  private static final String SUMS =
+      "(SELECT k, window_start, window_end, SUM(n) AS n FROM MINUTES GROUP BY k, window_start, window_end)";
   private static final String SPEC =
       """
       pipeline: {name: any, jars: none.jar, entry-point: None}
@@ -34,7 +36,18 @@ class ClosedWindowsTest {
         "SELECT k, UNIX_MILLIS(window_end) AS closes, SUM(n) AS n FROM MINUTES GROUP BY k, window_end HAVING SUM(n) > 3",
         "SELECT UNIX_MILLIS(window_end) AS closes, AVG(n) AS n FROM TABLE(HOP(TABLE e, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '3' MINUTE)) GROUP BY window_end",
         "SELECT UNIX_MILLIS(window_end) AS closes, COUNT(*) AS n FROM TABLE(TUMBLE((SELECT ts AS t FROM e WHERE n > 2), DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY window_end",
-        "SELECT UNIX_MILLIS(window_end) AS closes, k FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY n DESC, k) AS place FROM (SELECT window_end, k, SUM(n) AS n FROM MINUTES GROUP BY window_end, k)) WHERE place = 1"
+        "SELECT UNIX_MILLIS(window_end) AS closes, k FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_end ORDER BY n DESC, k) AS place FROM (SELECT window_end, k, SUM(n) AS n FROM MINUTES GROUP BY window_end, k)) WHERE place = 1",
+        "SELECT UNIX_MILLIS(a.window_end) AS closes, b.n FROM MINUTES a JOIN MINUTES b ON a.k = b.k AND a.window_end = b.window_end",
+        "SELECT UNIX_MILLIS(b.window_end) AS closes, COUNT(*) AS n FROM MINUTES a, MINUTES b WHERE a.window_start = b.window_start GROUP BY b.window_end",
+        "SELECT UNIX_MILLIS(a.window_end) AS closes, COUNT(b.n) AS n FROM SUMS a LEFT JOIN SUMS b ON a.n < b.n AND b.window_end = a.window_end GROUP BY a.window_end",
+        "SELECT UNIX_MILLIS(COALESCE(a.window_end, b.window_end)) AS closes, a.k FROM SUMS a FULL JOIN SUMS b ON a.n = 2 * b.n AND a.window_end = b.window_end",
+        "SELECT UNIX_MILLIS(b.window_end) AS closes, b.n - a.n AS n FROM SUMS a JOIN SUMS b ON a.k = b.k AND a.window_end = b.window_start",
+        "SELECT UNIX_MILLIS(a.window_end) AS closes, k FROM SUMS a WHERE NOT EXISTS (SELECT 1 FROM SUMS b WHERE b.window_end = a.window_end AND b.n > a.n)",
+        "SELECT UNIX_MILLIS(window_end) AS closes, k FROM (SELECT window_end, k FROM MINUTES EXCEPT SELECT window_end, k FROM MINUTES WHERE n = 9)",
+        "SELECT UNIX_MILLIS(window_end) AS closes, SUM(n) AS n FROM (SELECT window_end, n FROM SUMS UNION ALL SELECT window_end, n FROM MINUTES) GROUP BY window_end",
+        "SELECT UNIX_MILLIS(window_end) AS closes, MAX(n) AS n FROM TABLE(TUMBLE((SELECT n, window_end AS t FROM SUMS), DESCRIPTOR(t), INTERVAL '3' MINUTE)) GROUP BY window_end",
+        "SELECT UNIX_MILLIS(window_end) + 1 AS closes, MAX(n) AS n FROM TABLE(TUMBLE((SELECT n, window_end - INTERVAL '0.001' SECOND AS t FROM SUMS), DESCRIPTOR(t), INTERVAL '3' MINUTE)) GROUP BY window_end",
+        "SELECT UNIX_MILLIS(window_end) + 240000 AS closes, MAX(n) AS n FROM TABLE(TUMBLE((SELECT n, window_start AS t FROM TABLE(HOP(TABLE e, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '4' MINUTE))), DESCRIPTOR(t), INTERVAL '2' MINUTE)) GROUP BY window_end"
       })
   void aWatermarkSettlesJustTheRowsOfTheWindowsThatEndByIt(String sql) throws SQLException {
     Spec spec = specOf(sql);
@@ -62,22 +75,19 @@ class ClosedWindowsTest {
         "SELECT k, SUM(n) OVER (PARTITION BY k) AS n FROM MINUTES",
         "SELECT k, n FROM MINUTES WHERE n > (SELECT AVG(n) FROM e)",
         "SELECT a.k, b.n FROM MINUTES a JOIN e b ON a.k = b.k",
+        "SELECT a.k, b.n FROM SUMS a LEFT JOIN SUMS b ON a.k = b.k",
+        "SELECT a.k, b.n FROM SUMS a LEFT JOIN SUMS b ON a.window_end = b.window_start",
+        "SELECT a.k, b.n FROM SUMS a LEFT JOIN SUMS b ON a.window_end = b.window_end OR a.k = b.k",
+        "SELECT SUM(b.n) AS n FROM SUMS a JOIN SUMS b ON a.k = b.k GROUP BY a.window_end",
+        "SELECT COUNT(*) AS n FROM SUMS a LEFT JOIN SUMS b ON a.n < b.n AND a.window_end = b.window_end GROUP BY b.window_end",
+        "SELECT k FROM SUMS a WHERE NOT EXISTS (SELECT 1 FROM SUMS b WHERE b.n > a.n)",
+        "SELECT k FROM MINUTES EXCEPT SELECT k FROM MINUTES WHERE n = 9",
         "SELECT k, n FROM MINUTES UNION ALL SELECT k, n FROM e",
         "SELECT COUNT(*) AS n FROM TABLE(TUMBLE(TABLE e, DESCRIPTOR(due), INTERVAL '1' MINUTE)) GROUP BY window_end",
         "SELECT COUNT(*) AS n FROM TABLE(TUMBLE((SELECT a.ts FROM e a JOIN e b ON a.k = b.k), DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_end"
       })
   void noRowIsEverDueIfItMayStemFromLaterEvents(String sql) {
     assertThat(new Query(specOf(sql).contract(), "out").ofWindowsClosedBy(0)).isEmpty();
-  }
-
-  @Test
-  void theRowsOfAJoinOfTwoWindowsAreStillNeverDue() {
-    String sql =
-        "SELECT a.k, b.n FROM MINUTES a JOIN MINUTES b ON a.k = b.k AND a.window_end = b.window_end";
-
-    assertThat(new Query(specOf(sql).contract(), "out").ofWindowsClosedBy(0))
-        .as("expected to fail: silent-job-under-nested-query")
-        .isEmpty();
   }
 
   @Test
@@ -101,6 +111,7 @@ class ClosedWindowsTest {
   }
 
   private static Spec specOf(String sql) {
-    return SpecFile.parse(SPEC.formatted(sql.replace("MINUTES", MINUTES)), Path.of(""), List.of());
+    String whole = sql.replace("SUMS", SUMS).replace("MINUTES", MINUTES);
+    return SpecFile.parse(SPEC.formatted(whole), Path.of(""), List.of());
   }
 }

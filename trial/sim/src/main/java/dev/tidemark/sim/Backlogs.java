@@ -21,7 +21,7 @@ final class Backlogs {
   static void plan(World world, Draws draws, long gapMillis) {
     // An assigner that stands still goes idle, and a comparison must have no late event.
     long longestMillis =
-        world.spec.contract().basis() == Contract.Basis.FAULT_FREE
+        world.spec.contract().basis() == Contract.Basis.FAULT_FREE && !starvesNoAssigner(world)
             ? Math.min(gapMillis, world.spec.contract().harmlessSilenceMillis())
             : gapMillis;
     longestMillis = Math.max(4, Math.min(longestMillis, world.pace.longestHoldMillis()));
@@ -34,6 +34,13 @@ final class Backlogs {
           gapMillis - beforeMillis,
           () -> begin(world, oneTask, choice, beforeMillis + afterMillis));
     }
+  }
+
+  private static boolean starvesNoAssigner(World world) {
+    return world.job.tasks().stream()
+        .anyMatch(
+            task ->
+                task.overtaking != null && !task.overtaking.engine.backlogMayStarveAnAssigner());
   }
 
   private static void begin(World world, boolean oneTask, int choice, long millis) {

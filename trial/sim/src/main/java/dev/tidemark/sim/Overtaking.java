@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Overtaking {
   private final World world;
   private final TaskRun task;
-  private final UnalignedTask engine;
+  final UnalignedTask engine;
 
   /** By channel, the newest barrier of each kind. */
   private final long[] announced;

@@ -154,6 +154,14 @@ final class Taps implements EngineTap {
   }
 
   @Override
+  public void inherited(long watermark) {
+    TaskTap witness = witness();
+    if (witness != null) {
+      witness.inherited(watermark);
+    }
+  }
+
+  @Override
   public void arrived(long lineage) {
     TaskTap witness = witness();
     if (witness != null) {

@@ -25,6 +25,12 @@ public interface StageTap {
   /** In such a task, a record has come as far as the assigner. */
   default void reachedAssigner(long lineage) {}
 
+  /**
+   * The next watermark was in flight at the restored checkpoint, from a sender of another
+   * parallelism. Its channel may still bring records that are behind it.
+   */
+  default void inherited(long watermark) {}
+
   /** A record is taken from an input channel. Report it before the task's code sees it. */
   void arrived(long lineage);
 

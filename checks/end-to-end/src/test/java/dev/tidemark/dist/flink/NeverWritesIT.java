@@ -208,10 +208,20 @@ class NeverWritesIT {
 
   @Test
   void withFewCheckpointsToShowItSuchAWatermarkKeepsTheRunFromPassing() throws Exception {
+    String likeAZone = "contract.inputs.events.watermarks.disorder=0";
     assertThat(
-            TimeRun.of(folder, Basis.COMPARE, 1, "marks=lagging", "faults.checkpoints=4", CALM)
+            TimeRun.of(
+                    folder,
+                    Basis.COMPARE,
+                    1,
+                    "marks=lagging",
+                    likeAZone,
+                    "faults.checkpoints=4",
+                    CALM)
                 .shortfall())
         .contains("only because a trial's input ends");
+    TimeRun.of(folder, Basis.COMPARE, 1, "marks=lagging", "faults.checkpoints=4", CALM)
+        .assertFailsWith(FindingKind.BAD_WATERMARK, "Every watermark of 'events'");
   }
 
   @Test

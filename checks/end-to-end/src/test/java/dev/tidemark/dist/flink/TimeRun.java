@@ -6,6 +6,7 @@ import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** A few small trials of {@link TimeJob}, taken together as a run takes them. */
@@ -68,6 +70,15 @@ record TimeRun(List<Verdict> verdicts) {
 
   /** Runs the seeds from 0. A setting with no dot in its name is one of the job's options. */
   static TimeRun of(Path folder, Basis basis, int seeds, String... settings) throws Exception {
+    return of(folder, basis, LongStream.range(0, Integer.getInteger("seeds", seeds)), settings);
+  }
+
+  static TimeRun ofSeed(Path folder, Basis basis, long seed, String... settings) throws Exception {
+    return of(folder, basis, LongStream.of(seed), settings);
+  }
+
+  private static TimeRun of(Path folder, Basis basis, LongStream seeds, String... settings)
+      throws Exception {
     String yaml =
         SPEC.formatted(
             HostedJob.pack(folder),
@@ -81,14 +92,17 @@ record TimeRun(List<Verdict> verdicts) {
             .toList();
     LoadedSpec spec = SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), sets);
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
-      return new TimeRun(
-          Examples.verdicts(harness, Integer.getInteger("seeds", seeds) - 1).toList());
+      return new TimeRun(seeds.mapToObj(seed -> harness.run(seed, new Progress())).toList());
     }
   }
 
   /** Under a contract of one stage, which has this model. */
   static TimeRun ofModelStage(Path folder, Class<?> model, int seeds, String... settings)
       throws Exception {
+    return of(folder, Basis.STAGES, seeds, modelledBy(model, settings));
+  }
+
+  static String[] modelledBy(Class<?> model, String... settings) {
     Stream<String> contract =
         Stream.of(
             "contract.stages={sum: {from: events, key: key, model: {class: %s, emits: {key: string, start: long, amount: long}}}}"
@@ -96,11 +110,7 @@ record TimeRun(List<Verdict> verdicts) {
             "contract.outputs.results.fields={key: key, start: start, amount: amount, "
                 + IGNORED
                 + "}");
-    return of(
-        folder,
-        Basis.STAGES,
-        seeds,
-        Stream.concat(contract, Stream.of(settings)).toArray(String[]::new));
+    return Stream.concat(contract, Stream.of(settings)).toArray(String[]::new);
   }
 
   /** Why the run could not pass though no trial failed, or nothing. */

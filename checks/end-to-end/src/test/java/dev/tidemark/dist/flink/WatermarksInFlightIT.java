@@ -1,16 +1,24 @@
 package dev.tidemark.dist.flink;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
+import dev.tidemark.dist.flink.jobs.Digests;
+import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.verdict.FindingKind;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** An unaligned checkpoint saves watermarks too, and a rescale deals them out by number. */
 class WatermarksInFlightIT {
   private static final String RESCALE =
       "{kind: rescale, point: after-commit, role: sink, checkpoint: %d}";
+
+  /** One in which the first test loses events. */
+  private static final int LOSING_SEED = 6;
 
   @TempDir Path folder;
 
@@ -20,6 +28,40 @@ class WatermarksInFlightIT {
         .assertFailsWith(FindingKind.LOST, "a watermark overtook it");
   }
 
+  /** A model is told the same watermark, so its rows are the job's. */
+  @Test
+  void aModelThatDropsTheEventTooIsNoExcuse() throws Exception {
+    String[] job = settings("unguarded=yes", true);
+    TimeRun.ofSeed(folder, Basis.MODEL, LOSING_SEED, job)
+        .assertFailsWith(FindingKind.LOST, "a watermark overtook it");
+    TimeRun.ofSeed(
+            folder,
+            Basis.STAGES,
+            LOSING_SEED,
+            TimeRun.modelledBy(TimeJob.StageModel.class, with(job, "fires-after=PT1M")))
+        .assertFailsWith(FindingKind.LOST, "a watermark overtook it");
+  }
+
+  @Test
+  void aModelThatTakesItInGoodPartPasses() throws Exception {
+    String[] job = settings("unguarded=yes", true);
+    TimeRun.ofSeed(
+            folder,
+            Basis.MODEL,
+            LOSING_SEED,
+            with(job, "digest=clears", "contract.model.class=" + Digests.Model.class.getName()))
+        .assertEachTrialPasses();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"QUERY", "COMPARE"})
+  void aComparisonFindsItToo(Basis basis) throws Exception {
+    TimeRun.ofSeed(folder, basis, LOSING_SEED, settings("unguarded=yes", true))
+        .assertFailsWith(FindingKind.WRONG_TOTAL, "");
+    TimeRun.ofSeed(folder, basis, LOSING_SEED, settings("guarded=yes", true))
+        .assertEachTrialPasses();
+  }
+
   @Test
   void notIfTheBarriersOfThatShuffleAreAligned() throws Exception {
     rescaled(4, "unguarded=yes", false).assertEachTrialPasses();
@@ -27,18 +69,24 @@ class WatermarksInFlightIT {
   }
 
   private TimeRun rescaled(int seeds, String job, boolean unaligned) throws Exception {
-    return TimeRun.of(
-        folder,
-        Basis.WINDOW,
-        seeds,
-        job,
-        "pipeline.parallelism=3",
-        "pipeline.configuration.execution.checkpointing.unaligned.enabled=" + unaligned,
-        "assume.no-too-late-after-restore=true",
-        "workload.events=3000",
-        "workload.edges=never",
-        "faults.search=none",
-        "faults.pinned="
-            + IntStream.range(1, 9).mapToObj(each -> RESCALE.formatted(2 * each)).toList());
+    return TimeRun.of(folder, Basis.WINDOW, seeds, settings(job, unaligned));
+  }
+
+  private static String[] with(String[] settings, String... more) {
+    return Stream.concat(Stream.of(settings), Stream.of(more)).toArray(String[]::new);
+  }
+
+  private static String[] settings(String job, boolean unaligned) {
+    return new String[] {
+      job,
+      "pipeline.parallelism=3",
+      "pipeline.configuration.execution.checkpointing.unaligned.enabled=" + unaligned,
+      "assume.no-too-late-after-restore=true",
+      "workload.events=3000",
+      "workload.edges=never",
+      "faults.search=none",
+      "faults.pinned="
+          + IntStream.range(1, 9).mapToObj(each -> RESCALE.formatted(2 * each)).toList()
+    };
   }
 }

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * An event that was on time when it was read must still be on time at its stage. Each task's
@@ -85,28 +86,34 @@ public final class OvertakenEvents {
 
   /** A stage has left out an event as too late, since it met this watermark. */
   public void leftOut(long id, long watermark, String stage) {
+    lossOf(id, watermark, stage).ifPresent(Runnable::run);
+  }
+
+  /** What reports an event as lost, if it met this watermark late and has no excuse. */
+  public Optional<Runnable> lossOf(long id, long watermark, String stage) {
     Partition partition = partitionOf(id);
     int offset = EventIds.offset(id);
     if (offset < partition.excusedBelow || partition.excused.get(offset)) {
-      return;
+      return Optional.empty();
     }
     workload.load(id, event);
     long time = event.time;
-    if (time <= excusedUpTo || time > Math.min(watermark, highestChecked)) {
-      return;
-    }
+    long key = event.key;
+    return time <= excusedUpTo || time > Math.min(watermark, highestChecked)
+        ? Optional.empty()
+        : Optional.of(
+            () -> findings.add(FindingKind.LOST, () -> evidence(id, key, time, watermark, stage)));
+  }
+
+  private Evidence evidence(long id, long key, long time, long watermark, String stage) {
     String name = Words.event(contract, id);
-    String key = workload.keyText(event.key);
-    findings.add(
-        FindingKind.LOST,
-        () ->
-            new Evidence(
-                    "Event %s (%s) was on time when it was read, but a watermark overtook it on the way to %s, where it was too late."
-                        .formatted(name, Words.time(time), stage))
-                .symptom(Symptom.OVERTAKEN_BY_WATERMARK)
-                .event(name)
-                .key(key)
-                .expected("a watermark before " + Words.time(time))
-                .actual(Words.time(watermark)));
+    return new Evidence(
+            "Event %s (%s) was on time when it was read, but a watermark overtook it on the way to %s, where it was too late."
+                .formatted(name, Words.time(time), stage))
+        .symptom(Symptom.OVERTAKEN_BY_WATERMARK)
+        .event(name)
+        .key(workload.keyText(key))
+        .expected("a watermark before " + Words.time(time))
+        .actual(Words.time(watermark));
   }
 }

@@ -40,6 +40,10 @@ public final class SentWatermarks {
       input.onIdle(channel, idle);
     }
 
+    public long watermark() {
+      return input.watermark();
+    }
+
     public void onSnapshot(long checkpoint) {
       bySnapshot.put(checkpoint, input.watermark());
     }

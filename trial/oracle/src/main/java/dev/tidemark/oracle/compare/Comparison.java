@@ -89,7 +89,7 @@ public final class Comparison {
       investigate();
     }
     Findings findings = new Findings(faulty::endMillis, first -> {});
-    findings.addAll(faulty.ofRecords);
+    findings.addAll(faulty.own);
     RowFindings report = new RowFindings(spec, faulty.workload, findings, "the run without faults");
     String reason = null;
     for (DifferingOutput output : outputs) {
@@ -106,7 +106,8 @@ public final class Comparison {
   private void investigate() {
     probe(0);
     outputs.forEach(output -> output.excuseLateness("under the faults", faulty));
-    for (int left = REPEATS;
+    // An overtaken event is a race that was seen, so it need not come about again.
+    for (int left = faulty.overtaken() ? 0 : REPEATS;
         left > 0 && open().stream().anyMatch(each -> each.recurrences() < RECURRENCES);
         left--) {
       Observed again = runs.withTheSameFaults();

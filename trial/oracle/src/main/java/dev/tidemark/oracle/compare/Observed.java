@@ -29,25 +29,30 @@ import org.jspecify.annotations.Nullable;
 public final class Observed implements Judge {
   final CommittedRows rows;
 
-  /** What is wrong with its records' keys and partitions, whatever another execution wrote. */
-  final Findings ofRecords = new Findings(this::endMillis, first -> {});
+  /**
+   * What is wrong with its watermarks, or its records' keys and partitions, whatever others wrote.
+   */
+  final Findings own = new Findings(this::endMillis, first -> {});
 
   final Timetable timetable;
   final DueWindows due;
   final Workload workload;
   private final Spec spec;
   private final Inputs inputs;
+  private final WatermarkLag lag;
   private final List<Source> sources = new ArrayList<>();
   private @Nullable String lateness;
   private @Nullable TaskView clock;
   private boolean finished;
+  private boolean overtaken;
 
   public Observed(Spec spec, Scenario scenario, RowTexts texts) {
     this.spec = spec;
     workload = scenario.workload();
     inputs = new Inputs(spec, scenario);
-    rows = new CommittedRows(spec, scenario.rows(), texts, ofRecords);
+    rows = new CommittedRows(spec, scenario.rows(), texts, own);
     timetable = new Timetable(workload, inputs.count());
+    lag = new WatermarkLag(spec, workload.endBeginsAtMillis());
     due = new DueWindows(spec, workload.endBeginsAtMillis());
   }
 
@@ -64,6 +69,16 @@ public final class Observed implements Judge {
   /** The first event that may have been late, in words. */
   @Nullable String lateness() {
     return lateness;
+  }
+
+  /** Whether a rescale put a watermark ahead of an event, in a job that goes by event time. */
+  boolean overtaken() {
+    return overtaken && goesByEventTime();
+  }
+
+  private boolean goesByEventTime() {
+    return due.timers.eventTimes().stream()
+        .anyMatch(each -> each.firedInTime() || each.wasSilent());
   }
 
   long endMillis() {
@@ -105,6 +120,9 @@ public final class Observed implements Judge {
   @Override
   public void finish() {
     finished = true;
+    if (due.timers.isEndless() && goesByEventTime()) {
+      lag.report(own);
+    }
   }
 
   @Override
@@ -121,7 +139,9 @@ public final class Observed implements Judge {
   private final class Source implements TaskTap {
     private final TaskView task;
     private final SentWatermarks.Task sent;
+    private final WatermarkLag.Maker maker;
     private long watermark = Long.MIN_VALUE;
+    private long inherited = Long.MIN_VALUE;
     private boolean wasIdle;
     private WatermarkDuty duty = WatermarkDuty.USUAL;
     private final Event arriving = workload.newEvent();
@@ -129,6 +149,7 @@ public final class Observed implements Judge {
     Source(TaskView task) {
       this.task = task;
       sent = due.sent.taskStarted(task);
+      maker = lag.taskStarted(task);
     }
 
     @Override
@@ -143,6 +164,9 @@ public final class Observed implements Judge {
         timetable.read(run.firstId + index, task.nowMillis());
         if (reader.read(run, index)) {
           due.read(run.times[index]);
+          if (run.flaws[index] == 0) {
+            maker.took(run.firstId + index, run.times[index]);
+          }
           checkOnTime(run.firstId + index, run.times[index]);
         }
       }
@@ -173,6 +197,7 @@ public final class Observed implements Judge {
 
     @Override
     public void watermarkOut(long claimed) {
+      maker.sent(claimed);
       if (duty != WatermarkDuty.NONE) {
         watermark = Math.max(watermark, claimed);
       }
@@ -206,11 +231,25 @@ public final class Observed implements Judge {
 
     @Override
     public void arrived(long lineage) {
-      long id = duty == WatermarkDuty.ASSIGNS ? inputs.eventOf(lineage) : Inputs.NO_EVENT;
-      if (id != Inputs.NO_EVENT) {
-        workload.load(id, arriving);
-        checkOnTime(id, arriving.time);
+      boolean assigns = duty == WatermarkDuty.ASSIGNS;
+      long id = assigns || inherited != Long.MIN_VALUE ? inputs.eventOf(lineage) : Inputs.NO_EVENT;
+      if (id == Inputs.NO_EVENT) {
+        return;
       }
+      workload.load(id, arriving);
+      if (!assigns) {
+        overtaken |= arriving.time <= Math.min(inherited, sent.watermark());
+        return;
+      }
+      checkOnTime(id, arriving.time);
+      if (!arriving.corrupt && workload.admits(arriving)) {
+        maker.took(id, arriving.time);
+      }
+    }
+
+    @Override
+    public void inherited(long replayed) {
+      inherited = Math.max(inherited, replayed);
     }
 
     @Override

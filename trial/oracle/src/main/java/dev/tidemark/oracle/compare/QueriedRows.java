@@ -29,7 +29,7 @@ public final class QueriedRows {
   public static Comparison.Result judge(
       Spec spec, Observed run, Map<String, RowTable> right, Windows windows) {
     Findings findings = new Findings(run::endMillis, first -> {});
-    findings.addAll(run.ofRecords);
+    findings.addAll(run.own);
     RowFindings report = new RowFindings(spec, run.workload, findings, "the query");
     List<String> names = List.copyOf(spec.contract().outputs().keySet());
     String doubt = null;

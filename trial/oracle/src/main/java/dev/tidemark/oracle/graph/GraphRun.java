@@ -69,10 +69,8 @@ final class GraphRun implements StepListener {
     Rule rule = rules[seen.stage];
     chains[seen.stage] = task.stageName();
     switch (seen.step) {
-      case ARRIVED ->
-          routes.arrived(rule.name, seen, takesEvents[seen.stage], rule.arrived(seen), task);
-      case PARTNER_ARRIVED ->
-          routes.arrived(rule.name, seen, true, rule.partnerArrived(seen), task);
+      case ARRIVED -> routes.arrived(rule, seen, takesEvents[seen.stage], rule.arrived(seen), task);
+      case PARTNER_ARRIVED -> routes.arrived(rule, seen, true, rule.partnerArrived(seen), task);
       case FIRED -> rule.fired(seen);
       case TIMER -> rule.timerFired(seen);
       case EMITTED, EMITTED_ASIDE -> {

@@ -32,6 +32,10 @@ final class ModelHistory implements StageModel.History {
     return keys.get(keys.size() - 1);
   }
 
+  long size() {
+    return calls.size();
+  }
+
   @Override
   public void add(Call call) {
     long[] values = call.values();

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.LOST;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
+import dev.tidemark.oracle.claims.OvertakenArrivals;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.model.Route;
@@ -28,6 +29,7 @@ final class ModelRule extends Rule {
   private final KeyPairs keyPairs;
   private final Wiring wiring;
   private final long horizon;
+  private final OvertakenArrivals overtaken = new OvertakenArrivals();
   private final Long2ObjectLinkedOpenHashMap<StageModel.Key> keys =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -69,6 +71,13 @@ final class ModelRule extends Rule {
       }
     }
     return record.time() <= arrival.watermark ? Route.UPDATE : Route.TAKEN;
+  }
+
+  @Override
+  void overtaken(Seen arrival, Route route, Runnable loss) {
+    if (!blind) {
+      overtaken.add(history.size() - 1, keys.get(arrival.key).number, arrival.time, loss);
+    }
   }
 
   private void fireTimers(StageModel.Key key, long watermark, boolean moved) {
@@ -124,6 +133,9 @@ final class ModelRule extends Rule {
   void finish() {
     if (blind) {
       return;
+    }
+    if (overtaken.any() && new ModelRerun(code, wiring, history).lacksARecordFor(overtaken)) {
+      overtaken.reportLost();
     }
     for (StageModel.Key key : keys.values()) {
       // A periodic timer that the job has dropped would never end, and what it owes shows by then.

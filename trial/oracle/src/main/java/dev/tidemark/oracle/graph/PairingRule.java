@@ -70,6 +70,12 @@ final class PairingRule extends Rule {
     return take(arrival, false);
   }
 
+  /** A late partner is dropped too. */
+  @Override
+  void overtaken(Seen arrival, Route route, Runnable loss) {
+    loss.run();
+  }
+
   private Route take(Seen arrival, boolean isOwn) {
     Side side = isOwn ? own : partners;
     Side other = isOwn ? partners : own;

@@ -37,24 +37,26 @@ final class Routes {
   /**
    * @param ofEvents whether the stage's records are events, and not totals or pairs of them
    */
-  void arrived(String stage, Seen arrival, boolean ofEvents, Route route, TaskView task) {
+  void arrived(Rule rule, Seen arrival, boolean ofEvents, Route route, TaskView task) {
     if (route.isLate()) {
-      lateByStage.computeIfAbsent(stage, first -> EnumSet.noneOf(Route.class)).add(route);
+      lateByStage.computeIfAbsent(rule.name, first -> EnumSet.noneOf(Route.class)).add(route);
     }
-    if (ofEvents && (route == Route.TOO_LATE || route == Route.PARTLY_SKIPPED)) {
-      leftOut(stage, arrival);
+    if (ofEvents && route.isLate()) {
+      cameLate(rule, arrival, route);
     }
     boolean told = ofEvents && listener != RouteListener.NOBODY;
     note(told ? inputs.eventOf(arrival.lineage) : Inputs.NO_EVENT, route, task, arrival.watermark);
   }
 
   /** An earlier stage may have given the record a time of its own, which the source never saw. */
-  private void leftOut(String stage, Seen arrival) {
+  private void cameLate(Rule rule, Seen arrival, Route route) {
     long id = inputs.eventOf(arrival.lineage);
     if (overtaken != null && id != Inputs.NO_EVENT) {
       workload.load(id, event);
       if (event.time == arrival.time) {
-        overtaken.leftOut(id, arrival.watermark, stage);
+        overtaken
+            .lossOf(id, arrival.watermark, rule.name)
+            .ifPresent(loss -> rule.overtaken(arrival, route, loss));
       }
     }
   }

@@ -34,6 +34,13 @@ abstract class Rule {
     throw new IllegalStateException(name + " is no join");
   }
 
+  /** The record that has just arrived was late only because a watermark overtook it. */
+  void overtaken(Seen arrival, Route route, Runnable loss) {
+    if (route == Route.TOO_LATE || route == Route.PARTLY_SKIPPED) {
+      loss.run();
+    }
+  }
+
   void fired(Seen firing) {}
 
   void timerFired(Seen timer) {}

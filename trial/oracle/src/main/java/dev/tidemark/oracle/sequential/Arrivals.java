@@ -5,6 +5,8 @@ import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.SideOutputCheck;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.LostHistory;
+import dev.tidemark.oracle.claims.OvertakenArrivals;
+import dev.tidemark.oracle.claims.OvertakenEvents;
 import dev.tidemark.oracle.claims.SurvivorListener;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
@@ -46,6 +48,11 @@ final class Arrivals implements SurvivorListener {
       return met <= highestMillis && timer <= highestMillis && !firedBefore;
     }
   }
+
+  final OvertakenArrivals overtaken = new OvertakenArrivals();
+
+  /** Null in any history but the surviving one. */
+  @Nullable OvertakenEvents excuses;
 
   private final Workload workload;
   private final Inputs inputs;
@@ -90,9 +97,14 @@ final class Arrivals implements SurvivorListener {
     if (id == Inputs.NO_EVENT) {
       audit.unknownArrival(lineage, task.name());
     } else if (audit.arrived(id, task) && !setAside(id, task, true)) {
+      anyLate |= event.time <= watermark;
+      if (event.time <= watermark && excuses != null) {
+        excuses
+            .lossOf(id, watermark, task.name())
+            .ifPresent(loss -> overtaken.add(ids.size(), event.key, event.time, loss));
+      }
       ids.add(id);
       watermarks.add(watermark);
-      anyLate |= event.time <= watermark;
       listener.routed(event, Route.TAKEN, task.name(), watermark);
     }
   }
@@ -178,6 +190,16 @@ final class Arrivals implements SurvivorListener {
         whole.ids.add(other.ids.getLong(place));
         whole.watermarks.add(other.watermarkAt(place));
       }
+    }
+    return whole;
+  }
+
+  /** This history, had no watermark overtaken an event. */
+  Arrivals withPatientWatermarks() {
+    Arrivals whole = first(size(), restores);
+    for (int place = 0; place < size(); place++) {
+      workload.load(ids.getLong(place), event);
+      whole.watermarks.set(place, overtaken.patientWatermark(place, event.key, watermarkAt(place)));
     }
     return whole;
   }

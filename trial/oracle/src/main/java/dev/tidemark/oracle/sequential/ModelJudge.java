@@ -90,6 +90,7 @@ public final class ModelJudge implements Judge {
     audit = new EventAudit(context);
     unreadable = new SideOutputCheck(context);
     arrivals = new Arrivals(scenario.workload(), inputs, audit, unreadable, routes);
+    arrivals.excuses = monitor.overtaken;
     committed = new CommittedRows(spec, scenario.rows(), texts, findings);
     undone = new UndonePredictions(spec.contract(), monitor);
     outputs.forEach(each -> writes.add(new LongArrayList()));
@@ -170,6 +171,7 @@ public final class ModelJudge implements Judge {
       RaceSearch search = new RaceSearch(predictor, spec.contract());
       boolean settled = search.settle();
       if (predictor.usedWatermarks()) {
+        predictor.reportOvertaken(search.nearest().reversed);
         findings.addAll(badWatermarks);
       }
       if (settled) {

@@ -59,6 +59,26 @@ final class Predictor {
             .toList());
   }
 
+  /** Reports the overtaken events, if the model lacks a row because of them. */
+  void reportOvertaken(Set<Race> reversed) {
+    if (!arrivals.overtaken.any()) {
+      return;
+    }
+    List<RowTable> given = allRows(reversed);
+    List<RowTable> owed = of(arrivals.withPatientWatermarks()).allRows(reversed);
+    if (IntStream.range(0, outputs.size())
+        .anyMatch(
+            output -> new Difference(owed.get(output), given.get(output)).missingCount() > 0)) {
+      arrivals.overtaken.reportLost();
+    }
+  }
+
+  private List<RowTable> allRows(Set<Race> reversed) {
+    List<RowTable> rows = newTables();
+    play(IntIterators.fromTo(0, arrivals.size()), reversed, rows);
+    return rows;
+  }
+
   /** One for each output. */
   List<RowTable> newTables() {
     return IntStream.range(0, outputs.size())

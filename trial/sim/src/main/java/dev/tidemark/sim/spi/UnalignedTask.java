@@ -10,6 +10,12 @@ public interface UnalignedTask {
   /** For how long after a checkpoint has begun the task waits for its barriers as usual. */
   long alignedMillis();
 
+  /**
+   * Whether some task of the job makes watermarks and is no source. It goes idle behind a backlog,
+   * which a source under backpressure does not.
+   */
+  boolean backlogMayStarveAnAssigner();
+
   /** Copies the records of a parcel, which is yet to be taken, into the checkpoint. */
   void save(long checkpoint, Inlet from, Object parcel);
 

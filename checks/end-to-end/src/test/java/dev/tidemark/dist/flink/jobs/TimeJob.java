@@ -40,21 +40,23 @@ public final class TimeJob {
     keyed = options.has("unguarded") ? keyed : WatermarkGuard.of(keyed, "guard");
     Duration size = Duration.parse(options.get("size", "PT1M"));
     DataStream<Row> totals =
-        options.has("fires-after")
-            ? keyed
-                .process(
-                    new TimeSteps.Minutes(
-                        Duration.parse(options.get("fires-after", "")),
-                        options.has("lives") ? Duration.parse(options.get("lives", "")) : null))
-                .uid("sum")
-            : options.has("reports")
+        options.has("digest")
+            ? keyed.process(new Digests(options.get("digest", ""))).uid("sum")
+            : options.has("fires-after")
                 ? keyed
-                    .process(new TimeSteps.Reports(options.get("reports", "").equals("yes")))
+                    .process(
+                        new TimeSteps.Minutes(
+                            Duration.parse(options.get("fires-after", "")),
+                            options.has("lives") ? Duration.parse(options.get("lives", "")) : null))
                     .uid("sum")
-                : keyed
-                    .window(TumblingEventTimeWindows.of(size))
-                    .reduce(Row::plus, new Bounds())
-                    .uid("sum");
+                : options.has("reports")
+                    ? keyed
+                        .process(new TimeSteps.Reports(options.get("reports", "").equals("yes")))
+                        .uid("sum")
+                    : keyed
+                        .window(TumblingEventTimeWindows.of(size))
+                        .reduce(Row::plus, new Bounds())
+                        .uid("sum");
     for (String step : options.get("then", "").split(",", -1)) {
       totals = TimeSteps.after(totals, step);
     }
@@ -85,6 +87,12 @@ public final class TimeJob {
                   .assignTimestampsAndWatermarks(marks);
           case "filtered" ->
               unstamped(flink).filter(row -> row.amount > 45).assignTimestampsAndWatermarks(marks);
+          case "in-new-york" ->
+              Topics.read(
+                  flink,
+                  "events",
+                  start,
+                  marks.withTimestampAssigner((row, unused) -> row.time - 5 * 3_600_000));
           default -> Topics.read(flink, options.get("topics", "events"), start, marks);
         };
     if (!options.has("rules")) {
@@ -107,6 +115,9 @@ public final class TimeJob {
           case "never-idle" -> bounded;
           case "lagging" ->
               WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofHours(5))
+                  .withIdleness(Duration.ofMinutes(2));
+          case "minutes-behind" ->
+              WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofMinutes(5))
                   .withIdleness(Duration.ofMinutes(2));
           case "frozen" -> unused -> new Frozen();
           default -> bounded.withIdleness(Duration.parse(kind));

@@ -35,6 +35,7 @@ final class TimeSteps {
     return switch (parts[0]) {
       case "hold" -> rows.keyBy(row -> row.key).process(new Hold(millis));
       case "heartbeat" -> rows.keyBy(row -> row.key).process(new Heartbeat(millis));
+      case "reminder" -> rows.keyBy(row -> row.key).process(new Reminder(millis));
       case "delay" -> rows.keyBy(row -> row.key).process(new Delay(millis));
       case "alarm" -> rows.keyBy(row -> row.key).process(new Alarm(millis));
       case "expiring" -> rows.keyBy(row -> row.key).map(new Expiring(millis));
@@ -174,6 +175,29 @@ final class TimeSteps {
     public void onTimer(long time, OnTimerContext context, Collector<Row> out) throws Exception {
       out.collect(held().get(time));
       held().remove(time);
+    }
+  }
+
+  /** Adds a row for each key at the end of each period in which it had one. */
+  private static final class Reminder extends KeyedProcessFunction<String, Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+
+    Reminder(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public void processElement(Row row, Context context, Collector<Row> out) {
+      context
+          .timerService()
+          .registerEventTimeTimer(row.start - Math.floorMod(row.start, millis) + millis);
+      out.collect(row);
+    }
+
+    @Override
+    public void onTimer(long time, OnTimerContext context, Collector<Row> out) {
+      out.collect(total(context.getCurrentKey(), time, 0));
     }
   }
 

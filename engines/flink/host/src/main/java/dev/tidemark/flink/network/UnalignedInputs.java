@@ -3,6 +3,7 @@ package dev.tidemark.flink.network;
 import dev.tidemark.flink.internals.TaskInput;
 import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.flink.lineage.Tracing;
+import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.StagePlan;
 import dev.tidemark.sim.spi.Inlet;
 import dev.tidemark.sim.spi.TaskHost;
@@ -45,7 +46,7 @@ public final class UnalignedInputs implements UnalignedTask {
   private final TaskNetwork network;
   private final Register register;
   private final Caller caller;
-  private final long alignedMillis;
+  private final JobPlan job;
   private final List<StreamElementSerializer<Object>> serializerByGate = new ArrayList<>();
   private final List<StreamEdge> edges;
   private long saving;
@@ -62,12 +63,12 @@ public final class UnalignedInputs implements UnalignedTask {
       TaskNetwork network,
       Register register,
       Caller caller,
-      long alignedMillis) {
+      JobPlan job) {
     this.edges = edges;
     this.network = network;
     this.register = register;
     this.caller = caller;
-    this.alignedMillis = alignedMillis;
+    this.job = job;
     host = network.host;
     stage = network.stage;
     List<TaskInput> inputs = TaskInput.allOf(task);
@@ -79,7 +80,12 @@ public final class UnalignedInputs implements UnalignedTask {
 
   @Override
   public long alignedMillis() {
-    return alignedMillis;
+    return job.own().alignedMillis();
+  }
+
+  @Override
+  public boolean backlogMayStarveAnAssigner() {
+    return job.stages().stream().anyMatch(each -> each.assigns() && !each.inputs().isEmpty());
   }
 
   /** A live view: the simulator uploads a snapshot only once all its records are saved. */
@@ -173,6 +179,7 @@ public final class UnalignedInputs implements UnalignedTask {
   /** It does harm if the channels that are behind it catch up first. */
   private void replayWatermark(int inlet, long watermark, long lowest) throws Exception {
     if (watermark != Long.MIN_VALUE) {
+      host.tap().inherited(watermark);
       Parcel alone = new Parcel(1);
       alone.add(new Watermark(watermark), 0, watermark, 0);
       caller.call(() -> network.deliver(inlet, alone));

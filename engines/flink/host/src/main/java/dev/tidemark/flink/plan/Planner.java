@@ -300,6 +300,7 @@ public final class Planner {
         chain.operators.stream().collect(Collectors.toMap(StreamNode::getId, landmarks::tracing)),
         timeDoubts,
         landmarks.watermarks().dutyOf(chain.operators),
+        chain.operators.stream().anyMatch(Operators::isAssigner),
         sources.get(chain.operators.get(0).getId()),
         landmarks.tappedIn(chain.operators),
         neverEnds.test(chain.operators.get(0)),

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by writer
  * @param tracing the rule for each keyed operator, by its id in the stream graph
  * @param timeDoubts why an operator must not act on event time, likewise
+ * @param assigns whether one of its operators makes watermarks, used or not
  * @param source what the chain reads, if it is the head of the job
  * @param tapped the operator that stands for a stage of the contract, if it has one
  * @param neverEnds whether its operators are not told that the input ends
@@ -30,6 +31,7 @@ public record StagePlan(
     Map<Integer, Tracing> tracing,
     Map<Integer, TimeDoubt> timeDoubts,
     WatermarkDuty watermarks,
+    boolean assigns,
     @Nullable BoundSource<?, ?> source,
     @Nullable Tapped tapped,
     boolean neverEnds,

@@ -156,9 +156,7 @@ public final class HostedTask implements SimTask {
     List<StreamEdge> edges =
         new StreamConfig(stage.vertex().getConfiguration()).getInPhysicalEdges(job.userCode());
     if (!edges.isEmpty() && edges.stream().allMatch(StreamEdge::supportsUnalignedCheckpoints)) {
-      unaligned =
-          new UnalignedInputs(
-              created, edges, network, register, this::call, job.own().alignedMillis());
+      unaligned = new UnalignedInputs(created, edges, network, register, this::call, job);
       host.letBarriersOvertake(unaligned);
       new InFlightReplay(created, environment, unaligned, this::call).run(restored);
     }
