@@ -1,6 +1,6 @@
 # A key that was too short passed, if the rows that shared it were equal
 
-Status: open.
+Status: fixed in 0.6.0.
 
 **Found by** a model, testing the fix of [the table's key](bug-jdbc-table-key-unchecked.md).
 
@@ -8,12 +8,22 @@ Status: open.
 
 **Cause.** Each rewrite of equal values counted as a delivered row. I had called that undecidable, since a reader cannot tell the second row from a repeat. But the contract knows how many it owes.
 
-**Mended in part.** `OverwrittenRows` goes by lineage where values agree. A surviving write is lost if its row now stands for an event with other content, or for another number of events.
+**Fix.** The judge is no longer shown a write that leaves a row as it was (`OverwrittenRows`). So every contract counts the table's rows, with or without lineage.
 
-**A wrong fix.** I first made an equal rewrite no write, as `DO NOTHING` is. That needs no lineage, but it failed the usual idempotent sink in most seeds: the workload has events that are the same in every field, and a key on the content gives them one row. With `DO NOTHING` such a sink fails for that reason, as it did in 0.5.0.
+**Equal events.** That alone fails the usual idempotent sink in most seeds: the workload has events that are the same in every field, and a key on the content gives them one row.
+We hold that sink right. Such events are what a producer's retry looks like, and no key of their fields could do better. Where each must count, the input has an `id`, and then none are equal.
+So `SharedKeys` executes the trial again with one event of each kind, and that execution must give every row. It does so only if the table merely lacks rows, and if
+even a run without faults has statements that add no row. Otherwise a row that a fault lost would get a second chance, and a job that drops equal events itself would pass.
 
-**What is left.** Without lineage, equal rows cannot be told from such events or from a retry. So Flink's sink shows this only in the half of the seeds that flush each record. The report's seed 0 is not among them, and still passes, while a run fails. A sink that always buffers, a contract with `compare`, and a join's equal rows are not checked.
+This also mends a right job that 0.5.0 failed: the same sink with `DO NOTHING`.
 
-**Test.** `OverwrittenRowsIT.evenIfTheyAreEqualInAllThatIsChecked`, with a right twin. `underAQueryEqualRowsAreNotToldApart` is expected to fail.
+**What failed.** A first fix went by lineage. It saw nothing under `compare`, after a join, or in a batch, which the report's seed 0 has. Counting the distinct events
+behind each owed row needs code in four judges, and neither a query nor a model knows them.
 
-**Cost.** A lineage for each write.
+**Not decided.** Under `compare` with no query, a key that is too short for equal rows passes, as any mistake does that is the same without faults.
+The same job is right if its table is meant to be a set, and that contract does not say.
+
+**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; and a job that drops equal events.
+`OverwrittenRowsIT.andUnderAQuery` was the test that was expected to fail.
+
+**Cost.** Three executions for a trial in which equal events share a row, and two for one that fails `lost` with repeats in its table. The verdict of the former is that of an input without the equal events, in all its outputs.

@@ -48,9 +48,13 @@ public final class SpendingJob {
   }
 
   static KafkaSource<Payment> source() {
+    return source("payments");
+  }
+
+  static KafkaSource<Payment> source(String topic) {
     return KafkaSource.<Payment>builder()
         .setBootstrapServers("kafka:9092")
-        .setTopics("payments")
+        .setTopics(topic)
         .setGroupId("spending")
         .setProperty("isolation.level", "read_committed")
         .setProperty("partition.discovery.interval.ms", "10000")

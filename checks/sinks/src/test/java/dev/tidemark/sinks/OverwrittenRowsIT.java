@@ -2,7 +2,6 @@ package dev.tidemark.sinks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -54,7 +53,7 @@ class OverwrittenRowsIT {
   }
 
   @Test
-  void underAQueryEqualRowsAreNotToldApart() {
+  void andUnderAQuery() {
     try (Job job =
         Job.open(
             "relay",
@@ -64,9 +63,7 @@ class OverwrittenRowsIT {
             TABLE,
             "contract.inputs.payments.fields.cents=long 1..3",
             "contract.outputs.relayed={guarantee: at-least-once, query: 'SELECT card, cents FROM payments', fields: {id: ignored, time: ignored, written: ignored}}")) {
-      assertThat(job.run(1).outcome())
-          .as("expected to fail: equal-rows-overwritten-pass")
-          .isEqualTo(Outcome.PASS);
+      job.assertFailsWith("lost");
     }
   }
 

@@ -239,8 +239,21 @@ public final class Harness implements AutoCloseable {
   }
 
   private Verdict run(long seed, Progress progress, Recording recording, EngineProvider hosts) {
+    return new SharedKeys(spec, seed, scenarios, sandbox, progress)
+        .run(
+            hosts,
+            recording,
+            (used, input, engine, shown) -> run(used, seed, progress, input, engine, shown));
+  }
+
+  private Verdict run(
+      Spec spec,
+      long seed,
+      Progress progress,
+      Function<ClassLoader, Scenario> scenario,
+      EngineProvider hosts,
+      Recording recording) {
     sandbox.use(Machines.of(spec, seed));
-    Function<ClassLoader, Scenario> scenario = userCode -> scenarios.create(seed, userCode);
     if (spec.contract().basis() == Contract.Basis.FAULT_FREE) {
       return new FaultFreeComparison(spec, seed, progress, sandbox, scenario, hosts, queries)
           .run(recording);

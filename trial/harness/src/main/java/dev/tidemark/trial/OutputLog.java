@@ -74,8 +74,7 @@ final class OutputLog implements Witness {
     }
     file.write(rows.bytes(), rows.byteCount());
     recording.committed(rows);
-    tables.committed(rows);
-    oracle.committed(rows);
+    oracle.committed(tables.committed(rows));
   }
 
   boolean gotRows(int output) {

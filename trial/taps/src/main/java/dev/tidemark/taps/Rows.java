@@ -3,6 +3,8 @@ package dev.tidemark.taps;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.RowShape;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +60,25 @@ public final class Rows {
     into.ends[size] = byteCount;
     into.lineages[size] = lineage;
     into.sinceFirst[size++] = Math.toIntExact(sequence - firstSequence);
+  }
+
+  /** A copy that lacks some of the rows. */
+  public Rows without(BitSet left) {
+    Rows rest = new Rows(output, transaction, stretch);
+    for (int row = left.nextClearBit(0); row < size; row = left.nextClearBit(row + 1)) {
+      byte[] kept = Arrays.copyOfRange(bytes(), start(row), start(row + 1));
+      rest.add(kept, kept.length, lineage(row), sequence(row));
+      Envelope record = envelope(row);
+      if (record != null) {
+        rest.wrapLast(record);
+      }
+    }
+    rest.committedAtMillis = committedAtMillis;
+    rest.sequenceAtTheEnd = sequenceAtTheEnd;
+    rest.committed = committed;
+    rest.afterRestart = afterRestart;
+    rest.unordered = unordered;
+    return rest;
   }
 
   /** Whether further rows should start a new batch, so that this one can be set aside. */

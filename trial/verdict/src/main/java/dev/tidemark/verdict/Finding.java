@@ -60,11 +60,19 @@ public record Finding(
   public record Window(long start, long end) {}
 
   public Finding withCount(long total) {
+    return with(total, message);
+  }
+
+  public Finding withSentence(String more) {
+    return with(count, message + " " + more);
+  }
+
+  private Finding with(long total, String words) {
     return new Finding(
         kind,
         total,
         atMillis,
-        message,
+        words,
         output,
         key,
         window,

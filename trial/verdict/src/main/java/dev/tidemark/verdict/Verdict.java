@@ -122,6 +122,12 @@ public record Verdict(
         how.kind());
   }
 
+  /** The same findings, in other words. */
+  public Verdict withFindings(List<Finding> told) {
+    return new Verdict(
+        seed, outcome, traceSha256, outputSha256, checks, told, reason, faults, coverage, ending);
+  }
+
   public Verdict withCoverage(List<String> cells) {
     return new Verdict(
         seed, outcome, traceSha256, outputSha256, checks, findings, reason, faults, cells, ending);

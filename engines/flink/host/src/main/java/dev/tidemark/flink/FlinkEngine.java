@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -189,6 +190,11 @@ final class FlinkEngine implements Engine {
   @Override
   public List<StartingTime> startingTimes() {
     return bindings().stream().flatMap(binding -> binding.startingTimes().stream()).toList();
+  }
+
+  @Override
+  public void onNoRowAdded(Consumer<String> listener) {
+    bindings().forEach(binding -> binding.onNoRowAdded(listener));
   }
 
   @Override

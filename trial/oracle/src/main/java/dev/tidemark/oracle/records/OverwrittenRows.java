@@ -18,6 +18,7 @@ import dev.tidemark.workload.Scenario;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An output that is no upsert owes its readers every row. So if a write to a database has survived,
- * the table must hold its values in the end, whatever was written over it. The other checks see
- * each write, and so would take it for delivered. This one holds under any contract.
+ * the table must hold its values in the end, whatever was written over it. And a write that leaves
+ * a row as it was delivers nothing, so the judge is not shown it. Both hold under any contract.
  */
 public final class OverwrittenRows {
   /** One write to a row of a table. The rows of all tables are numbered together. */
@@ -50,6 +51,10 @@ public final class OverwrittenRows {
   private final Findings findings;
   private final boolean byLineage;
   private final Map<Long, Version> newest = new HashMap<>();
+
+  /** Of each row, the last write that the judge has seen. */
+  private final Map<Long, Version> shown = new HashMap<>();
+
   private final List<Version> replaced = new ArrayList<>();
 
   /**
@@ -64,19 +69,21 @@ public final class OverwrittenRows {
     this.findings = findings;
   }
 
-  public void committed(Rows rows) {
+  /** Returns those of the rows that are new to a reader of the table. */
+  public Rows committed(Rows rows) {
     Contract.Output terms = outputs.get(rows.output());
     if (terms.guarantee() == Contract.Guarantee.UPSERT
         || terms.holds() == Contract.Holds.UNCHECKED) {
-      return;
+      return rows;
     }
+    BitSet repeats = new BitSet();
     for (int index = 0; index < rows.size(); index++) {
       Envelope record = rows.envelope(index);
       if (record == null || !record.isTableRow()) {
-        return;
+        return rows;
       }
       int start = rows.start(index);
-      add(
+      Version version =
           new Version(
               rows.output(),
               ByteBuffer.wrap(Objects.requireNonNull(record.key())).getLong(),
@@ -84,8 +91,29 @@ public final class OverwrittenRows {
               byLineage ? rows.lineage(index) : 0,
               rows.sequence(index),
               rows.stretch(),
-              rows.committedAtMillis()));
+              rows.committedAtMillis());
+      add(version);
+      Version before = shown.get(version.row);
+      if (before != null && agree(before, version) && !isVacant(before)) {
+        repeats.set(index);
+      } else {
+        shown.put(version.row, version);
+      }
     }
+    return repeats.isEmpty() ? rows : rows.without(repeats);
+  }
+
+  /**
+   * Whether a judge that goes by lineage must learn whose row it is now. After a restart, other
+   * events may rightly give it the same values.
+   */
+  private boolean isVacant(Version version) {
+    Contract.Basis basis = spec.contract().basis();
+    Stretch.Fate fate = version.stretch.fate();
+    return byLineage
+        && (basis == Contract.Basis.WINDOW || basis == Contract.Basis.STAGES)
+        && outputs.get(version.output).guarantee() == Contract.Guarantee.AT_LEAST_ONCE
+        && (fate == Stretch.Fate.ROLLED_BACK || fate == Stretch.Fate.REWOUND);
   }
 
   private void add(Version version) {
@@ -96,7 +124,7 @@ public final class OverwrittenRows {
     }
   }
 
-  /** Call it once the judge has finished, since it reads rows with the judge's cursors. */
+  /** Call it once the fate of every write is known. */
   public void finish() {
     replaced.removeIf(old -> old.stretch.fate() != Stretch.Fate.SURVIVED);
     if (replaced.isEmpty()) {

@@ -4,6 +4,7 @@ import dev.tidemark.taps.JobTimers;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +111,9 @@ public interface Engine extends AutoCloseable {
 
   /** Asks, before the job starts, that no state runs out by its time to live. */
   default void keepStateForEver() {}
+
+  /** Names an output whenever a statement adds no row to its table. Call it before the start. */
+  default void onNoRowAdded(Consumer<String> listener) {}
 
   /** The times from which the sources of a job that is only built would start to read. */
   default List<StartingTime> startingTimes() {

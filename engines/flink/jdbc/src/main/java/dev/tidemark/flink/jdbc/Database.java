@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +42,9 @@ final class Database {
   boolean mayHaveCommitters = true;
 
   TableRows rows = new TableRows(Map.of());
+
+  /** Is given the output of each execution that inserts nothing, even one that fails. */
+  Consumer<String> onNoRowAdded = output -> {};
 
   private final SqlEngine engine;
   private final List<Transaction> open = new ArrayList<>();
@@ -118,7 +122,12 @@ final class Database {
       return engine.execute(
           sql,
           batch.stream().map(Row::parameters).toList(),
-          effect -> requireUnlocked(effect, transaction, host));
+          effect -> {
+            requireUnlocked(effect, transaction, host);
+            if (effect.changes().stream().allMatch(change -> change.before() != null)) {
+              onNoRowAdded.accept(effect.table().output);
+            }
+          });
     } catch (SQLException rejected) {
       if (transaction != null && dialect == Dialect.POSTGRESQL) {
         undo(host, transaction);

@@ -22,6 +22,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import javax.sql.XAConnection;
 import org.apache.flink.api.connector.sink2.Sink;
@@ -52,6 +53,7 @@ public final class JdbcBinding implements Binding {
   private final Set<String> sinks = new TreeSet<>();
   private @Nullable Database database;
   private boolean mayHaveCommitters;
+  private Consumer<String> onNoRowAdded = output -> {};
 
   private JdbcBinding(Spec spec, long seed) {
     this.spec = spec;
@@ -101,6 +103,7 @@ public final class JdbcBinding implements Binding {
               output ->
                   Objects.requireNonNull(spec.contract().outputs().get(output)).fields().keySet());
       database.mayHaveCommitters = mayHaveCommitters;
+      database.onNoRowAdded = onNoRowAdded;
       database.rows = new TableRows(spec.contract().outputs());
     }
     if (database.dialect != dialect) {
@@ -132,6 +135,11 @@ public final class JdbcBinding implements Binding {
     FlushTimers.replace(sink, flushesEachRecord);
     sinks.add(site.name());
     return true;
+  }
+
+  @Override
+  public void onNoRowAdded(Consumer<String> listener) {
+    onNoRowAdded = listener;
   }
 
   @Override
