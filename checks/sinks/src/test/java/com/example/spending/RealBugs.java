@@ -66,7 +66,12 @@ public final class RealBugs {
       ToIceberg.write(rows, options);
       if (upserts) {
         var ended = flink.executeAsync().getJobExecutionResult();
+        long deadline = System.nanoTime() + TroubledCatalog.DEADLINE.toNanos();
         while (table.history().size() < UPSERTED_SNAPSHOTS && !ended.isDone()) {
+          if (System.nanoTime() - deadline > 0) {
+            System.out.println("too few snapshots within " + TroubledCatalog.DEADLINE);
+            System.exit(1);
+          }
           Thread.sleep(100);
           table.refresh();
         }

@@ -2,7 +2,9 @@ package com.example.spending;
 
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.iceberg.TableMetadata;
@@ -18,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 public final class TroubledCatalog extends HadoopCatalog {
   /** If set, the slow commit takes two of its permits that were not there when it began. */
   static volatile @Nullable Semaphore awaited;
+
+  /** For each wait on the job, which takes some seconds on an idle machine. */
+  static final Duration DEADLINE = Duration.ofMinutes(5);
 
   private static final AtomicInteger COMMITS = new AtomicInteger();
   private static final AtomicReference<TableMetadata> ON_ITS_WAY = new AtomicReference<>();
@@ -56,6 +61,10 @@ public final class TroubledCatalog extends HadoopCatalog {
       throw new CommitStateUnknownException(new IllegalStateException("no reply"));
     }
     permits.drainPermits();
-    permits.acquire(2);
+    if (!permits.tryAcquire(2, DEADLINE.toSeconds(), TimeUnit.SECONDS)) {
+      // The job would take an exception for a failed commit, and restart.
+      System.out.println("two further checkpoints did not begin within " + DEADLINE);
+      Runtime.getRuntime().halt(1);
+    }
   }
 }
