@@ -3,6 +3,7 @@ package dev.tidemark.flink.jdbc;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Calendar;
@@ -91,8 +92,29 @@ final class Batch {
     }
     Object value = method.equals("setNull") ? null : arguments[1];
     Object target = method.equals("setObject") && arguments.length > 2 ? arguments[2] : null;
-    Parameter parameter = Parameter.of(session.database.dialect, value, target);
+    Dialect dialect = session.database.dialect;
+    Parameter parameter =
+        value == null
+            ? Parameter.ofNull(dialect, typeOfNull(method, arguments))
+            : Parameter.of(dialect, value, target);
     boolean untyped = session.sendsTextUntyped && Parameter.TEXT.equals(parameter.type());
     parameters.put(index, untyped ? new Parameter(parameter.value(), null) : parameter);
+  }
+
+  /** As one of {@link Types}. A type that is given by its name is taken to fit. */
+  private static int typeOfNull(String method, @Nullable Object[] arguments) {
+    return switch (method) {
+      case "setNull" ->
+          arguments[1] instanceof Integer type && (arguments.length < 3 || arguments[2] == null)
+              ? type
+              : Types.OTHER;
+      case "setObject" ->
+          arguments.length > 2 && arguments[2] instanceof Integer type ? type : Types.OTHER;
+      case "setString" -> Types.VARCHAR;
+      case "setBigDecimal" -> Types.DECIMAL;
+      case "setBytes" -> Types.VARBINARY;
+      case "setDate" -> Types.DATE;
+      default -> Types.OTHER;
+    };
   }
 }

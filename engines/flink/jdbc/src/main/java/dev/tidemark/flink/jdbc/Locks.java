@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Who holds each value of each unique key. A key with a null in it meets no other. */
+/** Who holds each value of each unique key. Most keys with a null in them meet no other. */
 final class Locks {
-  private record Lock(Table table, Set<String> columns, List<Object> values) {}
+  private record Lock(Table table, Set<String> columns, List<@Nullable Object> values) {}
 
   private final Map<Lock, Transaction> holders = new HashMap<>();
   private final Map<Transaction, List<Lock>> held = new HashMap<>();
@@ -45,15 +45,16 @@ final class Locks {
     List<Lock> locks = new ArrayList<>();
     for (Set<String> key : table.uniqueKeys()) {
       List<@Nullable Object> values = table.valuesOf(key, row);
-      if (!values.contains(null)) {
-        locks.add(new Lock(table, key, values.stream().map(Locks::comparable).toList()));
+      if (!values.contains(null) || table.hasEqualNulls(key)) {
+        values.replaceAll(Locks::comparable);
+        locks.add(new Lock(table, key, values));
       }
     }
     return locks;
   }
 
   /** Equal in Java if it is in SQL. */
-  private static Object comparable(Object value) {
+  private static @Nullable Object comparable(@Nullable Object value) {
     if (value instanceof byte[] bytes) {
       return ByteBuffer.wrap(bytes);
     }

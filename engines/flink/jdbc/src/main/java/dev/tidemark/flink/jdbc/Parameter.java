@@ -23,16 +23,37 @@ import org.jspecify.annotations.Nullable;
  */
 record Parameter(@Nullable Object value, @Nullable String type) {
   static final String TEXT = "CHARACTER VARYING";
+  static final String BOOLEAN = "BOOLEAN";
+  static final String DATE = "DATE";
+  static final String BYTES = "BINARY VARYING";
 
   private static final int DIGITS = 60;
   private static final Set<Integer> TEXT_TYPES =
       Set.of(Types.VARCHAR, Types.LONGVARCHAR, Types.CHAR);
 
+  /** PostgreSQL's driver gives a null a type too, except that of a time. */
+  static Parameter ofNull(Dialect dialect, int target) {
+    String type =
+        switch (target) {
+          case Types.VARCHAR, Types.LONGVARCHAR, Types.CHAR -> TEXT;
+          case Types.TINYINT, Types.SMALLINT -> "SMALLINT";
+          case Types.INTEGER -> "INTEGER";
+          case Types.BIGINT -> "BIGINT";
+          case Types.REAL -> "REAL";
+          case Types.FLOAT, Types.DOUBLE -> "DOUBLE PRECISION";
+          case Types.NUMERIC, Types.DECIMAL -> numberType(BigDecimal.ZERO);
+          case Types.BOOLEAN, Types.BIT -> BOOLEAN;
+          case Types.DATE -> DATE;
+          case Types.BINARY, Types.VARBINARY, Types.LONGVARBINARY -> BYTES;
+          default -> null;
+        };
+    return new Parameter(null, dialect == Dialect.POSTGRESQL ? type : null);
+  }
+
   /**
    * @param target the JDBC type that {@code setObject} was given, if any
    */
-  static Parameter of(Dialect dialect, @Nullable Object value, @Nullable Object target)
-      throws SQLException {
+  static Parameter of(Dialect dialect, Object value, @Nullable Object target) throws SQLException {
     if (dialect == Dialect.MYSQL) {
       // MySQL converts text as needed, and divides whole numbers as decimals.
       String type = numberType(value);
@@ -43,29 +64,45 @@ record Parameter(@Nullable Object value, @Nullable String type) {
               || value instanceof Byte;
       return new Parameter(sent(value), whole ? "NUMERIC(20, 0)" : type);
     }
-    if (value != null && target instanceof Integer type) {
+    if (target instanceof Integer type) {
       value = asTarget(value, type);
     }
     if (target != null && (value instanceof String || hasNoSqlType(value))) {
       return new Parameter(String.valueOf(value), TEXT_TYPES.contains(target) ? TEXT : null);
     }
-    if (value != null && hasNoSqlType(value)) {
+    if (hasNoSqlType(value)) {
       throw new SQLException(
           "Can't infer the SQL type to use for an instance of "
               + value.getClass().getName()
               + ". Use setObject() with an explicit Types value to specify the type to use.",
           "07006");
     }
-    if (value != null && value.getClass().getName().equals("org.postgresql.util.PGobject")) {
+    if (value.getClass().getName().equals("org.postgresql.util.PGobject")) {
       return new Parameter(value.toString(), null);
+    }
+    if (value instanceof Boolean) {
+      return new Parameter(value, BOOLEAN);
     }
     return new Parameter(sent(value), value instanceof String ? TEXT : numberType(value));
   }
 
-  /** PostgreSQL's driver converts a time itself, or refuses it, before it sends anything. */
+  /** PostgreSQL's driver converts a value itself, or refuses it, before it sends anything. */
   @SuppressWarnings("JavaUtilDate")
   private static Object asTarget(Object value, int target) throws SQLException {
     String name = value.getClass().getName();
+    boolean toBoolean = target == Types.BOOLEAN || target == Types.BIT;
+    if ((value instanceof Number || value instanceof Boolean) && TEXT_TYPES.contains(target)) {
+      return value.toString();
+    }
+    if (value instanceof Boolean flag && !toBoolean && target != Types.OTHER) {
+      return flag ? 1 : 0;
+    }
+    if (value instanceof Number number && toBoolean) {
+      if (number.doubleValue() != 0 && number.doubleValue() != 1) {
+        throw new SQLException("Cannot cast to boolean: " + value, "42846");
+      }
+      return number.doubleValue() == 1;
+    }
     if (target == Types.TIMESTAMP_WITH_TIMEZONE
         && !(value instanceof OffsetDateTime)
         && !name.equals("org.postgresql.util.PGTimestamp")) {

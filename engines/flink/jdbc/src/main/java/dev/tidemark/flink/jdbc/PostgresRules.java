@@ -23,6 +23,10 @@ final class PostgresRules {
   private static final Pattern FROM_EPOCH =
       Pattern.compile("\\bto_timestamp\\s*\\((?![^)]*,)", FLAGS);
 
+  /** A bare {@code timestamptz} is a domain of H2's, which takes no precision. */
+  private static final Pattern ROUNDED_TIME =
+      Pattern.compile("\\btimestamptz\\s*(\\(\\s*\\d\\s*\\))", FLAGS);
+
   private static final Pattern ASSIGNMENTS = Pattern.compile("'[^']*'|\\bSET\\s(.*)", FLAGS);
   private static final Pattern QUALIFIED =
       Pattern.compile("([\\w\"]+)\\s*\\.\\s*[\\w\".]+\\s*=.*", FLAGS);
@@ -52,8 +56,9 @@ final class PostgresRules {
 
   /** For a table's definition, or a statement. */
   static String respell(String sql) {
+    String timed = ROUNDED_TIME.matcher(sql).replaceAll("TIMESTAMP$1 WITH TIME ZONE");
     return BARE_NUMERIC
-        .matcher(FROM_EPOCH.matcher(sql).replaceAll("from_epoch("))
+        .matcher(FROM_EPOCH.matcher(timed).replaceAll("from_epoch("))
         .replaceAll(
             token -> token.group(1) == null ? Matcher.quoteReplacement(token.group()) : ANY_NUMBER);
   }

@@ -66,6 +66,7 @@ final class PostgresUpsert {
                 .formatted(
                     upsert.group("where") == null ? "" : "AND " + upsert.group("where"),
                     upsert.group("set"));
+    String equals = table.hasEqualNulls(keyNames) ? " IS NOT DISTINCT FROM " : " = ";
     String merge =
         "MERGE INTO %s %s USING (VALUES (%s)) excluded(%s) ON %s %s WHEN NOT MATCHED THEN INSERT (%s) VALUES (%s)"
             .formatted(
@@ -74,7 +75,7 @@ final class PostgresUpsert {
                 typedValues,
                 names,
                 key.stream()
-                    .map(column -> target + "." + column + " = excluded." + column)
+                    .map(column -> target + "." + column + equals + "excluded." + column)
                     .collect(Collectors.joining(" AND ")),
                 matched,
                 names,

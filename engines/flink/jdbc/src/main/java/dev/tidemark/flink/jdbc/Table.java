@@ -34,6 +34,9 @@ final class Table {
   /** The columns of each unique index. */
   private final List<Set<String>> uniqueKeys;
 
+  /** Those of them that are {@code NULLS NOT DISTINCT}. */
+  private final Set<Set<String>> keysWithEqualNulls = new HashSet<>();
+
   Table(Connection engine, String schema, String name, String output, Collection<String> fields)
       throws SQLException {
     this.output = output;
@@ -56,14 +59,27 @@ final class Table {
       }
     }
     uniqueKeys = List.copyOf(indexes.values());
+    try (PreparedStatement query =
+        engine.prepareStatement(
+            "SELECT index_name FROM information_schema.indexes WHERE table_schema = ? AND table_name = ? AND nulls_distinct = 'NO'")) {
+      query.setString(1, schema);
+      query.setString(2, name);
+      try (ResultSet index = query.executeQuery()) {
+        while (index.next()) {
+          keysWithEqualNulls.add(indexes.get(index.getString(1)));
+        }
+      }
+    }
   }
 
-  /** A cast would cut a long text short, where the insert must refuse it. */
+  /** It rounds as the column does. But a cast would cut a long text short, and not refuse it. */
   private static String widest(ResultSetMetaData shape, int column) throws SQLException {
     String type = shape.getColumnTypeName(column);
     return switch (type) {
       case "NUMERIC", "DECIMAL" -> "NUMERIC(1000, " + shape.getScale(column) + ")";
       case "DECFLOAT" -> PostgresRules.ANY_NUMBER;
+      case "TIME", "TIMESTAMP" -> type + "(" + shape.getScale(column) + ")";
+      case "TIMESTAMP WITH TIME ZONE" -> "TIMESTAMP(" + shape.getScale(column) + ") WITH TIME ZONE";
       case "CHARACTER" -> "CHARACTER VARYING";
       default -> type;
     };
@@ -84,6 +100,11 @@ final class Table {
 
   List<Set<String>> uniqueKeys() {
     return uniqueKeys;
+  }
+
+  /** Whether a null in this key meets another. */
+  boolean hasEqualNulls(Set<String> key) {
+    return keysWithEqualNulls.contains(key);
   }
 
   List<String> columnNames() {

@@ -74,6 +74,9 @@ final class TypedStatement {
     if (type == null && "JSON".equals(columnTypes.get(number))) {
       return "(?%d FORMAT JSON)".formatted(number);
     }
+    if (Parameter.BOOLEAN.equals(type) && isText(columnTypes.getOrDefault(number, ""))) {
+      return "LOWER(CAST(?%d AS BOOLEAN))".formatted(number);
+    }
     return type == null ? "?" + number : "CAST(?%d AS %s)".formatted(number, type);
   }
 
@@ -98,11 +101,16 @@ final class TypedStatement {
     }
   }
 
-  /** PostgreSQL turns any value into text, and a number into another number, and nothing else. */
+  private static boolean isText(String column) {
+    return column.startsWith("CHARACTER") || column.startsWith("VARCHAR");
+  }
+
+  /** PostgreSQL turns any value into text, a number into another, and a date into a timestamp. */
   private static void requireFit(String type, @Nullable String column) throws SQLException {
     if (column != null
-        && !column.startsWith("CHARACTER")
-        && !column.startsWith("VARCHAR")
+        && !isText(column)
+        && !column.equals(type)
+        && !(type.equals(Parameter.DATE) && column.startsWith("TIMESTAMP"))
         && !(NUMBER.matcher(type).matches() && NUMBER.matcher(column).matches())) {
       throw new SQLException(
           "a column is of type %s but expression is of type %s"

@@ -77,6 +77,7 @@ class PostgresDriverFidelityTest {
         arguments("bigint", "?::bigint", List.of("12")),
         arguments("int", "?", List.of(1L << 40)),
         arguments("text", "?", List.of(12L)),
+        arguments("text", "?", List.of(true)),
         arguments("boolean", "?", List.of(1)),
         arguments("boolean", "?", List.of(true)),
         arguments("uuid", "?", List.of(ID)),
