@@ -99,7 +99,7 @@ public final class MachineLeaks {
                     && Math.pow(i, 0.37) == StrictMath.pow(i, 0.37));
   }
 
-  @Leak(gives = "202 pipeline:/0/com/example/leaks/Leak.class", withoutFlags = true)
+  @Leak(gives = "202 jar:file:/pipeline/0.jar!/com/example/leaks/Leak.class", withoutFlags = true)
   public static Object classPathResource() throws Exception {
     return Leak.class.getResourceAsStream("Leak.class").read()
         + " "

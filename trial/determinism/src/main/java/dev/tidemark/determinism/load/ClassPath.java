@@ -28,7 +28,12 @@ public final class ClassPath implements AutoCloseable {
   private static final Runtime.Version JAVA_17 = Runtime.Version.parse("17");
 
   /** A jar, or a folder if {@code jar} is null. */
-  record Root(Path path, @Nullable JarFile jar) {}
+  record Root(int place, Path path, @Nullable JarFile jar) {
+    /** As a trial sees it. */
+    String name() {
+      return place + ".jar";
+    }
+  }
 
   /** One file, found in {@code root}. */
   record Item(Root root, String name, @Nullable JarEntry entry) {
@@ -73,7 +78,9 @@ public final class ClassPath implements AutoCloseable {
       try {
         roots.add(
             new Root(
-                path.toAbsolutePath().normalize(), Files.isDirectory(path) ? null : open(path)));
+                roots.size(),
+                path.toAbsolutePath().normalize(),
+                Files.isDirectory(path) ? null : open(path)));
       } catch (IOException e) {
         close();
         throw new UncheckedIOException("Cannot open " + path + " as a jar: " + e.getMessage(), e);
@@ -101,6 +108,10 @@ public final class ClassPath implements AutoCloseable {
     return failure;
   }
 
+  List<Root> roots() {
+    return roots;
+  }
+
   @Nullable Item find(String name) {
     for (Root root : roots) {
       Item item = find(root, name);
@@ -123,7 +134,8 @@ public final class ClassPath implements AutoCloseable {
   }
 
   /** Every restart reads its resources again, so the first few are inflated only once. */
-  synchronized byte[] readResource(String path, Item item) {
+  synchronized byte[] readResource(Item item) {
+    String path = item.root().place() + "/" + item.name();
     opened.add(item.entry() == null ? item.name() : item.entry().getRealName());
     byte[] bytes = resources.get(path);
     if (bytes == null) {
@@ -150,7 +162,7 @@ public final class ClassPath implements AutoCloseable {
     return item == null ? ABSENT : item.fingerprint();
   }
 
-  private static @Nullable Item find(Root root, String name) {
+  static @Nullable Item find(Root root, String name) {
     if (root.jar() != null) {
       JarEntry entry = root.jar().getJarEntry(name);
       return entry == null ? null : new Item(root, name, entry);

@@ -1,7 +1,10 @@
 package dev.tidemark.determinism.load;
 
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.jar.Attributes;
+import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /** A commit's own classes: all in its jars that are not well-known libraries. */
@@ -39,6 +42,30 @@ final class CommitLayer extends Layer {
   @Override
   ClassPath.@Nullable Item findClassFile(String fileName) {
     return classPath.find(fileName);
+  }
+
+  /** Only here, since libraries stay loaded for other commits, with other manifests. */
+  @Override
+  void describePackage(String className, ClassPath.Item classFile) {
+    String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
+    Manifest manifest =
+        name.isEmpty() || getDefinedPackage(name) != null ? null : classFile.manifest();
+    if (manifest != null) {
+      Attributes own =
+          Objects.requireNonNullElseGet(
+              manifest.getAttributes(name.replace('.', '/') + "/"), Attributes::new);
+      Attributes all = new Attributes(manifest.getMainAttributes());
+      all.putAll(own);
+      definePackage(
+          name,
+          all.getValue(Attributes.Name.SPECIFICATION_TITLE),
+          all.getValue(Attributes.Name.SPECIFICATION_VERSION),
+          all.getValue(Attributes.Name.SPECIFICATION_VENDOR),
+          all.getValue(Attributes.Name.IMPLEMENTATION_TITLE),
+          all.getValue(Attributes.Name.IMPLEMENTATION_VERSION),
+          all.getValue(Attributes.Name.IMPLEMENTATION_VENDOR),
+          null);
+    }
   }
 
   @Override

@@ -30,8 +30,7 @@ import org.objectweb.asm.ClassReader;
  */
 abstract class Layer extends ClassLoader implements PipelineLoader {
   private static final ProtectionDomain DOMAIN =
-      new ProtectionDomain(
-          new CodeSource(Resources.url("", () -> new byte[0]), (CodeSigner[]) null), null);
+      new ProtectionDomain(new CodeSource(Resources.codeSource(), (CodeSigner[]) null), null);
 
   static {
     registerAsParallelCapable();
@@ -59,6 +58,9 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
 
   /** Finds a class file on which this layer's classes will then depend. */
   abstract ClassPath.@Nullable Item findClassFile(String fileName);
+
+  /** Called before a class is defined from this file. */
+  void describePackage(String className, ClassPath.Item classFile) {}
 
   abstract ClassPath classPath();
 
@@ -128,6 +130,7 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     if (result.spoils()) {
       Statics.spoil(name + " has static state that cannot be reset");
     }
+    describePackage(name, item);
     return define(name, result.classFile());
   }
 

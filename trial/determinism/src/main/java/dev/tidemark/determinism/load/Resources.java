@@ -1,7 +1,6 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.runtime.Control;
-import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
@@ -9,27 +8,28 @@ import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A pipeline's resources, under URLs that say nothing of where this machine keeps the jar. */
+/** A pipeline's resources, which a trial may read though it may not use files. */
 final class Resources {
   private Resources() {}
 
   static List<URL> find(ClassPath classPath, String name) {
     return unobserved(
-        () -> {
-          List<ClassPath.Item> items = classPath.findAll(name);
-          URL[] urls = new URL[items.size()];
-          for (int i = 0; i < urls.length; i++) {
-            String path = i + "/" + name;
-            ClassPath.Item item = items.get(i);
-            urls[i] = url(path, () -> classPath.readResource(path, item));
-          }
-          return List.of(urls);
-        });
+        () -> classPath.findAll(name).stream().map(item -> JarUrls.of(classPath, item)).toList());
   }
 
-  static URL url(String path, Supplier<byte[]> content) {
+  /** Null if the root has no such file. */
+  static byte @Nullable [] read(ClassPath classPath, ClassPath.Root root, String name) {
+    return unobserved(
+            () -> Optional.ofNullable(ClassPath.find(root, name)).map(classPath::readResource))
+        .orElse(null);
+  }
+
+  /** Where all of a pipeline's classes say that they come from. It has no content. */
+  static URL codeSource() {
     URLStreamHandler handler =
         new URLStreamHandler() {
           @Override
@@ -40,13 +40,13 @@ final class Resources {
 
               @Override
               public InputStream getInputStream() {
-                return new ByteArrayInputStream(unobserved(content));
+                return InputStream.nullInputStream();
               }
             };
           }
         };
     try {
-      return new URL("pipeline", "", -1, "/" + path, handler);
+      return new URL("pipeline", "", -1, "/", handler);
     } catch (MalformedURLException e) {
       throw new UncheckedIOException(e);
     }

@@ -153,6 +153,10 @@ final class Redirects {
 
   private void pipelineOnly() {
     replace("org/xerial/snappy/Snappy", "getNativeLibraryVersion", HOOKS + "Machine");
+    replace(
+        "java/net/URL",
+        "openStream openConnection()Ljava/net/URLConnection;",
+        "dev/tidemark/determinism/load/JarUrls");
     for (String type : List.of("ThreadLocal", "InheritableThreadLocal")) {
       replace("java/lang/" + type, "get set remove", HOOKS + "TaskLocals");
     }

@@ -1,0 +1,89 @@
+package dev.tidemark.determinism;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarFile;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The ways in which a job reads its own jar's manifest on a cluster. */
+class OwnManifestTest {
+  private static final String JAR = "((java.net.JarURLConnection) own.openConnection())";
+  private static final String MANIFEST = "new java.util.jar.Manifest";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        JAR + ".getManifest()",
+        JAR + ".getJarFile().getManifest()",
+        MANIFEST
+            + "("
+            + JAR
+            + ".getJarFile().getInputStream(new java.util.jar.JarEntry(\"META-INF/MANIFEST.MF\")))",
+        MANIFEST + "(new java.net.URL(own, \"../../META-INF/MANIFEST.MF\").openStream())",
+        MANIFEST
+            + "(new java.net.URL(own.toString().split(\"!\")[0] + \"!/META-INF/MANIFEST.MF\").openStream())"
+      })
+  void aStampIsThereAndTheTrialSaysThatItWasRead(String manifest) throws Exception {
+    try (Sandbox sandbox = open(manifest + ".getMainAttributes().getValue(\"Git-Branch\")")) {
+      assertThat(run(sandbox)).isEqualTo("release");
+      assertThat(sandbox.takeOpenedResources()).contains(JarFile.MANIFEST_NAME);
+    }
+  }
+
+  @Test
+  void aPackageKnowsItsVersion() throws Exception {
+    try (Sandbox sandbox = open("Job.class.getPackage().getImplementationVersion()")) {
+      assertThat(run(sandbox)).isEqualTo("1.4");
+    }
+  }
+
+  @Test
+  void theJarShowsNothingOfThisMachine() throws Exception {
+    String jar = JAR + ".getJarFile()";
+    try (Sandbox sandbox =
+        open(
+            jar
+                + ".getName() + "
+                + jar
+                + ".stream().filter(e -> !e.isDirectory()).map(e -> e + \" \" + e.getTime()).toList()")) {
+      assertThat(run(sandbox))
+          .isEqualTo("/pipeline/1.jar[META-INF/MANIFEST.MF -1, com/example/Job.class -1]");
+    }
+  }
+
+  /** Another jar, with another manifest, comes first. */
+  private Sandbox open(String expression) throws Exception {
+    Path jar =
+        Compiled.jar(
+            folder,
+            "com.example.Job",
+            "public static Object run() throws Exception { var own = Job.class.getResource(\"Job.class\"); return %s; }"
+                .formatted(expression));
+    Path manifest =
+        Files.writeString(
+            folder.resolve("manifest"), "Git-Branch: release\nImplementation-Version: 1.4\n");
+    assertThat(
+            ToolProvider.findFirst("jar")
+                .orElseThrow()
+                .run(System.out, System.err, "ufm", jar.toString(), manifest.toString()))
+        .isZero();
+    return Sandbox.open(
+        List.of(Compiled.jar(folder, "com.other.Library", ""), jar), Probes.jdkOnly());
+  }
+
+  private static String run(Sandbox sandbox) {
+    String result =
+        sandbox.runTrial(7, () -> 0, loader -> Probes.call(loader, "com.example.Job.run"));
+    assertThat(sandbox.refusal()).isEmpty();
+    return result;
+  }
+}
