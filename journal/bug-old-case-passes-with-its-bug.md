@@ -13,7 +13,7 @@ The first that has the case's kind of finding takes its place, for `replay`, `ex
 
 Refusing every such pass was the other choice. It would turn each mended bug's case red at each upgrade, with no cure but to bring the bug back.
 
-**Test.** `OldCaseIT` has the case of `gap-loss` as 0.5.0 saved it. The case fails on the wrong job, and passes on the right one. The test fails on the build before the fix.
+**Test.** `OldCaseIT` has the case of `gap-loss` as 0.5.0 saved it. The case fails on the wrong job. The test fails on the build before the fix.
 
-**Cost and limits.** An old case of a mended bug takes 64 small trials more. Twice as many took a Flink case 273 s on a machine with five times more work than cores. No trial can prove that a case still could show a bug that the jars may no longer have, so one that is rarer than that can pass.
+**Cost and limits.** An old case of a mended bug takes 64 small trials more. Twice as many took a Flink case 273 s on a machine with five times more work than cores. A bug that is rarer than those trials got through, which [has its own page](bug-rare-old-case-passes.md).
 Another bug with the same kind of finding fails the case too.

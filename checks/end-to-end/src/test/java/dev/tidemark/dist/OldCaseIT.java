@@ -2,6 +2,8 @@ package dev.tidemark.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tidemark.verdict.Json;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,11 +16,19 @@ class OldCaseIT {
   private static final Path SPEC = Tidemark.HOME.resolve("examples/flink-risk/tidemark.yaml");
 
   @Test
-  void itFailsWhileTheBugIsThereAndPassesOnceItIsNot(@TempDir Path folder) throws Exception {
+  void itFailsWhileTheBugIsThere_andPassesOnlyIfItsRowIsStillDue(@TempDir Path folder)
+      throws Exception {
     Tidemark tidemark = new Tidemark(folder);
     try (InputStream saved = getClass().getResourceAsStream("/" + CASE)) {
       Files.copy(saved, tidemark.folder.resolve(CASE));
     }
+    ObjectNode aboutAResult =
+        (ObjectNode) Json.MAPPER.readTree(tidemark.folder.resolve(CASE).toFile());
+    aboutAResult.withObjectProperty("finding").put("output", "results");
+    Json.MAPPER.writeValue(tidemark.folder.resolve("result.case.json").toFile(), aboutAResult);
+    Tidemark.Started due = tidemark.start("replay", "result.case.json", "--spec", SPEC);
+    // The right job's trials are those of one that loses only the case's own trade.
+    Tidemark.Started notDue = tidemark.start("replay", CASE, "--spec", SPEC);
 
     assertThat(
             tidemark
@@ -26,7 +36,9 @@ class OldCaseIT {
                 .expect(1)
                 .out())
         .startsWith("lost: ");
-    assertThat(tidemark.run("replay", CASE, "--spec", SPEC).expect(0).err())
-        .contains("None of 64 trials near it");
+    assertThat(notDue.await().expect(3).err()).contains("a row of 'late' that is not due");
+    Tidemark.Result passed = due.await().expect(0);
+    assertThat(passed.err()).contains("None of 64 trials near it");
+    assertThat(passed.out()).contains("the case's own timing: only harness 0.5.0+40 has it");
   }
 }

@@ -255,7 +255,7 @@ final class TrialScope {
         anyResult |= holds == Holds.RESULTS;
       } else if (holds != Holds.UNCHECKED) {
         String cure = holds == Holds.RESULTS ? " (if none is due, say holds: unchecked)" : "";
-        add("output " + name, "it got no row" + cure, expectsRows(name, holds));
+        add(Scope.OUTPUT + name, Scope.NO_ROW + cure, expectsRows(name, holds));
       }
     }
     if (!anyResult) {

@@ -19,6 +19,12 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
   /** Begins the name of the gap that a pinned fault leaves if it never strikes. */
   public static final String PINNED = "faults.pinned.";
 
+  /** Begins the name of the gap that an output leaves if it gets no row. */
+  public static final String OUTPUT = "output ";
+
+  /** Begins that gap's reason. */
+  public static final String NO_ROW = "it got no row";
+
   private static final String ASSUMED = "assumed";
   private static final String NOT_CHECKED = "not-checked";
   private static final String REQUIRED = "not-checked-but-required";
@@ -123,6 +129,11 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
         .filter(gap -> gap.what.equals(check.toString()))
         .map(Gap::why)
         .toList();
+  }
+
+  public boolean gotNoRow(String output) {
+    return notChecked.stream()
+        .anyMatch(gap -> gap.what.equals(OUTPUT + output) && gap.why.startsWith(NO_ROW));
   }
 
   private List<Gap> required() {

@@ -13,6 +13,7 @@ import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Divergence;
@@ -22,14 +23,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One trial to execute again, and the verdict that it must reproduce.
  *
  * @param saved null if no verdict of this seed was kept
+ * @param gaps what a pass leaves open, beside what its trial knows of
  */
-public record Replay(Subject subject, long seed, @Nullable Verdict saved) {
+public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<Scope.Gap> gaps) {
   private static final List<String> FILES =
       List.of(
           "verdict.json",
@@ -44,6 +47,10 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved) {
           "stretches.jsonl",
           "spec.json",
           "timeline.json");
+
+  public Replay(Subject subject, long seed, @Nullable Verdict saved) {
+    this(subject, seed, saved, List.of());
+  }
 
   /** What a replay found, and what it has to say about the comparison. */
   public record Result(Verdict verdict, String comparison, int exitCode) {
@@ -64,7 +71,8 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved) {
     Subject subject = Subject.of(loaded);
     Neighbours.Trial trial =
         saved.onThisHarness(loaded.spec(), seed -> slot.lab(subject, seed), Console::note);
-    return new Replay(Subject.of(new LoadedSpec(trial.spec(), loaded.jars())), trial.seed(), null);
+    return new Replay(
+        Subject.of(new LoadedSpec(trial.spec(), loaded.jars())), trial.seed(), null, saved.gaps());
   }
 
   /** A commit's spec and jars, which are put in the folder. */
@@ -79,7 +87,7 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved) {
   public Verdict execute(Slot slot, @Nullable Path out) throws IOException, InterruptedException {
     slot.open(subject);
     if (out == null) {
-      return slot.run(subject, seed);
+      return withGaps(slot.run(subject, seed));
     }
     for (String file : FILES) {
       Files.deleteIfExists(out.resolve(file));
@@ -89,7 +97,15 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved) {
       // The runner was stopped, or died.
       Json.MAPPER.writeValue(out.resolve("verdict.json").toFile(), verdict);
     }
-    return verdict;
+    return withGaps(verdict);
+  }
+
+  private Verdict withGaps(Verdict verdict) {
+    List<String> cells = new Scope(List.of(), gaps, null).cells();
+    return cells.isEmpty() || verdict.outcome() != Outcome.PASS
+        ? verdict
+        : verdict.withCoverage(
+            Stream.concat(verdict.coverage().stream(), cells.stream()).sorted().toList());
   }
 
   /** Whether there are saved digests to compare with. */

@@ -17,8 +17,10 @@ import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Scope;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -194,6 +196,9 @@ public record CaseFile(
     }
     List<Neighbours.Trial> near = Neighbours.of(own, finding);
     Optional<Neighbours.Trial> failing = Neighbours.firstWith(finding, near, labs);
+    if (failing.isEmpty()) {
+      requireItsRow(history.verdict().scope());
+    }
     notes.accept(
         "This case was made by harness %s, and passes with the timing of %s. "
                 .formatted(harness, Harness.version())
@@ -201,6 +206,33 @@ public record CaseFile(
                 ? "A trial near it still has its finding, and takes its place. Shrink the case to save that one."
                 : "None of %d trials near it has its finding either.".formatted(near.size())));
     return failing.orElse(own);
+  }
+
+  /** What a pass of {@link #onThisHarness} leaves open. Empty for a case of this version. */
+  public List<Scope.Gap> gaps() {
+    return harness.equals(Harness.version())
+        ? List.of()
+        : List.of(
+            new Scope.Gap(
+                "the case's own timing",
+                "only harness %s has it, so replay the case with that release too"
+                    .formatted(harness),
+                false));
+  }
+
+  /** With no such row to lose or repeat, a job that has the bug passes as one that has not. */
+  private void requireItsRow(Scope passed) {
+    String output = finding.output();
+    boolean aboutADueRow =
+        finding.kind() == FindingKind.LOST || finding.kind() == FindingKind.DUPLICATE;
+    if (aboutADueRow && output != null && passed.gotNoRow(output)) {
+      throw new BadInputException(
+          ("This case was made by harness %s, and is about a row of '%s' that is not due with the"
+                  + " timing of %s. So it cannot show whether its bug is mended, and no trial near"
+                  + " it has its finding. Replay it with the release that made it. If it passes"
+                  + " there, delete it, or shrink a failure of the old code again.")
+              .formatted(harness, output, Harness.version()));
+    }
   }
 
   /** Another harness version may draw other events from the seed, and a pass would mean nothing. */
