@@ -69,6 +69,21 @@ class GateIT {
   }
 
   @Test
+  void aBackendThatIsNamedForTheFirstTimeHasACureThatStillTestsTheUpgrade() throws Exception {
+    String named = "--set=pipeline.configuration.state.backend.type=rocksdb";
+    String deployed = "--set=pipeline.previous.configuration.state.backend.type=rocksdb";
+    Path after = new Releases(folder.resolve("named"), "2.3").spec("reshaped", true);
+    gate("backend", first, "--commit=one").expect(0);
+
+    assertThat(gate("backend", reshaped, named, UPGRADE, "--commit=two").expect(2).out())
+        .contains("Under --upgrade-from-last-passed, gate this build once");
+    assertThat(gate("backend", after, named, deployed, "--commit=two-by-hand").expect(0).out())
+        .contains("with-upgrade-from-previous");
+    assertThat(gate("backend", first, named, UPGRADE, "--commit=three", "--detach").err())
+        .contains("Upgrading from two-by-hand");
+  }
+
+  @Test
   void detachPrintsTheIdOfARunThatHasEnded() throws Exception {
     gate("retry", first, "--commit=one").expect(0);
 

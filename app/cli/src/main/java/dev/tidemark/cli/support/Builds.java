@@ -62,7 +62,9 @@ public final class Builds {
           ? new LoadedSpec(
               loaded
                   .spec()
-                  .withPipeline(pipeline.afterNone("pipeline.previous is this very build")),
+                  .withPipeline(
+                      pipeline.afterNone(
+                          "pipeline.previous is this very build (if another is deployed, name that)")),
               loaded.jars())
           : loaded;
     } catch (IOException e) {
