@@ -11,4 +11,4 @@ Found by a model, when it widened the test against real RocksDB to all of a map'
 **Test.** `MachineHazardsIT.stateThatIsEditedBehavesAsOnRealRocksDb`, which failed before the fix. Its maps have up to 300 entries.
 `KeysByBytesIT.aMapIsRocksDbsInASeedThatCopies` has the removed entry, for a job that names no backend.
 
-**Left.** Such a job's map of numbers or text keeps the heap's order in every seed, and throws if it is changed during a walk, as the heap does.
+**Left.** Such a job's map of numbers or text kept the heap's order in every seed. That is [mended too](bug-map-order-is-the-heaps.md).

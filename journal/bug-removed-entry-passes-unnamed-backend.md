@@ -10,4 +10,4 @@ Found by a model, checking [the fix for a walk over a map](bug-map-walk-sees-cha
 
 **Test.** `KeysByBytesIT.aMapIsRocksDbsInASeedThatCopies`. Without the fix its wrong job passed 17 of 17 trials. The find's job now fails in both of its seeds that copy.
 
-**Left.** A walk over such a map also saw a value that the job overwrote further on, where RocksDB's gives the old one. That is [mended too](bug-walk-sees-overwritten-value.md). The map keeps the heap's order.
+**Left.** A walk over such a map also saw a value that the job overwrote further on, where RocksDB's gives the old one. That is [mended too](bug-walk-sees-overwritten-value.md). So is [the map's order](bug-map-order-is-the-heaps.md).

@@ -18,4 +18,4 @@ This job was not run on real RocksDB; the sorted walk is held to that by `Machin
 
 **Cost.** In seeds that copy, a few small objects for each overwrite and each entry walked, and for each entry a look through the overwrites of its batch. Not timed. No format changed.
 
-**Left.** The batches are counted in the hashed order. In a map of more than 128 entries they can end at other keys than RocksDB's, so a write across such an end may be seen here and not there, or the other way round. Naming the backend gives RocksDB's order and batches.
+**Later.** The batches were counted in the hashed order, so a wrong job could still pass. [The next fix](bug-map-order-is-the-heaps.md) sorts the map after all, and `Overwrites` and its test are gone.

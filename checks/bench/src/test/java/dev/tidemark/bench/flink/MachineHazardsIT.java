@@ -139,16 +139,18 @@ class MachineHazardsIT {
                     "jobmanager.bind-host", "127.0.0.1")))
         .fromSequence(1, StateOperations.ROUNDS)
         .keyBy(any -> 0, Types.INT)
-        .map(new Rounds(kind))
+        .map(new Rounds(kind, backend.equals("hashmap")))
         .executeAndCollect(StateOperations.ROUNDS);
   }
 
   private static final class Rounds extends RichMapFunction<Long, String> {
     private static final long serialVersionUID = 1;
     private final String kind;
+    private final boolean onTheHeap;
     private transient StateOperations operations;
 
-    Rounds(String kind) {
+    Rounds(String kind, boolean onTheHeap) {
+      this.onTheHeap = onTheHeap;
       this.kind = kind;
     }
 
@@ -161,7 +163,10 @@ class MachineHazardsIT {
     public String map(Long any) throws Exception {
       try {
         return operations.next();
-      } catch (ConcurrentModificationException onTheHeap) {
+      } catch (ConcurrentModificationException e) {
+        if (!onTheHeap) {
+          throw e;
+        }
         return "changed during a walk";
       }
     }

@@ -43,7 +43,9 @@ class KeysByBytesIT {
   @CsvSource({
     "map-key, noted-map-key",
     "read-and-remove, remove-and-read",
-    "overwrite-and-get, overwrite-and-walk"
+    "overwrite-and-get, overwrite-and-walk",
+    "pair-and-get, pair-and-walk",
+    "least-key, first-key"
   })
   void aMapIsRocksDbsInASeedThatCopies(String right, String wrong) throws Exception {
     KeysTrials trials = new KeysTrials(folder, "2.3", 16);
@@ -55,5 +57,17 @@ class KeysByBytesIT {
             verdict ->
                 verdict.coverage().contains("hosting/with-copied-state")
                     == (verdict.outcome() == FAIL));
+  }
+
+  /** A comparison asks only that a job agree with itself, and a cluster has one order. */
+  @Test
+  void aComparisonAllowsEitherOrderOfAMapButNotAStaleWalk() throws Exception {
+    KeysTrials trials = new KeysTrials(folder, "2.3", 16);
+    String compare =
+        "contract={compare: fault-free, outputs: {results: {fields: {time: ignored}}}, inputs: {events:"
+            + " {key: key, time: time, fields: {amount: long 1..99}, watermarks: {disorder: 5s, idleness: 2m}}}}";
+
+    assertThat(trials.outcomes(compare, STEP + "first-key")).containsOnly(PASS);
+    assertThat(trials.outcomes(compare, STEP + "overwrite-and-walk")).contains(FAIL);
   }
 }

@@ -10,6 +10,7 @@ import dev.tidemark.flink.plan.UnusedNames;
 import dev.tidemark.flink.sketch.Sketcher;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
+import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
@@ -78,7 +79,7 @@ public final class FlinkEngineProvider implements EngineProvider {
     List<Binding> bindings =
         providers.stream().map(provider -> provider.open(spec, userCode, seed)).toList();
     Thread.currentThread().setContextClassLoader(userCode);
-    boolean copiesState = Hosting.of(seed).copiesStateUnder(spec);
+    Keeping keeping = Hosting.of(seed).keepingUnder(spec);
     Trial trial =
         new Trial(
             seed,
@@ -93,7 +94,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             Hosting.of(seed).shortcuts(),
             Ticks.of(spec, Hosting.of(seed).shortcuts()));
     return new FlinkEngine(
-        trial, () -> Versions.submit(spec, userCode, bindings, seed, copiesState), copiesState);
+        trial, () -> Versions.submit(spec, userCode, bindings, seed, keeping), keeping.copies());
   }
 
   @Override

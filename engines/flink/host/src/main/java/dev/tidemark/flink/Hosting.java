@@ -1,5 +1,6 @@
 package dev.tidemark.flink;
 
+import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Shortcuts;
@@ -25,11 +26,13 @@ record Hosting(boolean shortcuts, boolean losesStatics, boolean copiesState) {
 
   /**
    * A comparison's runs without faults never copy. Otherwise a job that is right on only one kind
-   * of backend would agree with itself on both.
+   * of backend would agree with itself on both. They share the order of maps, which no cluster
+   * changes between runs.
    */
-  boolean copiesStateUnder(Spec spec) {
-    return copiesState
-        && !spec.servesAsBaseline()
-        && !spec.assume().has(Assumption.HEAP_STATE_BACKEND);
+  Keeping keepingUnder(Spec spec) {
+    if (!copiesState || spec.assume().has(Assumption.HEAP_STATE_BACKEND)) {
+      return Keeping.OBJECTS;
+    }
+    return spec.servesAsBaseline() ? Keeping.OBJECTS_IN_BYTE_ORDER : Keeping.BYTES;
   }
 }

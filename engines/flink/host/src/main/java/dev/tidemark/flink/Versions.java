@@ -7,6 +7,7 @@ import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.KeyGroups;
 import dev.tidemark.flink.plan.Planner;
 import dev.tidemark.flink.plan.StagePlan;
+import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Role;
@@ -30,7 +31,7 @@ record Versions(List<JobPlan> plans, JobPlan own) {
 
   /** Runs the main method of each, in a process of its own. */
   static Versions submit(
-      Spec spec, ClassLoader userCode, List<Binding> bindings, long seed, boolean copiesState) {
+      Spec spec, ClassLoader userCode, List<Binding> bindings, long seed, Keeping keeping) {
     PipelineSpec pipeline = spec.pipeline();
     Blockers blockers = new Blockers();
     if (!pipeline.stages().isEmpty()) {
@@ -45,9 +46,8 @@ record Versions(List<JobPlan> plans, JobPlan own) {
       KeyGroups older = new KeyGroups(plans);
       plans.add(
           pipeline.runsPreviousRelease(consumer)
-              ? planPrevious(spec, consumer, userCode, bindings, seed, copiesState, older)
-              : Planner.plan(
-                  spec, consumer, userCode, bindings, seed, copiesState, older, blockers));
+              ? planPrevious(spec, consumer, userCode, bindings, seed, keeping, older)
+              : Planner.plan(spec, consumer, userCode, bindings, seed, keeping, older, blockers));
     }
     blockers.refuseIfAny();
     JobPlan own =
@@ -61,7 +61,7 @@ record Versions(List<JobPlan> plans, JobPlan own) {
       ClassLoader userCode,
       List<Binding> bindings,
       long seed,
-      boolean copiesState,
+      Keeping keeping,
       KeyGroups older) {
     Spec then = spec.withPipeline(spec.pipeline().submittedAs(consumer));
     ClassLoader code = Sandbox.previousRelease();
@@ -70,8 +70,7 @@ record Versions(List<JobPlan> plans, JobPlan own) {
     Sandbox.enterRelease(code);
     try {
       Blockers blockers = new Blockers();
-      JobPlan plan =
-          Planner.plan(then, consumer, code, bindings, seed, copiesState, older, blockers);
+      JobPlan plan = Planner.plan(then, consumer, code, bindings, seed, keeping, older, blockers);
       blockers.refuseIfAny();
       return plan;
     } catch (BadInputException e) {

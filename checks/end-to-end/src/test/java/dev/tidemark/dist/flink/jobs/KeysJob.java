@@ -81,6 +81,10 @@ public final class KeysJob {
           rows.keyBy(row -> row.key).map(new Removing(step.startsWith("remove")));
       case "overwrite-and-get", "overwrite-and-walk" ->
           rows.keyBy(row -> row.key).map(new Overwriting(step.endsWith("walk")));
+      case "pair-and-get", "pair-and-walk" ->
+          rows.keyBy(row -> row.key).map(new Pairing(step.endsWith("walk")));
+      case "least-key", "first-key" ->
+          rows.keyBy(row -> row.key).map(new Choosing(step.startsWith("first")));
       case "deep-copy", "shallow-when-large" -> rows.keyBy(row -> 0).map(new Counting(step));
       case "slf4j-1" -> rows.filter(row -> !LoggerFactory.getLogger("job").isTraceEnabled());
       case "slf4j-2" -> rows.filter(row -> LoggerFactory.getLogger("job").atInfo() != null);
@@ -180,6 +184,57 @@ public final class KeysJob {
           row.amount = trustsTheWalk ? entry.getValue() : held.get(entry.getKey());
         }
       }
+      return row;
+    }
+  }
+
+  /** As {@link Overwriting}, for pairs that are neighbours by their bytes and far apart by hash. */
+  private static final class Pairing extends RichMapFunction<Row, Row> {
+    private static final long serialVersionUID = 1;
+    private static final long PAIRS = 150;
+    private static final long SECOND = 256;
+    private final boolean trustsTheWalk;
+
+    Pairing(boolean trustsTheWalk) {
+      this.trustsTheWalk = trustsTheWalk;
+    }
+
+    @Override
+    public Row map(Row row) throws Exception {
+      MapState<Long, Long> held =
+          getRuntimeContext().getMapState(new MapStateDescriptor<>("held", Long.class, Long.class));
+      for (long pair = 0; pair < PAIRS; pair++) {
+        held.put(pair << Integer.SIZE, row.amount);
+        held.put(pair << Integer.SIZE | SECOND, 0L);
+      }
+      for (var entry : held.entries()) {
+        if ((entry.getKey() & SECOND) == 0) {
+          held.put(entry.getKey() | SECOND, entry.getValue());
+        } else {
+          row.amount = trustsTheWalk ? entry.getValue() : held.get(entry.getKey());
+        }
+      }
+      held.clear();
+      return row;
+    }
+  }
+
+  /** Wants the entry of the least key, which is the first by hash and the last by its bytes. */
+  private static final class Choosing extends RichMapFunction<Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final boolean trustsTheOrder;
+
+    Choosing(boolean trustsTheOrder) {
+      this.trustsTheOrder = trustsTheOrder;
+    }
+
+    @Override
+    public Row map(Row row) throws Exception {
+      MapState<Long, Long> held =
+          getRuntimeContext().getMapState(new MapStateDescriptor<>("held", Long.class, Long.class));
+      held.put(-1L, row.amount);
+      held.put(1L, 2 * row.amount);
+      row.amount = trustsTheOrder ? held.values().iterator().next() : held.get(-1L);
       return row;
     }
   }

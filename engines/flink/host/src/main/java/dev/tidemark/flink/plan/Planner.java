@@ -4,6 +4,7 @@ import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.doubt.TimeDoubt;
 import dev.tidemark.flink.internals.JobGraphs;
+import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.PipelineSpec;
@@ -81,7 +82,7 @@ public final class Planner {
       ClassLoader userCode,
       List<Binding> bindings,
       long seed,
-      boolean clusterCopiesState,
+      Keeping clusters,
       KeyGroups older,
       Blockers blockers) {
     List<String> notes = new ArrayList<>();
@@ -122,7 +123,8 @@ public final class Planner {
       notes.add("As on the job's own backend, a change to state counts once it is written back.");
     }
     Settings.adapt(
-        operators, namesCopying || (own.leavesBackendOpen() && clusterCopiesState), namesCopying);
+        operators,
+        namesCopying ? Keeping.BYTES_ALWAYS : own.leavesBackendOpen() ? clusters : Keeping.OBJECTS);
     JobGraph graph = orRejected(() -> JobGraphs.create(operators, ids), blockers);
     older.handDownTo(graph, consumer.name(), blockers);
     planner.findChains(graph, operators, userCode);

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.plan;
 
 import dev.tidemark.flink.release.Release;
+import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.TracedBackend;
 import java.time.Duration;
 import org.apache.flink.api.common.RuntimeExecutionMode;
@@ -54,8 +55,8 @@ final class Settings {
   }
 
   /** Changes the finished graph, since operators may have settings of their own. */
-  static void adapt(StreamGraph graph, boolean copiesState, boolean sortsMaps) {
-    TracedBackend backend = new TracedBackend(copiesState, sortsMaps);
+  static void adapt(StreamGraph graph, Keeping keeping) {
+    TracedBackend backend = new TracedBackend(keeping);
     graph.setStateBackend(backend);
     graph.setTimerServiceProvider(backend);
     graph.setCheckpointStorage(new JobManagerCheckpointStorage(Integer.MAX_VALUE));

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * see what is done to those afterwards.
  */
 final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
-  static final int BATCH = 128;
+  private static final int BATCH = 128;
 
   private final Supplier<Map<K, Cell<V>>> map;
   private final Consumer<K> removal;
@@ -50,7 +50,7 @@ final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
     }
     while (rest.hasNext() && batch.size() < BATCH) {
       Map.Entry<K, Cell<V>> entry = rest.next();
-      batch.add(new Read<>(entry.getKey(), entry.getValue(), entry.getValue()));
+      batch.add(new Read<>(entry.getKey(), entry.getValue()));
     }
     ended = !rest.hasNext();
   }
@@ -80,22 +80,11 @@ final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
     private final Cell<V> asRead;
     private boolean removed;
 
-    Read(K key, Cell<V> live, Cell<V> asRead) {
+    Read(K key, Cell<V> live) {
       this.key = key;
       this.live = live;
-      this.asRead = contentsOf(asRead);
-    }
-
-    /** A cell that later writes do not reach. */
-    static <V> Cell<V> contentsOf(Cell<V> cell) {
-      Cell<V> contents = new Cell<>(cell.value);
-      contents.assign(cell);
-      return contents;
-    }
-
-    /** The map's own cell. */
-    Cell<V> live() {
-      return live;
+      asRead = new Cell<>(live.value);
+      asRead.assign(live);
     }
 
     /** Through its iterator. */

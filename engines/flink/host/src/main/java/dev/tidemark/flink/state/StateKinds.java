@@ -13,21 +13,18 @@ import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.MapSerializer;
 import org.apache.flink.runtime.state.internal.InternalKvState;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Makes the kind of state that a descriptor asks for.
  *
  * @param tracer the one for this state
- * @param copies false where the job keeps its state on the heap
  */
 record StateKinds<K, N>(
     Storage<K> storage,
     TypeSerializer<K> keys,
     TypeSerializer<N> namespaces,
     Tracer tracer,
-    boolean copies,
-    boolean sortsMaps) {
+    Keeping keeping) {
 
   @SuppressWarnings({"unchecked", "rawtypes"})
   InternalKvState<K, N, ?> create(StateDescriptor descriptor) throws Exception {
@@ -37,6 +34,7 @@ record StateKinds<K, N>(
             ? new MapSerializer<>(
                 map.getKeySerializer(), new CellSerializer<>(map.getValueSerializer()))
             : values;
+    boolean copies = keeping.copies();
     String name = descriptor.getName();
     boolean expires = TtlSerializer.isTtlStateSerializer(values);
     Table table =
@@ -47,13 +45,15 @@ record StateKinds<K, N>(
     // RocksDB serializes each value as it is written, on the task's thread.
     Tracer checked =
         SerializerChecks.around(
-            tracer, descriptor, sortsMaps ? Written.AT_ONCE : Written.LATER_UNLESS_ON_ROCKSDB);
+            tracer,
+            descriptor,
+            keeping == Keeping.BYTES_ALWAYS ? Written.AT_ONCE : Written.LATER_UNLESS_ON_ROCKSDB);
     Tracer own = copies ? Copies.around(checked, descriptor) : checked;
     TracedState.Parts parts = new TracedState.Parts<>(keys, namespaces, values, table, own);
     return switch (descriptor.getType()) {
       case VALUE -> new TracedValue<>(parts, descriptor);
       case LIST -> new TracedList<>(parts);
-      case MAP -> new TracedMap<>(parts, orderOf(descriptor), copies);
+      case MAP -> new TracedMap<>(parts, keeping, orderOf(descriptor));
       case REDUCING ->
           new TracedReduction<>(parts, ((ReducingStateDescriptor) descriptor).getReduceFunction());
       case AGGREGATING ->
@@ -63,11 +63,8 @@ record StateKinds<K, N>(
     };
   }
 
-  /** Null if the map is hashed, and so is walked as on the heap. */
-  private @Nullable ByteOrder<?> orderOf(StateDescriptor<?, ?> map) {
-    TypeSerializer<?> userKeys = ((MapSerializer<?, ?>) map.getSerializer()).getKeySerializer();
-    return sortsMaps || (copies && !ByteOrder.agreesWithEquals(userKeys))
-        ? new ByteOrder<>(userKeys.duplicate())
-        : null;
+  private static ByteOrder<?> orderOf(StateDescriptor<?, ?> map) {
+    return new ByteOrder<>(
+        ((MapSerializer<?, ?>) map.getSerializer()).getKeySerializer().duplicate());
   }
 }

@@ -13,16 +13,10 @@ import org.apache.flink.streaming.api.operators.InternalTimeServiceManager;
 public final class TracedBackend implements StateBackend, TimerFactory {
   private static final long serialVersionUID = 1;
 
-  private final boolean copiesValues;
-  private final boolean sortsMaps;
+  private final Keeping keeping;
 
-  /**
-   * @param copiesValues whether the job's own backend keeps bytes, and not the job's objects
-   * @param sortsMaps whether the job names such a backend, and so may rely on the order of its maps
-   */
-  public TracedBackend(boolean copiesValues, boolean sortsMaps) {
-    this.sortsMaps = sortsMaps;
-    this.copiesValues = copiesValues;
+  public TracedBackend(Keeping keeping) {
+    this.keeping = keeping;
   }
 
   @Override
@@ -33,7 +27,7 @@ public final class TracedBackend implements StateBackend, TimerFactory {
   @Override
   public <K> CheckpointableKeyedStateBackend<K> createKeyedStateBackend(
       KeyedStateBackendParameters<K> parameters) throws Exception {
-    return new TracedKeyedBackend<>(parameters, copiesValues, sortsMaps);
+    return new TracedKeyedBackend<>(parameters, keeping);
   }
 
   @Override

@@ -57,26 +57,23 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K> {
   private final Map<String, InternalKvState<K, ?, ?>> states = new HashMap<>();
   private final Map<String, Expiries.Lifetime> lifetimesByState = new HashMap<>();
   private final List<KeySelectionListener<K>> listeners = new ArrayList<>();
-  private final boolean copies;
-  private final boolean sortsMaps;
+  private final Keeping keeping;
   private Tracer tracer;
   private @Nullable String sqlOperator;
   private Expiries.Owner owner = new Expiries.Owner(new OperatorID(0, 0), "");
   private @Nullable K key;
 
-  TracedKeyedBackend(
-      StateBackend.KeyedStateBackendParameters<K> task, boolean copiesValues, boolean sortsMaps)
+  TracedKeyedBackend(StateBackend.KeyedStateBackendParameters<K> task, Keeping keeping)
       throws Exception {
     // The parameters themselves would keep the restored checkpoint alive.
     keys = task.getKeySerializer();
     range = task.getKeyGroupRange();
     executionConfig = task.getEnv().getExecutionConfig();
     site = (StateSite) task.getEnv();
-    storage = StoredKeys.open(task, copiesValues);
+    storage = StoredKeys.open(task, keeping.copies());
     site.addLookahead(storage::prefetch);
     tracer = new Tracer(site.register());
-    copies = copiesValues;
-    this.sortsMaps = sortsMaps;
+    this.keeping = keeping;
   }
 
   /** Flink asks for the timers before any state, and only then says which operator this is. */
@@ -188,8 +185,7 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K> {
     Tracer own =
         lifetime == null ? tracer.of(name) : new ExpiredReads(tracer.of(name), site, lifetime);
     return (I)
-        new StateKinds<>(storage, getKeySerializer(), namespaces, own, copies, sortsMaps)
-            .create(descriptor);
+        new StateKinds<>(storage, getKeySerializer(), namespaces, own, keeping).create(descriptor);
   }
 
   @Override

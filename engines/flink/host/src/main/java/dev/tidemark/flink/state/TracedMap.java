@@ -13,22 +13,13 @@ import org.jspecify.annotations.Nullable;
 /** Map state. Each entry has a cell of its own. */
 final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Cell<V>>>
     implements InternalMapState<K, N, U, V> {
-  private final @Nullable ByteOrder<U> order;
-  private final boolean copies;
+  private final Keeping keeping;
+  private final ByteOrder<U> order;
 
-  /** Null unless the entries are hashed and the backend keeps bytes. */
-  private final @Nullable Overwrites<V> overwrites;
-
-  /**
-   * @param order null if the entries are hashed, as on the heap
-   * @param copies whether the backend keeps bytes
-   */
-  TracedMap(
-      Parts<K, N, Map<U, V>, Map<U, Cell<V>>> parts, @Nullable ByteOrder<U> order, boolean copies) {
+  TracedMap(Parts<K, N, Map<U, V>, Map<U, Cell<V>>> parts, Keeping keeping, ByteOrder<U> order) {
     super(parts);
+    this.keeping = keeping;
     this.order = order;
-    this.copies = copies;
-    overwrites = copies && order == null ? new Overwrites<>() : null;
   }
 
   private Map<U, Cell<V>> map() {
@@ -38,7 +29,7 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
 
   /** Flink's serializer gives a hash map at every copy and restore. */
   private Map<U, Cell<V>> entriesOf(Cell<Map<U, Cell<V>>> outer) {
-    if (order == null) {
+    if (!keeping.copies()) {
       outer.value = table.compacted(outer.value);
     } else if (!(outer.value instanceof TreeMap)) {
       Map<U, Cell<V>> sorted = new TreeMap<>(order);
@@ -49,16 +40,16 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   }
 
   private Iterator<Map.Entry<U, Cell<V>>> walk(Map<U, Cell<V>> map) {
-    if (order != null) {
-      return new SortedEntries<>(this::map, this::remove);
-    }
-    Iterator<Map.Entry<U, Cell<V>>> hashed = map.entrySet().iterator();
-    return overwrites == null ? hashed : overwrites.hiddenFrom(hashed);
+    return switch (keeping) {
+      case OBJECTS -> map.entrySet().iterator();
+      case OBJECTS_IN_BYTE_ORDER -> new LiveEntries<>(map, order);
+      case BYTES, BYTES_ALWAYS -> new SortedEntries<>(this::map, this::remove);
+    };
   }
 
   /** A backend that keeps bytes shares no key with the job. */
   private U apart(U key) {
-    return order == null ? key : order.copy(key);
+    return keeping.copies() ? order.copy(key) : key;
   }
 
   @Override
@@ -75,8 +66,6 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     if (cell == null) {
       cell = new Cell<>(value);
       map.put(apart(key), cell);
-    } else if (overwrites != null) {
-      overwrites.note(cell);
     }
     cell.value = value;
     tracer.written(cell);
@@ -109,7 +98,7 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   @Override
   public Iterable<U> keys() {
     Map<U, Cell<V>> map = map();
-    return order == null
+    return keeping == Keeping.OBJECTS
         ? map.keySet()
         : () -> new View<>(walk(map), entry -> apart(entry.getKey()));
   }
@@ -123,7 +112,7 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   @Override
   public Iterable<Map.Entry<U, V>> entries() {
     Map<U, Cell<V>> map = map();
-    return () -> new Entries(walk(map));
+    return () -> new View<>(walk(map), this::shown);
   }
 
   @Override
@@ -148,59 +137,19 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     }
   }
 
-  private final class Entries implements Iterator<Map.Entry<U, V>> {
-    private final Iterator<Map.Entry<U, Cell<V>>> source;
-    private @Nullable HeapEntry last;
-
-    Entries(Iterator<Map.Entry<U, Cell<V>>> source) {
-      this.source = source;
-    }
-
-    @Override
-    public boolean hasNext() {
-      return source.hasNext();
-    }
-
-    @Override
-    public Map.Entry<U, V> next() {
-      Map.Entry<U, Cell<V>> entry = source.next();
-      if (order != null && entry instanceof SortedEntries.Read<U, V> read) {
-        return new SortedEntry(read);
-      }
-      last = new HeapEntry(entry);
-      return last;
-    }
-
-    @Override
-    public void remove() {
-      source.remove();
-      if (last != null) {
-        last.hasNoValue = copies;
-      }
-    }
+  private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry) {
+    return entry instanceof SortedEntries.Read<U, V> read
+        ? new SortedEntry(read)
+        : new HeapEntry(entry.getKey(), entry.getValue());
   }
 
   private final class HeapEntry implements Map.Entry<U, V> {
     private final U key;
     private final Cell<V> cell;
 
-    /** In a seed that copies, the entry as its walk read it, or as it was last set. */
-    private SortedEntries.@Nullable Read<U, V> read;
-
-    /** In a seed that copies, it keeps the copy that it has made or been given. */
-    private @Nullable V copy;
-
-    /** As on RocksDB, once its iterator has removed it. */
-    private boolean hasNoValue;
-
-    HeapEntry(Map.Entry<U, Cell<V>> entry) {
-      key = entry.getKey();
-      read = entry instanceof SortedEntries.Read<U, V> earlier ? earlier : null;
-      cell = read == null ? entry.getValue() : read.live();
-    }
-
-    private Cell<V> seen() {
-      return read == null ? cell : read.getValue();
+    HeapEntry(U key, Cell<V> cell) {
+      this.key = key;
+      this.cell = cell;
     }
 
     @Override
@@ -209,30 +158,16 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     }
 
     @Override
-    public @Nullable V getValue() {
-      if (hasNoValue) {
-        return null;
-      }
-      return copy == null ? shown(tracer.scanned(seen())) : copy;
+    public V getValue() {
+      return tracer.scanned(cell);
     }
 
     @Override
     public V setValue(V value) {
-      V before = copy == null ? seen().value : copy;
-      if (overwrites != null) {
-        overwrites.note(cell);
-      }
+      V before = cell.value;
       cell.value = value;
       tracer.written(cell);
-      read = read == null ? null : new SortedEntries.Read<>(key, cell, cell);
-      shown(value);
       return before;
-    }
-
-    @SuppressWarnings("ReferenceEquality")
-    private V shown(V value) {
-      copy = value == cell.value ? null : value;
-      return value;
     }
   }
 
