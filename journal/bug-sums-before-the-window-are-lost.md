@@ -6,13 +6,18 @@ Status: fixed in 0.6.0.
 
 **Cause.** The host takes a timer's row for the record that last wrote the state. So the others seemed never to arrive, and nothing raised a doubt.
 
-**Fix.** A job that loses events has the totals of the rest, and one that adds them up has not. So if events never arrived *and* a total is wrong, the trial begins again, and follows by their values the keyed functions that left a record without a row. If one emits changed
-rows for only some records, the trial is inconclusive, and names it and the cure. The same function with the mistake of keeping only the first record still fails.
+**What failed first.** The first fix made such a job inconclusive, and said that it could not pass, since its events never meet the window's watermark. But they do, when their sum does. SQL's two-phase window was already judged so.
 
-**Why it cannot pass.** These contracts judge each event by the watermark that it met at the window, and such events never get there. A `query` judges that job.
+**Fix.** A job that loses events has the totals of the rest, and one that adds them up has not. So if events never arrived *and* a total is wrong, or lineage was lost, and a keyed function has emitted from a timer, the trial begins again.
+A value in that function's state now stands for all the records that changed it, and a row for the value that was read for it. All of them arrive at the window with that row. The oracle is unchanged.
 
-**What lost.** Doubting every function that changes records and drops some: a parser that drops what it should not would no longer fail.
+A pass needs no trust in that reading: each event arrived once, took its route, and is in a right total. A failure stands only if nothing was guessed, and no record seems left out of a wrong total. Otherwise the function is followed by values, as before.
 
-**Test.** `UpdatesAndZombiesIT.eventsThatAreAddedUpBeforeTheWindowAreNotLost`. It was not run without the fix; the twelve trials were.
+A sum that is sent again brings only its new records. My first attempt sent them all, and then a window that takes the newest sum looked like one that counts it twice. Now the totals tell.
 
-**Cost.** A keyed function before a stage that changes records, loses some and also gets values wrong is now inconclusive, where it failed.
+**Test.** `SumsBeforeTheWindowIT`, with late events and faults under both contracts. Seven right ways to keep the sums pass, and five mistakes fail. `UpdatesAndZombiesIT` has the first job.
+
+**What no trial can decide.** A function that adds up in a plain field or operator state, or keeps several sums in one value, does not show which events a row holds. These contracts give each event its route by the watermark that it met,
+so two jobs with the same rows can be one right and one wrong. That job is inconclusive, names the function, and is sent to a `query`, under which nothing is late.
+
+**Cost.** Such a job's trial is executed twice, and keeps 16 bytes for each record that is added. A keyed function that holds records out of sight and has a timer costs one execution more than it did.

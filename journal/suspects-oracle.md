@@ -12,7 +12,7 @@ A model tried each suspicion that earlier rounds had left about the oracle. Runs
 | The lineage count overflows in deep roll-ups | Four sliding windows on each other, each of 20 slides, so that totals hold over 2²⁴ events. 2 trials | Passed, after the first pass's change |
 | `compare` fails a right job whose rows depend on a rare order | `coincidence` at a rarity of 30, 100 trials | None failed, and 8 were inconclusive. It is sampling, as the manual says |
 | A generator that is random after its first 256 events gets the job blamed | Such a generator, 6 trials | Showed. [Mended](bug-generator-turns-random-later.md) |
-| A right function that adds up before a window is `lost` | Such a job, 12 trials under each of `window` and `stages` | Showed. [Now inconclusive](bug-sums-before-the-window-are-lost.md), with the cure |
+| A right function that adds up before a window is `lost` | Such a job, 12 trials under each of `window` and `stages` | Showed. [Mended](bug-sums-before-the-window-are-lost.md) |
 | Calcite differs from Flink in further ways | 71 expressions and queries through both | Showed. [Mended](bug-query-types-differ-from-flink.md) |
 | Narrow races end inconclusive under `compare` | The reference with `no-alignment`, 40 trials of 20,000 events | The run failed: 3 trials failed, and 5 were inconclusive. One trial cannot tell a race from a rare order |
 | A wrong upsert under `model` is inconclusive once an event was late | An unfenced sink with two zombies, 60 trials | Showed. Failures went from 5 to 9, and inconclusive trials from 5 to 1. Without zombies 150 of 150 pass |

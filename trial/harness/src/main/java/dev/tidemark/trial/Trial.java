@@ -13,6 +13,7 @@ import dev.tidemark.sim.Throwables;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.sim.spi.FollowsSums;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.trace.Trace;
@@ -75,6 +76,9 @@ final class Trial {
   private final Judges judges;
   private final Hindsight hindsight;
   private final Set<String> retraced;
+  private final Set<String> addedUp;
+  private Set<String> toAddUp = Set.of();
+  private boolean sumsMislead;
   private @Nullable Hindsight gained;
   private Set<String> toRetrace = Set.of();
   private @Nullable Parts parts;
@@ -87,7 +91,7 @@ final class Trial {
   private @Nullable String wholeTrace;
 
   Trial(Spec spec, long seed, Progress progress, Recording recording, Judges judges) {
-    this(spec, seed, progress, recording, judges, Hindsight.NONE, Set.of());
+    this(spec, seed, progress, recording, judges, Hindsight.NONE, Set.of(), Set.of());
   }
 
   private Trial(
@@ -97,7 +101,9 @@ final class Trial {
       Recording recording,
       Judges judges,
       Hindsight hindsight,
-      Set<String> retraced) {
+      Set<String> retraced,
+      Set<String> addedUp) {
+    this.addedUp = addedUp;
     this.retraced = retraced;
     this.hindsight = hindsight;
     this.judges = judges;
@@ -109,19 +115,30 @@ final class Trial {
 
   /**
    * A second execution is the same as the first, so the first's recording is that of both. One that
-   * retraces gives records other lineages, so it takes the first's place.
+   * adds up or retraces gives records other lineages, so it takes the first's place.
    */
   Verdict run(Sandbox sandbox, Function<ClassLoader, Scenario> scenarios, EngineProvider engines) {
     Verdict first = execute(sandbox, scenarios, engines);
+    if (!toAddUp.isEmpty()) {
+      recording.forget();
+      Trial sums =
+          new Trial(spec, seed, progress, recording, judges, Hindsight.NONE, Set.of(), toAddUp);
+      progress.failure = null;
+      Verdict withSums = sums.run(sandbox, scenarios, engines);
+      if (!sums.sumsMislead) {
+        return withSums;
+      }
+    }
     if (!toRetrace.isEmpty()) {
       recording.forget();
-      return new Trial(spec, seed, progress, recording, judges, Hindsight.NONE, toRetrace)
+      return new Trial(spec, seed, progress, recording, judges, Hindsight.NONE, toRetrace, Set.of())
           .run(sandbox, scenarios, engines);
     }
     if (gained == null) {
       return first;
     }
-    Trial again = new Trial(spec, seed, progress, Recording.NOTHING, judges, gained, retraced);
+    Trial again =
+        new Trial(spec, seed, progress, Recording.NOTHING, judges, gained, retraced, addedUp);
     Verdict second = again.execute(sandbox, scenarios, engines);
     if (wholeTrace == null || again.wholeTrace == null || wholeTrace.equals(again.wholeTrace)) {
       return second;
@@ -193,12 +210,16 @@ final class Trial {
             first -> {
               // After a refusal or a machine's failure, nothing counts against the pipeline.
               if (undisturbed.getAsBoolean()
+                  && addedUp.isEmpty()
                   && Withdrawal.stands(first, engine.lineageGap(false), hindsight)) {
                 progress.failure = verdict(List.of(first), false, UNFINISHED);
               }
             });
     if (!retraced.isEmpty()) {
       engine.retrace(retraced);
+    }
+    if (engine instanceof FollowsSums sums) {
+      sums.addUp(addedUp);
     }
     recording.began(scenario);
     Judge oracle = judges.of(scenario, findings, scratch, withFirings(engine));
@@ -292,8 +313,18 @@ final class Trial {
 
   /** Returns the findings that stand, and notes whether a second execution would say more. */
   private List<Finding> review(Findings findings, @Nullable LineageGap gap) {
-    toRetrace = Withdrawal.toRetrace(findings, gap, parts().engine.mayAddUp(), retraced);
-    gained = Withdrawal.forSecondExecution(findings, gap);
+    Engine engine = parts().engine;
+    if (addedUp.isEmpty()) {
+      toRetrace = Withdrawal.toRetrace(findings, gap, engine.mayAddUp(), retraced);
+      if (!toRetrace.isEmpty() && retraced.isEmpty() && engine instanceof FollowsSums sums) {
+        toAddUp = sums.mayFlushSums();
+      }
+    } else if (engine instanceof FollowsSums sums) {
+      sumsMislead =
+          !findings.list().isEmpty()
+              && !Withdrawal.standWithSums(findings.list(), gap, sums.sumsSeen());
+    }
+    gained = sumsMislead ? null : Withdrawal.forSecondExecution(findings, gap);
     if (findings.list().stream()
         .limit(1)
         .noneMatch(first -> Withdrawal.stands(first, gap, hindsight))) {

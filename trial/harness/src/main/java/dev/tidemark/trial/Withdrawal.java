@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.sim.spi.LineageGap;
+import dev.tidemark.sim.spi.SumsSeen;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Symptom;
@@ -63,11 +64,27 @@ final class Withdrawal {
    * A job that loses events has the totals of the others. One that adds them up beforehand has not.
    */
   private static boolean rowsMayHoldLostEvents(List<Finding> findings) {
-    return findings.stream().anyMatch(finding -> finding.kind() == FindingKind.WRONG_TOTAL)
-        && findings.stream()
-            .map(Finding::symptom)
-            .anyMatch(
-                symptom -> symptom == Symptom.NEVER_ARRIVED || symptom == Symptom.IN_NO_LINEAGE);
+    return anyWrongTotal(findings) && anyNeverArrived(findings);
+  }
+
+  /**
+   * Whether the findings of a trial that took some functions to add records up can be believed. A
+   * record that seems left out of a wrong total may have been added out of sight.
+   */
+  static boolean standWithSums(List<Finding> findings, @Nullable LineageGap gap, SumsSeen sums) {
+    return (gap == null || !gap.atArrivals())
+        && sums.reachedWindow()
+        && !(anyWrongTotal(findings) && (sums.leftOut() || anyNeverArrived(findings)));
+  }
+
+  private static boolean anyWrongTotal(List<Finding> findings) {
+    return findings.stream().anyMatch(finding -> finding.kind() == FindingKind.WRONG_TOTAL);
+  }
+
+  private static boolean anyNeverArrived(List<Finding> findings) {
+    return findings.stream()
+        .map(Finding::symptom)
+        .anyMatch(symptom -> symptom == Symptom.NEVER_ARRIVED || symptom == Symptom.IN_NO_LINEAGE);
   }
 
   static String reason(LineageGap gap) {

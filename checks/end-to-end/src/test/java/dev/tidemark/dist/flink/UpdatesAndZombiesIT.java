@@ -79,8 +79,8 @@ class UpdatesAndZombiesIT {
 
   @ParameterizedTest
   @CsvSource({
-    "window, adds, INCONCLUSIVE",
-    "stages, adds, INCONCLUSIVE",
+    "window, adds, PASS",
+    "stages, adds, PASS",
     "window, drops, FAIL",
     "stages, drops, FAIL"
   })

@@ -11,11 +11,13 @@ import dev.tidemark.flink.task.Trial;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.FollowsSums;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.spi.RecoverySettings;
 import dev.tidemark.sim.spi.SimTask;
 import dev.tidemark.sim.spi.StartingTime;
+import dev.tidemark.sim.spi.SumsSeen;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.taps.JobTimers;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * One trial of a Flink job: a plan for each consumer version. As on a cluster, all tasks run one
  * version at a time, and an upgrade or a rollback is a restart from a savepoint or a checkpoint.
  */
-final class FlinkEngine implements Engine {
+final class FlinkEngine implements Engine, FollowsSums {
   private static final String COPIED_STATE_CELL = "hosting/with-copied-state";
 
   private final Trial trial;
@@ -138,6 +140,21 @@ final class FlinkEngine implements Engine {
   @Override
   public Set<String> mayAddUp() {
     return trial.doubts().mayAddUp();
+  }
+
+  @Override
+  public Set<String> mayFlushSums() {
+    return trial.doubts().mayFlushSums();
+  }
+
+  @Override
+  public void addUp(Set<String> operators) {
+    trial.doubts().sums().follow(operators);
+  }
+
+  @Override
+  public SumsSeen sumsSeen() {
+    return trial.doubts().sums().seen();
   }
 
   @Override

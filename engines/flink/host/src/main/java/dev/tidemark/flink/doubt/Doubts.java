@@ -37,11 +37,13 @@ public final class Doubts {
 
   private final Set<TracedOperator> beforeStage = new HashSet<>();
   private final Set<TracedOperator> stateful = new HashSet<>();
+  private final Set<TracedOperator> flushing = new HashSet<>();
 
   /** The first thing that each operator did which left a row's lineage unknown. */
   private final Map<TracedOperator, String> firstByOperator = new LinkedHashMap<>();
 
   private final Partials partials = new Partials();
+  private final Sums sums = new Sums();
   private final Retracing retracing = new Retracing();
   private boolean rowsHeld;
   private @Nullable Set<Long> firings;
@@ -52,6 +54,10 @@ public final class Doubts {
 
   public Partials partials() {
     return partials;
+  }
+
+  public Sums sums() {
+    return sums;
   }
 
   public Retracing retracing() {
@@ -93,6 +99,19 @@ public final class Doubts {
                 talliesByOperator.getOrDefault(operator, List.of()).stream()
                     .anyMatch(tally -> tally.skipped(Tally.MAIN)))
         .map(TracedOperator::id)
+        .collect(Collectors.toSet());
+  }
+
+  /** Says that an operator has emitted a row with no record in hand. */
+  public void flushes(TracedOperator operator) {
+    flushing.add(operator);
+  }
+
+  /** As {@link dev.tidemark.sim.spi.FollowsSums#mayFlushSums}. */
+  public Set<String> mayFlushSums() {
+    return flushing.stream()
+        .map(TracedOperator::id)
+        .filter(mayAddUp()::contains)
         .collect(Collectors.toSet());
   }
 

@@ -47,6 +47,7 @@ final class RecordTracer extends Tracer {
   /** Made once the record is stored, which most are not. */
   private @Nullable Mark inHand;
 
+  private boolean hasFlushed;
   private boolean inTimer;
   private long reachedEventTime;
   private long lastRow;
@@ -201,6 +202,10 @@ final class RecordTracer extends Tracer {
     }
     if (!output.isEmpty()) {
       return inTimer ? lineageOfSideRow(row) : input;
+    }
+    if (!hasFlushed) {
+      hasFlushed = true;
+      register.doubts().flushes(operator);
     }
     List<Held> candidates = due.isEmpty() && lastRow == 0 ? dueScalars : due;
     int next = next(candidates, row);

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.lineage;
 
 import dev.tidemark.flink.chain.ForwardingOutput;
+import dev.tidemark.flink.doubt.Sums;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.KeyedInternals;
 import dev.tidemark.taps.StageTap;
@@ -74,7 +75,13 @@ public final class StageProbe {
         register.set(
             madeUp(key, register.timestamp()), register.timestamp(), register.fromPartner());
       }
-      tap.stepped(stage, step, register.lineage(), register.timestamp(), key, null);
+      if (Sums.isName(register.lineage())) {
+        for (long added : register.doubts().sums().recordsOf(register.lineage())) {
+          tap.stepped(stage, step, added, register.timestamp(), key, null);
+        }
+      } else {
+        tap.stepped(stage, step, register.lineage(), register.timestamp(), key, null);
+      }
       return selected;
     };
   }

@@ -38,6 +38,9 @@ public enum Tracing {
   public Tracer newTracer(Register register, TracedOperator operator) {
     if (this == RECORDS_BEFORE_STAGE) {
       register.doubts().liesBeforeStage(operator);
+      if (register.doubts().sums().follows(operator)) {
+        return new SumTracer(register, operator);
+      }
     }
     return switch (this) {
       case NONE, PARTIALS, UNKEYED, UNKEYED_BEFORE_STAGE -> new Tracer(register);

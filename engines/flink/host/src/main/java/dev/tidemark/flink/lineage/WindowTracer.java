@@ -1,5 +1,6 @@
 package dev.tidemark.flink.lineage;
 
+import dev.tidemark.flink.doubt.Sums;
 import dev.tidemark.flink.doubt.Tally;
 import dev.tidemark.flink.doubt.TracedOperator;
 import org.apache.flink.metrics.Counter;
@@ -30,6 +31,9 @@ class WindowTracer extends Tracer {
   @Override
   public void beginRecord(Object key) {
     super.beginRecord(key);
+    if (Sums.isName(input)) {
+      input = register.doubts().sums().atWindow(input);
+    }
     row = input;
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.network;
 
+import dev.tidemark.flink.doubt.Sums;
 import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.EngineTap;
@@ -66,7 +67,12 @@ final class ParcelReader implements RecordDeserializer<DeserializationDelegate<S
     int at = position++;
     StreamElement element = parcel.elements[at];
     if (element instanceof StreamRecord<?> record) {
-      tap.arriving(parcel.lineages, at, at + 1);
+      if (Sums.isName(parcel.lineages[at])) {
+        long[] added = register.doubts().sums().recordsOf(parcel.lineages[at]);
+        tap.arriving(added, 0, added.length);
+      } else {
+        tap.arriving(parcel.lineages, at, at + 1);
+      }
       register.set(parcel.lineages[at], record.getTimestamp(), partners);
     } else {
       register.clear();

@@ -7,6 +7,11 @@ import org.jspecify.annotations.Nullable;
 public final class Likeness {
   private Likeness() {}
 
+  /** The same for two records if their plain values are. */
+  public static long digest(@Nullable Object record) {
+    return RecordValues.of(record, 0).whole();
+  }
+
   /** The place of the one that shares most. Of equal records the first; -1 if unequal ones tie. */
   public static int closest(List<? extends @Nullable Object> records, @Nullable Object row) {
     RecordValues made = RecordValues.of(row, 0);

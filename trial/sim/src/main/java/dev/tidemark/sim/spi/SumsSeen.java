@@ -1,0 +1,9 @@
+package dev.tidemark.sim.spi;
+
+/**
+ * What the functions did that an engine took to {@linkplain FollowsSums#addUp add records up}.
+ *
+ * @param reachedWindow whether a sum went into a window whose lineage is followed
+ * @param leftOut whether a record was neither added to state nor passed on
+ */
+public record SumsSeen(boolean reachedWindow, boolean leftOut) {}
