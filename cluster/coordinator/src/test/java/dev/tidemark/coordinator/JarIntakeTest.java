@@ -9,7 +9,9 @@ import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.jar.ChunkStore;
 import dev.tidemark.protocol.jar.Digests;
+import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -249,6 +251,31 @@ class JarIntakeTest {
       assertThatThrownBy(() -> cache.fill(path.toAbsolutePath(), wanted.getName()))
           .isInstanceOf(IOException.class);
       assertThat(cache.fetchSparse(commit).get(0)).exists().isNotEqualTo(path);
+    }
+  }
+
+  @Test
+  void aWipedWorkerWritesItsJarAgainUnderALeaderThatHasNotIndexedIt() throws IOException {
+    Commit commit = client.commit(submit("wiped", Map.of("Job.class", "wiped")).commitId());
+    Path data = folder.resolve("wiped");
+    try (JarCache cache = JarCache.forWorker(data, cluster.client(ClusterSetup.WORKER), "w", 0)) {
+      Path path = cache.fetchSparse(commit).get(0).toAbsolutePath();
+      List<String> parts = new ChunkStore(data.resolve("chunks"), false).digests();
+      assertThat(parts).isNotEmpty().doesNotContainAnyElementsOf(Jar.digests(commit.jars()));
+      String id = cluster.leader();
+      cluster.stop(id);
+      for (String part : parts) {
+        // As the sweep does with the copies that a submitter uploads.
+        Files.deleteIfExists(cluster.data(id).resolve("chunks").resolve(part));
+      }
+      cluster.start(id);
+      Folders.delete(data);
+
+      cache.mend(path);
+
+      try (ZipFile mended = new ZipFile(path.toFile())) {
+        assertThat(mended.getEntry("Job.class")).isNotNull();
+      }
     }
   }
 

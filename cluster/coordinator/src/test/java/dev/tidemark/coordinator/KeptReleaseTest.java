@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.jar.ReleaseArchive;
 import dev.tidemark.protocol.jar.ReleaseContents;
 import dev.tidemark.protocol.message.KeptHarness;
@@ -17,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -80,6 +82,28 @@ class KeptReleaseTest {
         kept.add(admin.harness("0.4.0+37"));
       }
       assertThat(kept.get(1)).isNotEqualTo(kept.get(0)).isEqualTo(kept.get(2));
+    }
+  }
+
+  @Test
+  void damageToAWorkersCacheDoesNotReachTheReleaseThatItUnpacks() throws Exception {
+    Path home = release("whole", "a.jar");
+    Path cached = folder.resolve("cache");
+    try (TestCluster cluster = new TestCluster(folder.resolve("cluster"), 1).startAll()) {
+      ClusterClient admin = cluster.client(ClusterSetup.ADMIN);
+      admin.administration().keepHarness("1", ReleaseArchive.pack(home, folder.resolve("packed")));
+      JarCache cache = cluster.own(JarCache.forClient(cached, admin));
+      cache.unpack(admin.harness("1"), folder.resolve("first"));
+      try (Stream<Path> files = Files.walk(cached)) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          StoredRun.flip(file, 4 * Files.size(file));
+        }
+      }
+
+      cache.unpack(admin.harness("1"), folder.resolve("second"));
+
+      assertThat(folder.resolve("second/lib/a.jar"))
+          .hasSameBinaryContentAs(home.resolve("lib/a.jar"));
     }
   }
 

@@ -49,6 +49,7 @@ public final class JarCache implements AutoCloseable {
     final Jar jar;
     int holders;
     volatile Path path;
+    volatile String lastCommit = "";
 
     /** Null until the file may be read. */
     volatile @Nullable SparseJar file;
@@ -112,7 +113,7 @@ public final class JarCache implements AutoCloseable {
         commit.jars(),
         jars -> {
           try {
-            makeSparse(jars, client.index(commit.id()));
+            makeSparse(jars, commit.id());
           } catch (ApiException e) {
             // A leader of 0.4.0 has no indexes, and a new leader not yet the parts of the last
             // one's.
@@ -166,12 +167,16 @@ public final class JarCache implements AutoCloseable {
 
   /** Puts a kept release in a folder of the caller's, and returns its launcher. */
   public Path unpack(KeptHarness harness, Path folder) throws IOException {
-    List<Jar> archive = List.of(harness.archive());
-    Path file = hold(archive, this::makeWhole).get(0);
+    fetcher.fetch(Jar.digests(List.of(harness.archive())));
+    // Never kept: an older release does not check its jars, and chunks are checked on every read.
+    Path file = Files.createDirectories(jarFolder).resolve(filesMade.incrementAndGet() + ".zip");
     try {
+      SparseJar.whole(harness.archive(), fetcher::read, file);
       return ReleaseArchive.unpack(file, folder);
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
     } finally {
-      release(archive);
+      Files.deleteIfExists(file);
     }
   }
 
@@ -196,17 +201,34 @@ public final class JarCache implements AutoCloseable {
     }
   }
 
-  private void makeSparse(List<Assembled> jars, CommitIndex index) throws IOException {
+  private void makeSparse(List<Assembled> jars, String commit) throws IOException {
+    CommitIndex index = client.index(commit);
     fetcher.fetch(
         index.jars().stream().flatMap(listing -> listing.parts().stream()).distinct().toList());
     for (int i = 0; i < jars.size(); i++) {
       Assembled each = jars.get(i);
       synchronized (each) {
+        each.lastCommit = commit;
         if (each.file == null || !Files.exists(each.path)) {
           each.whole = false;
-          each.file = SparseJar.create(each.jar, index.jars().get(i), fetcher::read, place(each));
+          each.file =
+              SparseJar.create(
+                  each.jar, index.jars().get(i), sha256 -> read(each, sha256), place(each));
         }
       }
+    }
+  }
+
+  /** A leader serves the parts of an index only for a while after it was asked for that index. */
+  private byte[] read(Assembled sparse, String sha256) {
+    try {
+      return fetcher.read(sha256);
+    } catch (ApiException e) {
+      if (e.code() != ApiError.Code.NOT_FOUND) {
+        throw e;
+      }
+      client.index(sparse.lastCommit);
+      return fetcher.read(sha256);
     }
   }
 
