@@ -32,6 +32,9 @@ final class DataFolder {
   /** Says what a node found damaged. A start reads too little to find that again. */
   private static final String DAMAGED = "damaged";
 
+  /** The folder may be a volume of its own. */
+  private static final List<String> NOT_DATA = List.of(LOCK, "lost+found");
+
   private static final String SCRATCH = ".scratch";
   private static final List<String> RESTORED = List.of("log", "chunks", SCRATCH);
 
@@ -123,7 +126,8 @@ final class DataFolder {
     SubmissionRules.require(
         !Files.exists(data)
             || Files.exists(data.resolve(RESTORING))
-            || Folders.list(data).stream().allMatch(data.resolve(LOCK)::equals),
+            || Folders.list(data).stream()
+                .allMatch(file -> NOT_DATA.contains(String.valueOf(file.getFileName()))),
         data + " is not empty; a backup is restored to a new cluster");
   }
 

@@ -280,6 +280,15 @@ class JarIntakeTest {
   }
 
   @Test
+  void aSpecThatAnotherReleaseWroteOtherwiseIsNotBlamed() throws IOException {
+    submit("upgraded", Map.of("Job.class", "code"));
+    List<Path> jars = List.of(folder.resolve("job.jar"));
+
+    assertThatThrownBy(() -> client.submit("risk", "upgraded", "newer", "{\"a\": 1}", jars, ONE))
+        .hasMessageContaining("first submitted with harness " + TestCluster.HARNESS);
+  }
+
+  @Test
   void aTruncatedFileIsCalledThat() throws IOException {
     Path jar = Stubs.jar(folder.resolve("job.jar"), builtOn("Monday"));
     byte[] bytes = Files.readAllBytes(jar);

@@ -112,6 +112,17 @@ class RestoreTest {
   }
 
   @Test
+  void aFreshVolumeCountsAsEmpty() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      Files.createDirectories(cluster.data(cluster.members.get(0).id()).resolve("lost+found"));
+
+      restore(backup, cluster);
+
+      stored.assertWhole(cluster.startAll().client());
+    }
+  }
+
+  @Test
   void aClusterThatWasMadeForARestoreDoesNotServeWithoutIt() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1)) {
       String id = cluster.members.get(0).id();

@@ -119,6 +119,11 @@ final class SubmitRule {
     if (!book.content().equals(content)) {
       Commit first = requireNonNull(change.get(Key.commit(commit), Commit.class));
       String what = first.spec().equals(submission.spec()) ? "other jars" : "another spec";
+      if (!first.spec().equals(submission.spec()) && !book.harness().equals(submission.harness())) {
+        what =
+            "harness %s, which may write the same spec otherwise; only that release's command can add to it"
+                .formatted(book.harness());
+      }
       throw refusal(ApiError.Code.CONFLICT, "was first submitted with " + what);
     }
     return book;
