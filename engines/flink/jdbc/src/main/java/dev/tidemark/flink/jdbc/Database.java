@@ -43,7 +43,9 @@ final class Database {
 
   TableRows rows = new TableRows(Map.of());
 
-  /** Is given the output of each execution that inserts nothing, even one that fails. */
+  /**
+   * Is given the output of each execution that does not insert all its rows, even one that fails.
+   */
   Consumer<String> onNoRowAdded = output -> {};
 
   private final SqlEngine engine;
@@ -82,31 +84,42 @@ final class Database {
         throw new SQLException("The current transaction is aborted", "25P02");
       }
     }
-    List<SqlEngine.Effect> effects = run(host, transaction, sql, batch);
+    List<List<SqlEngine.Effect>> effects = run(host, transaction, sql, batch);
     BackingStore.RecordWriter writer =
         transaction == null
             ? host.localStore().unguarded()
             : host.localStore().begin(transaction.name);
     for (int i = 0; i < batch.size(); i++) {
-      SqlEngine.Effect effect = effects.get(i);
-      if (effect.changes().isEmpty() && effect.proposed().isEmpty()) {
-        Stream.concat(open.stream(), prepared.values().stream())
-            .filter(other -> other != transaction && !other.changes.isEmpty())
-            .forEach(other -> other.mayHaveHiddenRows = true);
-      }
-      if (transaction != null) {
-        keep(effect, transaction);
-      }
-      for (SqlEngine.Change change : effect.changes()) {
-        if (rows.isDeclined(change, effect, host)) {
-          continue;
-        }
-        byte[] row = change.table().json(change.after());
-        writer.write(
-            change.table().output, row, row.length, batch.get(i).lineage, rows.changed(change));
+      for (SqlEngine.Effect effect : effects.get(i)) {
+        apply(effect, batch.get(i).lineage, host, transaction, writer);
       }
     }
-    return effects.stream().mapToInt(effect -> count(sql, effect)).toArray();
+    return effects.stream()
+        .mapToInt(parts -> parts.stream().mapToInt(effect -> count(sql, effect)).sum())
+        .toArray();
+  }
+
+  private void apply(
+      SqlEngine.Effect effect,
+      long lineage,
+      TaskHost host,
+      @Nullable Transaction transaction,
+      BackingStore.RecordWriter writer) {
+    if (effect.changes().isEmpty() && effect.proposed().isEmpty()) {
+      Stream.concat(open.stream(), prepared.values().stream())
+          .filter(other -> other != transaction && !other.changes.isEmpty())
+          .forEach(other -> other.mayHaveHiddenRows = true);
+    }
+    if (transaction != null) {
+      keep(effect, transaction);
+    }
+    for (SqlEngine.Change change : effect.changes()) {
+      if (rows.isDeclined(change, effect, host)) {
+        continue;
+      }
+      byte[] row = change.table().json(change.after());
+      writer.write(change.table().output, row, row.length, lineage, rows.changed(change));
+    }
   }
 
   private int count(String sql, SqlEngine.Effect effect) {
@@ -115,7 +128,7 @@ final class Database {
         : effect.changes().size();
   }
 
-  private List<SqlEngine.Effect> run(
+  private List<List<SqlEngine.Effect>> run(
       TaskHost host, @Nullable Transaction transaction, String sql, List<Row> batch)
       throws SQLException {
     try {
@@ -124,7 +137,7 @@ final class Database {
           batch.stream().map(Row::parameters).toList(),
           effect -> {
             requireUnlocked(effect, transaction, host);
-            if (effect.changes().stream().allMatch(change -> change.before() != null)) {
+            if (!effect.addedAll()) {
               onNoRowAdded.accept(effect.table().output);
             }
           });

@@ -1,8 +1,5 @@
 package dev.tidemark.flink.jdbc;
 
-import java.math.BigDecimal;
-import java.nio.ByteBuffer;
-import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,7 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Who holds each value of each unique key. Most keys with a null in them meet no other. */
+/** Who holds each value of each unique key. */
 final class Locks {
   private record Lock(Table table, Set<String> columns, List<@Nullable Object> values) {}
 
@@ -44,23 +41,11 @@ final class Locks {
   private static List<Lock> on(Table table, @Nullable Object[] row) {
     List<Lock> locks = new ArrayList<>();
     for (Set<String> key : table.uniqueKeys()) {
-      List<@Nullable Object> values = table.valuesOf(key, row);
-      if (!values.contains(null) || table.hasEqualNulls(key)) {
-        values.replaceAll(Locks::comparable);
+      List<@Nullable Object> values = table.keyOf(key, row);
+      if (values != null) {
         locks.add(new Lock(table, key, values));
       }
     }
     return locks;
-  }
-
-  /** Equal in Java if it is in SQL. */
-  private static @Nullable Object comparable(@Nullable Object value) {
-    if (value instanceof byte[] bytes) {
-      return ByteBuffer.wrap(bytes);
-    }
-    if (value instanceof BigDecimal decimal) {
-      return decimal.stripTrailingZeros();
-    }
-    return value instanceof OffsetDateTime time ? time.toInstant() : value;
   }
 }

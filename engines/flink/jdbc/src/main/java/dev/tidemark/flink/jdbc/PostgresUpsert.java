@@ -26,20 +26,28 @@ final class PostgresUpsert {
   private static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|.", Pattern.DOTALL);
 
   /**
+   * What stands for one row of values.
+   *
    * @param probe proposes the same row and changes nothing, if the MERGE has just changed nothing
-   * @param locksOnConflict whether it locks the row that it meets, even if it leaves it as it is
+   * @param updatedBy the key by which it meets a row to update, or null for {@code DO NOTHING}
    */
-  record Translation(String merge, String probe, boolean locksOnConflict) {}
+  record Translation(String merge, String probe, @Nullable Set<String> updatedBy) {}
 
   private PostgresUpsert() {}
 
-  /** Takes a statement with numbered parameters, and returns null unless it is such an insert. */
-  static @Nullable Translation translate(String sql, Table table) throws SQLException {
+  /** Takes a statement with numbered parameters. Empty unless it is such an insert. */
+  static List<Translation> translate(String sql, Table table) throws SQLException {
     Matcher upsert = UPSERT.matcher(sql);
-    if (!upsert.matches()) {
-      return null;
+    List<Translation> rows = new ArrayList<>();
+    for (String row :
+        upsert.matches() ? split("(" + upsert.group("values") + ")") : List.<String>of()) {
+      rows.add(translate(upsert, split(row.substring(1, row.length() - 1)), table));
     }
-    List<String> values = split(upsert.group("values"));
+    return rows;
+  }
+
+  private static Translation translate(Matcher upsert, List<String> values, Table table)
+      throws SQLException {
     List<String> columns =
         upsert.group("columns") == null
             ? table.columnNames().stream().limit(values.size()).toList()
@@ -83,7 +91,7 @@ final class PostgresUpsert {
     String probe =
         "INSERT INTO %s (%s) VALUES (%s) ON CONFLICT DO NOTHING"
             .formatted(upsert.group("table"), names, typedValues);
-    return new Translation(merge, probe, upsert.group("set") != null);
+    return new Translation(merge, probe, upsert.group("set") == null ? null : keyNames);
   }
 
   /** MERGE has its condition before its assignments, so each parameter must say which it is. */

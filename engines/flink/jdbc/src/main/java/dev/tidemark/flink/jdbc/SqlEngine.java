@@ -12,8 +12,10 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.TreeMap;
@@ -62,7 +64,7 @@ public final class SqlEngine {
   }
 
   /**
-   * What one execution did.
+   * What one execution did, or one row of an upsert's values.
    *
    * @param proposed the rows that it tried to write, whatever came of them
    * @param locksOnConflict whether it holds their keys even if it changed nothing
@@ -72,6 +74,12 @@ public final class SqlEngine {
       List<@Nullable Object[]> proposed,
       List<Change> changes,
       boolean locksOnConflict) {
+    /** Whether it inserted something, and all that it proposed. */
+    boolean addedAll() {
+      return changes.stream().filter(change -> change.before == null).count()
+          >= Math.max(1, proposed.size());
+    }
+
     /** All whose keys it met. */
     List<@Nullable Object[]> rows() {
       List<@Nullable Object[]> rows = new ArrayList<>(proposed);
@@ -92,12 +100,10 @@ public final class SqlEngine {
 
   private record Signature(String sql, Map<Integer, String> types) {}
 
-  private record Compiled(
-      Table table,
-      TypedStatement typed,
-      PreparedStatement statement,
-      @Nullable PreparedStatement probe,
-      boolean locksOnConflict) {}
+  /** A statement, or one row of an upsert's values. See {@link PostgresUpsert.Translation}. */
+  private record Step(Prepared write, @Nullable Prepared probe, @Nullable Set<String> updatedBy) {}
+
+  private record Compiled(Table table, TypedStatement typed, List<Step> steps) {}
 
   /** Called by H2 before each row that is to be inserted or updated. */
   public static final class Proposals implements Trigger {
@@ -126,6 +132,7 @@ public final class SqlEngine {
   private final Map<String, Table> tablesByName = new HashMap<>();
   private final List<Change> toUndo = new ArrayList<>();
   private final Map<Signature, Compiled> compiled = new HashMap<>();
+  private final Map<String, PreparedStatement> statements = new HashMap<>();
 
   /**
    * @param definitions the statement that creates each output's table
@@ -198,29 +205,16 @@ public final class SqlEngine {
   }
 
   /** Runs the statement once for each list of parameters, all or not at all. */
-  List<Effect> execute(String sql, List<Map<Integer, Parameter>> batch, Guard guard)
+  List<List<Effect>> execute(String sql, List<Map<Integer, Parameter>> batch, Guard guard)
       throws SQLException {
     if (!toUndo.isEmpty() && READS_ROWS.matcher(sql).find()) {
       toUndo.forEach(this::undoNow);
       toUndo.clear();
     }
-    List<Effect> effects = new ArrayList<>();
+    List<List<Effect>> effects = new ArrayList<>();
     try {
       for (Map<Integer, Parameter> parameters : batch) {
-        Compiled write = compile(sql, parameters);
-        Effect effect =
-            new Effect(write.table, new ArrayList<>(), new ArrayList<>(), write.locksOnConflict);
-        RUNNING.set(effect);
-        try {
-          run(write.statement, write.typed, parameters);
-          if (write.probe != null && effect.changes.stream().allMatch(Change::isIdle)) {
-            int count = write.probe.getParameterMetaData().getParameterCount();
-            run(write.probe, write.typed, new TreeMap<>(parameters).headMap(count, true));
-          }
-        } finally {
-          guard.check(effect);
-        }
-        effects.add(effect);
+        effects.add(run(compile(sql, parameters), parameters, guard));
       }
       h2.commit();
       return effects;
@@ -233,15 +227,43 @@ public final class SqlEngine {
     }
   }
 
-  private static void run(
-      PreparedStatement statement, TypedStatement typed, Map<Integer, Parameter> parameters)
+  private List<Effect> run(Compiled statement, Map<Integer, Parameter> parameters, Guard guard)
       throws SQLException {
-    statement.clearParameters();
-    for (Map.Entry<Integer, Parameter> parameter : parameters.entrySet()) {
-      statement.setObject(
-          parameter.getKey(), typed.valueOf(parameter.getKey(), parameter.getValue()));
+    Table table = statement.table;
+    List<Effect> effects = new ArrayList<>();
+    Set<List<@Nullable Object>> written = new HashSet<>();
+    for (Step step : statement.steps) {
+      // InnoDB locks the row that an insert meets, whatever the statement then does.
+      boolean locks = step.updatedBy != null || dialect == Dialect.MYSQL;
+      Effect effect = new Effect(table, new ArrayList<>(), new ArrayList<>(), locks);
+      RUNNING.set(effect);
+      try {
+        step.write.run(statement.typed, parameters);
+        if (step.probe != null && effect.changes.stream().allMatch(Change::isIdle)) {
+          step.probe.run(statement.typed, parameters);
+        }
+      } finally {
+        guard.check(effect);
+      }
+      if (step.updatedBy != null) {
+        requireOneWriteEach(effect, step.updatedBy, written);
+      }
+      effects.add(effect);
     }
-    statement.executeUpdate();
+    return effects;
+  }
+
+  /** PostgreSQL's upsert may not meet a row that it has written itself. */
+  private static void requireOneWriteEach(
+      Effect effect, Set<String> key, Set<List<@Nullable Object>> written) throws SQLException {
+    if (effect.rows().stream().anyMatch(row -> written.contains(effect.table.keyOf(key, row)))) {
+      throw new SQLException(
+          "ON CONFLICT DO UPDATE command cannot affect row a second time", "21000");
+    }
+    effect.changes.stream()
+        .map(change -> effect.table.keyOf(key, change.after))
+        .filter(Objects::nonNull)
+        .forEach(written::add);
   }
 
   /** The real database may well take what H2 cannot parse, so that is no failure of the job. */
@@ -262,29 +284,40 @@ public final class SqlEngine {
               + sql);
     }
     TypedStatement typed = new TypedStatement(sql, types, table, dialect);
-    PostgresUpsert.Translation upsert =
-        dialect == Dialect.POSTGRESQL ? PostgresUpsert.translate(typed.sql, table) : null;
+    if (parameters.keySet().stream().anyMatch(number -> !typed.hasParameter(number))) {
+      throw new SQLException("The column index is out of range", "22023");
+    }
+    List<PostgresUpsert.Translation> upsert =
+        dialect == Dialect.POSTGRESQL ? PostgresUpsert.translate(typed.sql, table) : List.of();
+    List<Step> steps = new ArrayList<>();
     try {
-      // InnoDB locks the row that an insert meets, whatever the statement then does.
-      known =
-          upsert == null
-              ? new Compiled(
-                  table, typed, h2.prepareStatement(typed.sql), null, dialect == Dialect.MYSQL)
-              : new Compiled(
-                  table,
-                  typed,
-                  h2.prepareStatement(upsert.merge()),
-                  h2.prepareStatement(upsert.probe()),
-                  upsert.locksOnConflict());
+      for (PostgresUpsert.Translation row : upsert) {
+        steps.add(new Step(prepare(row.merge()), prepare(row.probe()), row.updatedBy()));
+      }
+      if (upsert.isEmpty()) {
+        steps.add(new Step(prepare(typed.sql), null, null));
+      }
     } catch (SQLException unknown) {
-      if (upsert != null && unknown.getErrorCode() == ErrorCode.AMBIGUOUS_COLUMN_NAME_1) {
+      if (!upsert.isEmpty() && unknown.getErrorCode() == ErrorCode.AMBIGUOUS_COLUMN_NAME_1) {
         throw new SQLException("column reference is ambiguous: " + unknown.getMessage(), "42702");
       }
       throw new EngineFailure(
           "The simulated database cannot run a statement: " + unknown.getMessage());
     }
+    known = new Compiled(table, typed, steps);
     compiled.put(signature, known);
     return known;
+  }
+
+  private Prepared prepare(String sql) throws SQLException {
+    return Prepared.of(
+        sql,
+        text -> {
+          PreparedStatement known = statements.get(text);
+          known = known == null ? h2.prepareStatement(text) : known;
+          statements.put(text, known);
+          return known;
+        });
   }
 
   /** In a table with no key that is slow, and so is put off until a statement looks at its rows. */

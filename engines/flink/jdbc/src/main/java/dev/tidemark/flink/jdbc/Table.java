@@ -2,12 +2,15 @@ package dev.tidemark.flink.jdbc;
 
 import dev.tidemark.flink.bind.JsonRows;
 import dev.tidemark.spec.Cell;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.OffsetDateTime;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -120,7 +123,7 @@ final class Table {
   }
 
   /** In the table's order of columns. */
-  List<@Nullable Object> valuesOf(Set<String> key, @Nullable Object[] row) {
+  private List<@Nullable Object> valuesOf(Set<String> key, @Nullable Object[] row) {
     List<@Nullable Object> values = new ArrayList<>();
     for (int i = 0; i < row.length; i++) {
       if (key.contains(columns.get(i).plainName)) {
@@ -128,6 +131,24 @@ final class Table {
       }
     }
     return values;
+  }
+
+  /** A row's values for a key, or null if a null among them lets it meet no other row. */
+  @Nullable List<@Nullable Object> keyOf(Set<String> key, @Nullable Object[] row) {
+    List<@Nullable Object> values = valuesOf(key, row);
+    values.replaceAll(Table::comparable);
+    return values.contains(null) && !hasEqualNulls(key) ? null : values;
+  }
+
+  /** Equal in Java if it is in SQL. */
+  private static @Nullable Object comparable(@Nullable Object value) {
+    if (value instanceof byte[] bytes) {
+      return ByteBuffer.wrap(bytes);
+    }
+    if (value instanceof BigDecimal decimal) {
+      return decimal.stripTrailingZeros();
+    }
+    return value instanceof OffsetDateTime time ? time.toInstant() : value;
   }
 
   /** Takes a change back. In a table with no key, that reads all of it. */

@@ -13,11 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class TypedStatement {
   private static final int FLAGS = Pattern.CASE_INSENSITIVE | Pattern.DOTALL;
 
-  /** The columns and values of an insert, with brackets nested up to two deep. */
+  /** One row of an insert's values, with brackets nested up to two deep. */
+  private static final String VALUES =
+      "\\s*\\((?<values>(?:[^()]++|\\((?:[^()]++|\\([^()]*\\))*\\))*)\\)";
+
   private static final Pattern INSERT =
-      Pattern.compile(
-          "(?:\\(([^()]*)\\)\\s*)?VALUES\\s*\\(((?:[^()]++|\\((?:[^()]++|\\([^()]*\\))*\\))*)\\)",
-          FLAGS);
+      Pattern.compile("(?:\\(([^()]*)\\)\\s*)?VALUES" + VALUES, FLAGS);
+  private static final Pattern NEXT_ROW = Pattern.compile("\\s*," + VALUES, FLAGS);
 
   /** A column that is set to, or compared with, nothing but a parameter. */
   private static final Pattern PAIR =
@@ -30,13 +32,14 @@ final class TypedStatement {
           "\\?(\\d+)\\s*::\\s*jsonb?\\b|CAST\\s*\\(\\s*\\?(\\d+)\\s+AS\\s+jsonb?\\s*\\)", FLAGS);
 
   /** A string, a quoted name, or a numbered parameter. */
-  private static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|\\?(\\d+)");
+  static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|\\?(\\d+)");
 
   private static final Pattern WHOLE = Pattern.compile("(BIG|SMALL|TINY)INT|INTEGER");
   private static final Pattern NUMBER =
       Pattern.compile(WHOLE + "|NUMERIC.*|DEC.*|REAL|DOUBLE.*|FLOAT");
 
   final String sql;
+  private final long parameterCount;
 
   /** The type of the column that a parameter goes into as it is, by the parameter's number. */
   private final Map<Integer, String> columnTypes = new HashMap<>();
@@ -47,6 +50,8 @@ final class TypedStatement {
   TypedStatement(String text, Map<Integer, String> types, Table table, Dialect dialect)
       throws SQLException {
     String numbered = PostgresUpsert.numberParameters(text);
+    parameterCount =
+        TOKEN.matcher(numbered).results().filter(token -> token.group(1) != null).count();
     if (dialect == Dialect.POSTGRESQL) {
       PostgresRules.requireBareTargets(numbered);
       numbered = PostgresRules.respell(numbered);
@@ -69,6 +74,10 @@ final class TypedStatement {
                             : typed(Integer.parseInt(token.group(1)), types)));
   }
 
+  boolean hasParameter(int number) {
+    return number >= 1 && number <= parameterCount;
+  }
+
   private String typed(int number, Map<Integer, String> types) {
     String type = types.get(number);
     if (type == null && "JSON".equals(columnTypes.get(number))) {
@@ -85,12 +94,14 @@ final class TypedStatement {
     if (numbered.strip().regionMatches(true, 0, "INSERT", 0, "INSERT".length()) && insert.find()) {
       List<String> columns =
           insert.group(1) == null ? table.columnNames() : PostgresUpsert.split(insert.group(1));
-      List<String> values = PostgresUpsert.split(insert.group(2));
-      for (int i = 0; i < Math.min(columns.size(), values.size()); i++) {
-        if (values.get(i).matches("\\?\\d+")) {
-          pair(values.get(i).substring(1), columns.get(i), table);
+      do {
+        List<String> values = PostgresUpsert.split(insert.group("values"));
+        for (int i = 0; i < Math.min(columns.size(), values.size()); i++) {
+          if (values.get(i).matches("\\?\\d+")) {
+            pair(values.get(i).substring(1), columns.get(i), table);
+          }
         }
-      }
+      } while (insert.region(insert.end(), numbered.length()).usePattern(NEXT_ROW).lookingAt());
     }
     PAIR.matcher(numbered).results().forEach(each -> pair(each.group(2), each.group(1), table));
   }

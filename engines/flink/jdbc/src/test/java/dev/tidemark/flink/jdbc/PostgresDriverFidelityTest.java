@@ -230,6 +230,35 @@ class PostgresDriverFidelityTest {
         });
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(?, 7), (?, 8) ON CONFLICT (card) DO NOTHING",
+        "(3, ?), (3, ?), (1, 9) ON CONFLICT (card) DO NOTHING",
+        "(?, (3 + 4)), (?, 8) ON CONFLICT (card) DO UPDATE SET total = EXCLUDED.total",
+        "(?, 7), (4, 8) ON CONFLICT (card) DO UPDATE SET total = totals.total + ?",
+        "(3, ?), (3, ?) ON CONFLICT (card) DO UPDATE SET total = EXCLUDED.total",
+        "(1, ?), (1, ?) ON CONFLICT (card) DO UPDATE SET total = 5 WHERE totals.total < 5",
+        "(1, ?), (1, ?) ON CONFLICT (card) DO UPDATE SET total = 5 WHERE EXCLUDED.total = 2",
+        "(?, 7), (?) ON CONFLICT (card) DO NOTHING",
+        "(?, 7), (4, 8) ON CONFLICT (card) DO NOTHING"
+      })
+  void anUpsertTakesSeveralRowsInTurn_butUpdatesNoneTwice(String rest) throws Exception {
+    String sql = "INSERT INTO totals (card, total) VALUES " + rest;
+    compare(
+        connection -> {
+          insert(connection, 1);
+          return List.of(reply(() -> run(connection, sql, List.of(1, 2))));
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " ON CONFLICT (card) DO NOTHING"})
+  void eachRowOfValuesHasItsTypes(String clause) throws Exception {
+    String sql = "INSERT INTO totals VALUES (1, ?), (2, ?)" + clause;
+    compare(connection -> List.of(reply(() -> run(connection, sql, List.of(1, "2")))));
+  }
+
   /** With H2's own 100,000 digits, each quotient takes seconds. */
   @ParameterizedTest
   @ValueSource(strings = {"?::numeric / 3", "CAST(? AS decimal) / 3"})

@@ -7,9 +7,13 @@ import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a statement leaves in a table, where H2 by itself would leave something else. */
 class TableContentsTest {
@@ -63,6 +67,27 @@ class TableContentsTest {
             "card varchar(9) COLLATE utf8mb4_bin, id bigint unsigned NOT NULL AUTO_INCREMENT, PRIMARY KEY (id), UNIQUE KEY by_card (card)");
 
     assertThat(run(mysql, "INSERT INTO t (card) VALUES ('ab'), ('AB')")).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "POSTGRESQL, ON CONFLICT DO NOTHING",
+    "POSTGRESQL, ON CONFLICT (id) DO NOTHING",
+    "MYSQL, ON DUPLICATE KEY UPDATE n = VALUES(n)"
+  })
+  void itIsToldIfOneOfAStatementsRowsIsNotAdded(Dialect dialect, String clause)
+      throws SQLException {
+    Database database =
+        new Database(
+            dialect, Map.of("t", "CREATE TABLE t (id int PRIMARY KEY, n int)"), all -> Set.of());
+    List<String> told = new ArrayList<>();
+    database.onNoRowAdded = told::add;
+    Connection connection = new Session(world.task(), database).connection();
+
+    run(connection, "INSERT INTO t (id, n) VALUES (1, 1), (2, 1) " + clause);
+    assertThat(told).isEmpty();
+    run(connection, "INSERT INTO t (id, n) VALUES (3, 1), (3, 1) " + clause);
+    assertThat(told).containsExactly("t");
   }
 
   @Test
