@@ -11,6 +11,8 @@ It fires under the final watermark, when no record is left to miss the state.
 with records still to come, the run is inconclusive. No trial of that length can decide it, since no key comes back after one. The cures are those of a time to live:
 a longer span, or `assume.harmless-expiry`.
 
+That class has since given way to [a wider rule](bug-short-cleanup-timer-passes.md).
+
 **Test.** `JobClocksIT.aTimerThatOnlyClearsStateAfterADayIsNotTested`.
 
 **What else.** A long timer that emits is checked by its rows, as that of a daily total is. What it clears was [put to the test later](bug-long-timer-that-emits-passes.md).

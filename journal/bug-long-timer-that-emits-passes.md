@@ -8,7 +8,7 @@ Status: fixed in 0.6.0.
 
 **Cause.** A long timer counted as tested once it emitted a row. But it fires under the final watermark, when no record is left to meet its state.
 
-**Fix.** A row is no longer enough. The same code must also have set a timer that fired with records still to come, which `LongTimers` tells by the stack. A timer for
+**Fix.** A row is no longer enough. The same code must also have set a timer that fired with records still to come, which `OwnTimers` tells by the stack. A timer for
 midnight gets that from the seeds that cross one. The operator alone would not do, since its timers of a minute say nothing of its timer of a day.
 
 **Why it is inconclusive, and does not fail.** Within two hours, the wrong job and its mended twin do the same, and the test shows their equal outputs. With `span: 3d` the one fails
@@ -18,4 +18,4 @@ and the other passes. The run names that cure, or `assume.harmless-expiry`, as i
 
 **What else.** One line that sets both short and long timers counts as tested by its short ones.
 
-**Cost.** A right job with such a timer needs one of the cures. The stack is walked for at most 128 timers of an operator in a trial.
+**Cost.** A right job with such a timer needs one of the cures. The stack walks' cost is [noted with the wider rule](bug-short-cleanup-timer-passes.md).

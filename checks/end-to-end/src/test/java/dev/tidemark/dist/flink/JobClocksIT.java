@@ -79,7 +79,8 @@ class JobClocksIT {
   void aTimerThatOnlyClearsStateAfterADayIsNotTested() throws Exception {
     String job = "then=heartbeat/P1D";
     assertThat(TimeRun.of(folder, Basis.WINDOW, 2, job, SMALL).shortfall())
-        .contains("hazard harmless-expiry KeyedProcess", "event-time timers further ahead");
+        .contains(
+            "hazard harmless-expiry KeyedProcess", "event-time timers at TimeSteps$Heartbeat");
     TimeRun.of(folder, Basis.WINDOW, 2, job, SMALL, "workload.span=3d").assertPasses();
     TimeRun.of(folder, Basis.WINDOW, 2, job, SMALL, "assume.harmless-expiry=[KeyedProcess]")
         .assertPasses();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.Digests;
+import dev.tidemark.dist.flink.jobs.Holds;
 import dev.tidemark.verdict.FindingKind;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -75,17 +76,54 @@ class LateRowsIT {
   }
 
   @Test
-  void aTrialThatCrossesMidnightTestsATimerForTheEndOfTheDay() throws Exception {
-    assertThat(reminders(1, "never").shortfall()).contains(UNTESTED);
-    reminders(4, "always").assertPasses();
+  void anUpsertsLastRowIsDueThoughItsEarlierOnesCameInTime() throws Exception {
+    holds("PT16H").assertFailsWith(FindingKind.STALLED_RESULT, "Rows that the model gave");
+    holds("PT1M").assertPasses();
   }
 
-  private TimeRun reminders(int seeds, String turns) throws Exception {
+  private TimeRun holds(String time) throws Exception {
+    return TimeRun.of(
+        folder,
+        Basis.MODEL,
+        1,
+        "holds=" + time,
+        "contract.model.class=" + Holds.Model.class.getName(),
+        "contract.outputs.results.guarantee=upsert",
+        "contract.outputs.results.key=[key, start]",
+        CALM,
+        PLAIN);
+  }
+
+  /** The operator's other timers fire all the time, and some at the times of deleted ones. */
+  @Test
+  void aTimerThatIsAlwaysMovedBeforeItFiresIsNotTested() throws Exception {
+    String job = "then=forget/PT1H";
+    assertThat(TimeRun.of(folder, Basis.WINDOW, 1, job, CALM, PLAIN).shortfall())
+        .contains(UNTESTED, "Forget.onTimer")
+        .doesNotContain("Forget.processElement");
+    TimeRun.of(folder, Basis.WINDOW, 1, job, "workload.keys=500", CALM, PLAIN).assertPasses();
+  }
+
+  @Test
+  void norIsOneOfTheJobsOwnTrigger() throws Exception {
+    assertThat(TimeRun.of(folder, Basis.COMPARE, 1, "purges=P1D", CALM, PLAIN).shortfall())
+        .contains("hazard harmless-expiry", "Purges.onElement");
+    TimeRun.of(folder, Basis.COMPARE, 1, "purges=PT0S", CALM, PLAIN).assertPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"reminder", "heartbeat"})
+  void aTrialThatCrossesMidnightTestsATimerForTheEndOfTheDay(String step) throws Exception {
+    assertThat(daily(step, 1, "never").shortfall()).contains(UNTESTED);
+    daily(step, 4, "always").assertPasses();
+  }
+
+  private TimeRun daily(String step, int seeds, String turns) throws Exception {
     return TimeRun.of(
         folder,
         Basis.COMPARE,
         seeds,
-        "then=reminder/P1D",
+        "then=" + step + "/P1D",
         "workload.events=500",
         CALM,
         PLAIN,

@@ -6,6 +6,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.verdict.FindingKind;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -43,12 +44,14 @@ public final class TimelyRows {
       String advice,
       Findings findings) {
     BitSet written = timely.get(output);
-    // An upsert owes no row but the last, so any will do.
-    int late =
-        due.output.guarantee() == Contract.Guarantee.UPSERT
-            ? written.isEmpty() ? (int) due.standingRows().count() : 0
-            : new Difference(due, committed, new IntOpenHashSet(written.stream().toArray()))
-                .missingCount();
+    IntSet missing =
+        new IntOpenHashSet(
+            new Difference(due, committed, new IntOpenHashSet(written.stream().toArray())).missing);
+    // An upsert owes no row but a key's last, so it may skip one that was replaced later on.
+    if (due.output.guarantee() == Contract.Guarantee.UPSERT && !written.isEmpty()) {
+      missing.removeAll(new Difference(due, committed).missing);
+    }
+    int late = missing.size();
     if (late > 0) {
       findings.add(
           FindingKind.STALLED_RESULT,

@@ -15,10 +15,13 @@ import org.apache.flink.api.common.eventtime.WatermarkOutput;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.CoFlatMapFunction;
 import org.apache.flink.streaming.api.functions.windowing.WindowFunction;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.triggers.Trigger;
+import org.apache.flink.streaming.api.windowing.triggers.TriggerResult;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.util.Collector;
 
@@ -38,30 +41,14 @@ public final class TimeJob {
     flink.enableCheckpointing(10_000);
     KeyedStream<Row, String> keyed = events(flink, options).keyBy(row -> row.key);
     keyed = options.has("unguarded") ? keyed : WatermarkGuard.of(keyed, "guard");
-    Duration size = Duration.parse(options.get("size", "PT1M"));
-    DataStream<Row> totals =
-        options.has("digest")
-            ? keyed.process(new Digests(options.get("digest", ""))).uid("sum")
-            : options.has("fires-after")
-                ? keyed
-                    .process(
-                        new TimeSteps.Minutes(
-                            Duration.parse(options.get("fires-after", "")),
-                            options.has("lives") ? Duration.parse(options.get("lives", "")) : null))
-                    .uid("sum")
-                : options.has("reports")
-                    ? keyed
-                        .process(new TimeSteps.Reports(options.get("reports", "").equals("yes")))
-                        .uid("sum")
-                    : keyed
-                        .window(TumblingEventTimeWindows.of(size))
-                        .reduce(Row::plus, new Bounds())
-                        .uid("sum");
+    DataStream<Row> totals = totals(keyed, options).uid("sum");
     for (String step : options.get("then", "").split(",", -1)) {
       totals = TimeSteps.after(totals, step);
     }
     if (options.has("commits")) {
       LastCommits.write(totals, options.get("commits", ""));
+    } else if (options.has("holds")) {
+      Topics.upsert(totals, "results");
     } else {
       Topics.write(totals, "results");
     }
@@ -73,6 +60,33 @@ public final class TimeJob {
           "weeks");
     }
     flink.execute();
+  }
+
+  private static SingleOutputStreamOperator<Row> totals(
+      KeyedStream<Row, String> keyed, Options options) {
+    if (options.has("digest")) {
+      return keyed.process(new Digests(options.get("digest", "")));
+    }
+    if (options.has("holds")) {
+      return keyed.process(new Holds(Duration.parse(options.get("holds", "")).toMillis()));
+    }
+    if (options.has("fires-after")) {
+      return keyed.process(
+          new TimeSteps.Minutes(
+              Duration.parse(options.get("fires-after", "")),
+              options.has("lives") ? Duration.parse(options.get("lives", "")) : null));
+    }
+    if (options.has("purges")) {
+      return keyed
+          .window(TumblingEventTimeWindows.of(Duration.ofDays(7)))
+          .trigger(new Purges(Duration.parse(options.get("purges", "")).toMillis()))
+          .reduce(Row::plus, new Bounds());
+    }
+    return options.has("reports")
+        ? keyed.process(new TimeSteps.Reports(options.get("reports", "").equals("yes")))
+        : keyed
+            .window(TumblingEventTimeWindows.of(Duration.parse(options.get("size", "PT1M"))))
+            .reduce(Row::plus, new Bounds());
   }
 
   private static DataStream<Row> events(StreamExecutionEnvironment flink, Options options) {
@@ -131,6 +145,38 @@ public final class TimeJob {
 
     @Override
     public void onPeriodicEmit(WatermarkOutput output) {}
+  }
+
+  /** Fires at the window's end, and unless its time is 0, also so long after each event. */
+  private static final class Purges extends Trigger<Row, TimeWindow> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+
+    Purges(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public TriggerResult onElement(Row row, long time, TimeWindow window, TriggerContext context) {
+      context.registerEventTimeTimer(window.maxTimestamp());
+      if (millis > 0) {
+        context.registerEventTimeTimer(time + millis);
+      }
+      return TriggerResult.CONTINUE;
+    }
+
+    @Override
+    public TriggerResult onEventTime(long time, TimeWindow window, TriggerContext context) {
+      return TriggerResult.FIRE_AND_PURGE;
+    }
+
+    @Override
+    public TriggerResult onProcessingTime(long time, TimeWindow window, TriggerContext context) {
+      return TriggerResult.CONTINUE;
+    }
+
+    @Override
+    public void clear(TimeWindow window, TriggerContext context) {}
   }
 
   private static final class IgnoresRules implements CoFlatMapFunction<Row, Row, Row> {

@@ -36,6 +36,7 @@ final class TimeSteps {
       case "hold" -> rows.keyBy(row -> row.key).process(new Hold(millis));
       case "heartbeat" -> rows.keyBy(row -> row.key).process(new Heartbeat(millis));
       case "reminder" -> rows.keyBy(row -> row.key).process(new Reminder(millis));
+      case "forget" -> rows.keyBy(row -> row.key).process(new Forget(millis));
       case "delay" -> rows.keyBy(row -> row.key).process(new Delay(millis));
       case "alarm" -> rows.keyBy(row -> row.key).process(new Alarm(millis));
       case "expiring" -> rows.keyBy(row -> row.key).map(new Expiring(millis));
@@ -198,6 +199,37 @@ final class TimeSteps {
     @Override
     public void onTimer(long time, OnTimerContext context, Collector<Row> out) {
       out.collect(total(context.getCurrentKey(), time, 0));
+    }
+  }
+
+  /** Each row sets a timer for its own time, which moves the one that would forget a quiet key. */
+  private static final class Forget extends KeyedProcessFunction<String, Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+
+    Forget(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public void processElement(Row row, Context context, Collector<Row> out) {
+      context.timerService().registerEventTimeTimer(context.timestamp());
+      out.collect(row);
+    }
+
+    @Override
+    public void onTimer(long time, OnTimerContext context, Collector<Row> out) throws Exception {
+      ValueState<Long> due =
+          getRuntimeContext().getState(new ValueStateDescriptor<>("due", Long.class));
+      if (Objects.equals(due.value(), time)) {
+        due.clear();
+        return;
+      }
+      if (due.value() != null) {
+        context.timerService().deleteEventTimeTimer(due.value());
+      }
+      due.update(time + millis);
+      context.timerService().registerEventTimeTimer(time + millis);
     }
   }
 

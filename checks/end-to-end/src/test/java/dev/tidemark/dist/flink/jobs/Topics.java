@@ -1,5 +1,6 @@
 package dev.tidemark.dist.flink.jobs;
 
+import java.nio.charset.StandardCharsets;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.Instant;
@@ -11,8 +12,10 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Properties;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.connector.base.DeliveryGuarantee;
 import org.apache.flink.connector.kafka.sink.KafkaRecordSerializationSchema;
+import org.apache.flink.connector.kafka.sink.KafkaRecordSerializationSchemaBuilder;
 import org.apache.flink.connector.kafka.sink.KafkaSink;
 import org.apache.flink.connector.kafka.source.KafkaSource;
 import org.apache.flink.connector.kafka.source.KafkaSourceBuilder;
@@ -201,6 +204,27 @@ final class Topics {
       String topic,
       DeliveryGuarantee guarantee,
       Map<String, String> settings) {
+    return write(rows, topic, guarantee, settings, KafkaRecordSerializationSchema.<Row>builder());
+  }
+
+  /** With each row's key and start as its record's key. */
+  static void upsert(DataStream<Row> rows, String topic) {
+    SerializationSchema<Row> key =
+        row -> (row.key + "/" + row.start).getBytes(StandardCharsets.UTF_8);
+    write(
+        rows,
+        topic,
+        DeliveryGuarantee.EXACTLY_ONCE,
+        Map.of(),
+        KafkaRecordSerializationSchema.<Row>builder().setKeySerializationSchema(key));
+  }
+
+  private static DataStreamSink<Row> write(
+      DataStream<Row> rows,
+      String topic,
+      DeliveryGuarantee guarantee,
+      Map<String, String> settings,
+      KafkaRecordSerializationSchemaBuilder<Row> records) {
     Properties producer = new Properties();
     producer.setProperty("transaction.timeout.ms", "900000");
     producer.putAll(settings);
@@ -211,10 +235,7 @@ final class Topics {
                 .setTransactionalIdPrefix(topic)
                 .setKafkaProducerConfig(producer)
                 .setRecordSerializer(
-                    KafkaRecordSerializationSchema.builder()
-                        .setTopic(topic)
-                        .setValueSerializationSchema(new Row.Format())
-                        .build())
+                    records.setTopic(topic).setValueSerializationSchema(new Row.Format()).build())
                 .build())
         .name(topic);
   }

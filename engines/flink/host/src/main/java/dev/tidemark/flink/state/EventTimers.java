@@ -8,12 +8,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.co.IntervalJoinOperator;
+import org.apache.flink.streaming.api.windowing.triggers.PurgingTrigger;
+import org.apache.flink.streaming.api.windowing.triggers.Trigger;
 import org.apache.flink.streaming.api.windowing.windows.GlobalWindow;
+import org.apache.flink.streaming.api.windowing.windows.Window;
 import org.apache.flink.streaming.runtime.operators.windowing.WindowOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +71,14 @@ public final class EventTimers {
             config.getOperatorID(),
             first -> new Course(config.getOperatorName(), flinks, site.host().nowMillis()));
     course.records.add(operator.getMetricGroup().getIOMetricGroup().getNumRecordsInCounter());
-    return new Watch(course, site.expiries().longTimersOf(owner), site.host(), site.isEndless());
+    return new Watch(
+        operator, course, site.expiries().ownTimersOf(owner), site.host(), site.isEndless());
+  }
+
+  private static boolean isTheJobs(Trigger<?, ?> trigger) {
+    return trigger instanceof PurgingTrigger<?, ?> purging
+        ? isTheJobs(purging.getNestedTrigger())
+        : !trigger.getClass().getName().startsWith("org.apache.flink.");
   }
 
   private static final class Course {
@@ -118,23 +129,36 @@ public final class EventTimers {
 
   /** One task's instance of an operator. */
   final class Watch {
+    private final AbstractStreamOperator<?> operator;
     private final Course course;
-    private final LongTimers longTimers;
+    private final OwnTimers ownTimers;
     private final TaskHost host;
     private final InputReach reach;
     private final boolean endless;
+    private final boolean setsOwn;
     private boolean ending;
     private boolean timeEnded;
-    private boolean inTimer;
     private boolean inLastTimer;
-    private boolean inLongTimer;
 
-    private Watch(Course course, LongTimers longTimers, TaskHost host, boolean endless) {
-      this.longTimers = longTimers;
+    /** Who set the timer that is firing, or null if none is. */
+    private @Nullable Set<OwnTimers.Setter> firing;
+
+    private Watch(
+        AbstractStreamOperator<?> operator,
+        Course course,
+        OwnTimers ownTimers,
+        TaskHost host,
+        boolean endless) {
+      this.operator = operator;
+      this.ownTimers = ownTimers;
       this.course = course;
       this.host = host;
       this.endless = endless;
       reach = host.reach();
+      setsOwn =
+          !course.flinks
+              || (operator instanceof WindowOperator<?, ?, ?, ?, ?> window
+                  && isTheJobs(window.getTrigger()));
     }
 
     void watermarkArrives(long watermark) {
@@ -156,8 +180,7 @@ public final class EventTimers {
       } else {
         course.firedInTime = true;
       }
-      inTimer = true;
-      inLongTimer = longTimers.oneFires(time, !ending);
+      firing = setsOwn ? ownTimers.oneFires(operator.getCurrentKey(), time, !ending) : Set.of();
       inLastTimer =
           timeEnded
               && endless
@@ -166,22 +189,27 @@ public final class EventTimers {
     }
 
     void timerHasFired() {
-      inTimer = false;
+      firing = null;
       inLastTimer = false;
-      inLongTimer = false;
     }
 
     void operatorEmits() {
-      course.emittedAtTheEnd |= inTimer && ending;
-      if (inLongTimer) {
-        longTimers.oneEmits();
+      course.emittedAtTheEnd |= firing != null && ending;
+    }
+
+    void timerIsDeleted(long time) {
+      if (setsOwn) {
+        ownTimers.oneIsDeleted(operator.getCurrentKey(), time);
       }
     }
 
     /** Whether to set a timer. Under the final watermark, a periodic one would fire for ever. */
-    boolean admitsTimer(long time, long recordTime) {
-      if (!course.flinks) {
-        longTimers.oneIsSet(recordTime, time);
+    boolean admitsTimer(long time, Object namespace) {
+      // A bounded job that sends no watermarks fires all its timers at the end in production too.
+      if (setsOwn
+          && (endless || course.watermark != Long.MIN_VALUE)
+          && !(namespace instanceof Window window && window.maxTimestamp() == time)) {
+        ownTimers.oneIsSet(operator.getCurrentKey(), time, firing, !ending);
       }
       if (!ending && course.watermark != Long.MIN_VALUE && time > course.watermark) {
         course.longestWaitMillis = Math.max(course.longestWaitMillis, time - course.watermark);

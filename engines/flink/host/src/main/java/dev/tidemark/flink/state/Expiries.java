@@ -19,7 +19,7 @@ import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What runs out in one trial: times to live, processing-time timers and {@link LongTimers}.
+ * What runs out in one trial: times to live, processing-time timers and {@link OwnTimers}.
  * Production outlasts them all, so each must be seen to run out with records still to come, or be
  * assumed harmless.
  */
@@ -83,7 +83,7 @@ public final class Expiries {
   private final Set<Lifetime> states = new LinkedHashSet<>();
   private final Set<Lifetime> readWhenExpired = new HashSet<>();
   private final Map<Owner, Timers> timersByOperator = new LinkedHashMap<>();
-  private final Map<Owner, LongTimers> longTimers = new LinkedHashMap<>();
+  private final Map<Owner, OwnTimers> ownTimers = new LinkedHashMap<>();
   private boolean statesLastForEver;
   private long waitEndsByMillis = Long.MAX_VALUE;
 
@@ -173,8 +173,8 @@ public final class Expiries {
     return timersByOperator.computeIfAbsent(operator, first -> new Timers(operator.name));
   }
 
-  LongTimers longTimersOf(Owner operator) {
-    return longTimers.computeIfAbsent(operator, first -> new LongTimers(spanMillis));
+  OwnTimers ownTimersOf(Owner operator) {
+    return ownTimers.computeIfAbsent(operator, first -> new OwnTimers());
   }
 
   /** As {@link dev.tidemark.sim.spi.Engine#keepStateForEver}. */
@@ -188,7 +188,7 @@ public final class Expiries {
   }
 
   public void report(Hazards hazards) {
-    longTimers.forEach((owner, timers) -> timers.report(owner.name, inWords(owner), hazards));
+    ownTimers.forEach((owner, timers) -> timers.report(owner.name, inWords(owner), hazards));
     for (String operator : tables) {
       hazards.notModelled(
           Assumption.SETTINGS,

@@ -155,13 +155,14 @@ public final class OperatorWatermark {
 
     @Override
     public void registerEventTimeTimer(N namespace, long time) {
-      if (events.admitsTimer(time, register.timestamp())) {
+      if (events.admitsTimer(time, namespace)) {
         timers.registerEventTimeTimer(namespace, time);
       }
     }
 
     @Override
     public void deleteEventTimeTimer(N namespace, long time) {
+      events.timerIsDeleted(time);
       timers.deleteEventTimeTimer(namespace, time);
     }
 
