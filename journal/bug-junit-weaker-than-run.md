@@ -11,6 +11,6 @@ Seeds that all took shortcuts passed without the line that `run` prints for that
 breakpoints, and that verdict is dropped. The summary has the warnings about shortcuts and about `compare`. A case whose pinned fault does not strike is an error, as under `replay`.
 
 **Test.** `JunitExtensionIT.aPlainJvmIsToldAllThatTheCommandLineIs`. Its first seeds all had UTF-8, so the wrong job passed them under `run` too. The three faults were seen on the build before the fix by calling its `EmbeddedTrials`
-from a plain JVM, where the loop was stopped after 90 s. The test itself was not run there. No test makes the second process disagree.
+from a plain JVM, where the loop was stopped after 90 s. The test fails with the trials put back in its own JVM and the warning taken out: the wrong job passes, and the line is missing. The loop was left in its runner for that. No test makes the second process disagree.
 
 **Cost and limits.** Each method starts two JVMs, and warms them up anew. Agents of the test's JVM, such as JaCoCo's, no longer see the pipeline run.

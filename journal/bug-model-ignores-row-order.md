@@ -12,7 +12,7 @@ row. If that call then gives something else, and the later row still comes, the 
 **What lost.** Holding all of a key's rows to the model's order: it fails alerts that are spread over a sink's subtasks, and sliding windows that are keyed anew by window. A `key` on exactly-once outputs: a
 wrong job would pass until its owner thought of it. One event updates several sliding windows, which the replay alone cannot tell apart, so a row is taken only for the successor of one that it is more like than its siblings are.
 
-**Test.** `ContractsAgreeTest` with `REORDER`. `UpdatesAndZombiesIT` has the Flink job that spreads its totals, and the right one with sliding windows.
+**Test.** `ContractsAgreeTest` with `REORDER`. `UpdatesAndZombiesIT` has the Flink job that spreads its totals, and the right one with sliding windows. The first test fails with the check taken out, and the second if any overtaken row counts as replaced.
 
 **Limits.** Under `compare` nothing is late, so there is no such update. The order of running totals is checked by no contract but an `upsert`, and verdicts under `model` and `compare` list that.
 

@@ -14,8 +14,10 @@ A value in that function's state now stands for all the records that changed it,
 A pass needs no trust in that reading: each event arrived once, took its route, and is in a right total. A failure stands only if nothing was guessed, and no record seems left out of a wrong total. Otherwise the function is followed by values, as before.
 
 A sum that is sent again brings only its new records. My first attempt sent them all, and then a window that takes the newest sum looked like one that counts it twice. Now the totals tell.
+It also failed a job that makes new watermarks of its sums, by the rule for events. The contract has no rule for those, so such a finding leaves the trial inconclusive.
 
-**Test.** `SumsBeforeTheWindowIT`, with late events and faults under both contracts. Seven right ways to keep the sums pass, and five mistakes fail. `UpdatesAndZombiesIT` has the first job.
+**Test.** `SumsBeforeTheWindowIT`, with late events and faults under both contracts. Seven right ways to keep the sums pass, and five mistakes fail. With the fix taken out, 16 of those 17 rows fail; in the other, a job that loses its changes failed already.
+`UpdatesAndZombiesIT` has the first job, which fails with the first fix taken out. By hand, right jobs passed over 400 more small trials: also at-least-once, unaligned, under `values-only` and with two such functions in a row. So did two of 2,000,000 events.
 
 **What no trial can decide.** A function that adds up in a plain field or operator state, or keeps several sums in one value, does not show which events a row holds. These contracts give each event its route by the watermark that it met,
 so two jobs with the same rows can be one right and one wrong. That job is inconclusive, names the function, and is sent to a `query`, under which nothing is late.

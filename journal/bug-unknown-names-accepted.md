@@ -12,6 +12,6 @@ A Kafka sink that was named like an output with a table used to be taken for a J
 The first attempt stopped at topics that a job computes as it runs. So a binding to an output is let through if a sink chooses its topic for each record, the job writes to Iceberg, or its own
 classes name `KafkaProducer`. Such a name may be used on a path that no trial takes, so no trial can show that it is wrong.
 
-**Test.** `UnknownNamesIT`. Its earlier form showed that such keys were taken.
+**Test.** `UnknownNamesIT`. Its five refusals fail with the fix taken out, and its two exemptions fail with those taken out.
 
 **Cost and limits.** A spec with a spare key must lose it, also one that served a previous release which the run no longer has. Cases are not checked, so that the saved ones open.

@@ -18,7 +18,7 @@ task's death is covered too. All three checkers read it at the end of the trial:
 **A trap.** Once a zombie's history is known, its stale upsert *is* right for that history, and would have gone from inconclusive to a pass. So such a last row must also
 be what the model ends with when that history is given the remaining events. Under `stages` the old rule for last rows stands.
 
-**Test.** `ContractsAgreeTest`, whose scripted job now leaves zombies that work on, with no cell left out. `UpdatesAndZombiesIT` has a Flink job that goes wrong only as a zombie: it passed 24 of 24 trials under each contract, and now fails 21 or 22.
+**Test.** `ContractsAgreeTest`, whose scripted job now leaves zombies that work on, with no cell left out. `UpdatesAndZombiesIT` has a Flink job that goes wrong only as a zombie: it passed 24 of 24 trials under each contract, and now fails 21 or 22. That test fails under all three contracts if a zombie's rows are kept from the oracle.
 `LostHistoriesTest` has racing timers and partners, and fails with those checks taken out.
 
 **Still listed as not checked:** which of the possible partners a rolled-back row has under `contract.join`.

@@ -64,21 +64,24 @@ final class Withdrawal {
    * A job that loses events has the totals of the others. One that adds them up beforehand has not.
    */
   private static boolean rowsMayHoldLostEvents(List<Finding> findings) {
-    return anyWrongTotal(findings) && anyNeverArrived(findings);
+    return any(findings, FindingKind.WRONG_TOTAL) && anyNeverArrived(findings);
   }
 
   /**
    * Whether the findings of a trial that took some functions to add records up can be believed. A
-   * record that seems left out of a wrong total may have been added out of sight.
+   * record that seems left out of a wrong total may have been added out of sight, and the contract
+   * has no rule for watermarks that are made of sums.
    */
   static boolean standWithSums(List<Finding> findings, @Nullable LineageGap gap, SumsSeen sums) {
     return (gap == null || !gap.atArrivals())
         && sums.reachedWindow()
-        && !(anyWrongTotal(findings) && (sums.leftOut() || anyNeverArrived(findings)));
+        && !(sums.laterAssigner() && any(findings, FindingKind.BAD_WATERMARK))
+        && !(any(findings, FindingKind.WRONG_TOTAL)
+            && (sums.leftOut() || anyNeverArrived(findings)));
   }
 
-  private static boolean anyWrongTotal(List<Finding> findings) {
-    return findings.stream().anyMatch(finding -> finding.kind() == FindingKind.WRONG_TOTAL);
+  private static boolean any(List<Finding> findings, FindingKind kind) {
+    return findings.stream().anyMatch(finding -> finding.kind() == kind);
   }
 
   private static boolean anyNeverArrived(List<Finding> findings) {

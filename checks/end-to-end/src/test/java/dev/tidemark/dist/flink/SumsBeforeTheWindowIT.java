@@ -84,6 +84,12 @@ class SumsBeforeTheWindowIT {
         .allSatisfy(verdict -> assertThat(verdict.reason()).contains("KeyedProcess"));
   }
 
+  @Test
+  void watermarksThatAreMadeOfSumsAreNotHeldToTheRuleForEvents() throws Exception {
+    assertThat(run("window", "reassigns", "faults={checkpoints: 8, search: none}"))
+        .noneMatch(verdict -> verdict.outcome() == Outcome.FAIL);
+  }
+
   private List<Verdict> run(String contract, String way, String set) throws Exception {
     boolean stages = contract.equals("stages");
     String yaml =

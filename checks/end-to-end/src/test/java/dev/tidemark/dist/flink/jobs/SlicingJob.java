@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -32,6 +33,13 @@ public final class SlicingJob {
         Topics.read(flink, "events", false)
             .keyBy(row -> row.key + "/" + row.amount % 2)
             .process(new Slices(way));
+    if (way.equals("reassigns")) {
+      slices =
+          slices.assignTimestampsAndWatermarks(
+              WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofMinutes(1))
+                  .withIdleness(Duration.ofMinutes(2))
+                  .withTimestampAssigner((sum, stamp) -> sum.time));
+    }
     Topics.write(
         WatermarkGuard.of(slices.keyBy(row -> row.key))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))

@@ -23,6 +23,7 @@ public final class Sums {
   private int size;
   private boolean reachedWindow;
   private boolean leftOut;
+  private boolean laterAssigner;
 
   public static boolean isName(long lineage) {
     return (lineage & NAME_COUNT) == NAME_COUNT;
@@ -78,8 +79,12 @@ public final class Sums {
     leftOut = true;
   }
 
+  public void noteLaterAssigner() {
+    laterAssigner = true;
+  }
+
   public SumsSeen seen() {
-    return new SumsSeen(reachedWindow, leftOut);
+    return new SumsSeen(reachedWindow, leftOut, laterAssigner);
   }
 
   private boolean isKnown(long lineage) {

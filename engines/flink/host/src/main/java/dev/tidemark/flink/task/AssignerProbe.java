@@ -23,6 +23,9 @@ record AssignerProbe<T>(@Override Output<StreamRecord<T>> wrapped, RunningTask t
     List<AbstractStreamOperator<?>> chain = Internals.operatorsOf(flink);
     List<AbstractStreamOperator<?>> assigners =
         chain.stream().filter(TimestampsAndWatermarksOperator.class::isInstance).toList();
+    if (!assigners.isEmpty() && !(chain.get(0) instanceof SourceOperator<?, ?>)) {
+      task.doubts().sums().noteLaterAssigner();
+    }
     if (assigners.size() == 1
         && chain.subList(0, chain.indexOf(assigners.get(0))).stream()
             .anyMatch(
