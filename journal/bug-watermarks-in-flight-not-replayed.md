@@ -17,6 +17,16 @@ and a channel whose watermark is ahead starts 15 seconds late. The job then fail
 
 **Test.** `WatermarksInFlightIT`.
 
+**A guarded job too.** One seed of `PreviousReleaseIT` now loses events, in a job that has a `rebalance` before its guard. That job was later run on a MiniCluster of Flink 2.3.0 and a real broker,
+with its map slowed to make a backlog. One of four partitions was two hours behind, and no event was late. The program was not kept.
+
+| Three tasks are restored as | The slow partition | Lost, of about 72,000 |
+|---|---|---|
+| Two, from an unaligned checkpoint | 0, 2 or 3 | 51,000 to 54,000 |
+| The same | 1 | None |
+| Three, from an unaligned checkpoint | 0 or 2 | None |
+| Two, from an aligned checkpoint | 0 | None |
+
 **What else.** It was found in none of 100 trials under `compare`, nor under `model`, [until a later fix](bug-overtaken-events-pass-without-a-window.md). With the same senders, watermarks in flight are still left out.
 That can only delay a task's watermark, as a checkpoint with no backlog does. Idleness in flight is left out too.
 
