@@ -20,10 +20,14 @@ This also mends a right job that 0.5.0 failed: the same sink with `DO NOTHING`.
 **What failed.** A first fix went by lineage. It saw nothing under `compare`, after a join, or in a batch, which the report's seed 0 has. Counting the distinct events
 behind each owed row needs code in four judges, and neither a query nor a model knows them.
 
+The new fix then failed a right window job in 4 of 150 seeds, and with `DO NOTHING` in 11. A row from before a restart had the sum of the replay's, but from other events, and the oracle waited for a write that it was not shown.
+So under `window` and `stages` the first write that meets a rolled-back row is shown, and so is each total of one window. An insert that meets its own row counts as such a write, whether it does nothing or breaks the key.
+A rolled-back row can thereby hide one missing equal row, in a trial that is judged by values. And an insert that first looks for its row, as `WHERE NOT EXISTS` does, proposes none, so it can still fail in that way. Neither was run.
+
 **Not decided.** Under `compare` with no query, a key that is too short for equal rows passes, as any mistake does that is the same without faults.
 The same job is right if its table is meant to be a set, and that contract does not say.
 
-**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; and a job that drops equal events.
-`OverwrittenRowsIT.andUnderAQuery` was the test that was expected to fail.
+**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; a window's equal totals; and a job that drops equal events.
+`OverwrittenRowsIT.andUnderAQuery` was the test that was expected to fail. All were seen to fail without their fix, but for the right join. The insert that breaks the key has no test.
 
 **Cost.** Three executions for a trial in which equal events share a row, and two for one that fails `lost` with repeats in its table. The verdict of the former is that of an input without the equal events, in all its outputs.

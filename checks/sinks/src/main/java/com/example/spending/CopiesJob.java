@@ -21,6 +21,7 @@ import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.co.ProcessJoinFunction;
 import org.apache.flink.streaming.api.functions.sink.RichSinkFunction;
+import org.apache.flink.streaming.api.functions.sink.SinkFunction;
 import org.apache.flink.util.Collector;
 
 /**
@@ -78,7 +79,10 @@ public final class CopiesJob {
 
     @Override
     public void processElement(
-        Payment payment, Payment refund, Context context, Collector<Copy> copies) {
+        Payment payment,
+        Payment refund,
+        ProcessJoinFunction<Payment, Payment, Copy>.Context context,
+        Collector<Copy> copies) {
       Copy copy = copy(payment);
       copy.origin += " " + copy(refund).origin;
       copies.collect(copy);
@@ -137,7 +141,7 @@ public final class CopiesJob {
     }
 
     @Override
-    public void invoke(Copy copy, Context context) throws SQLException {
+    public void invoke(Copy copy, SinkFunction.Context context) throws SQLException {
       waiting.add(copy);
       if (waiting.size() >= options.getInt("batch", 1)) {
         finish();

@@ -11,7 +11,10 @@ import org.apache.flink.connector.jdbc.core.datastream.sink.JdbcSink;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.postgresql.xa.PGXADataSource;
 
-/** Inserts the rows, or with {@code --key} upserts them. {@code --api xa} commits in two phases. */
+/**
+ * Inserts the rows, or with {@code --key} upserts them. {@code --or} gives another clause for a
+ * conflict, and {@code --api xa} commits in two phases.
+ */
 final class ToDatabase {
   private static final String INSERT =
       "INSERT INTO spending (card, window_start, payments, cents) VALUES (?, ?, ?, ?)";
@@ -22,7 +25,8 @@ final class ToDatabase {
 
   static void write(DataStream<Spending> rows, Map<String, String> options) {
     String url = options.getOrDefault("to", "");
-    String sql = options.containsKey("key") ? INSERT + OR_UPDATE : INSERT;
+    String sql =
+        INSERT + (options.containsKey("key") ? OR_UPDATE : " " + options.getOrDefault("or", ""));
     JdbcStatementBuilder<Spending> parameters =
         (statement, row) -> {
           statement.setString(1, row.card);

@@ -78,6 +78,25 @@ class EqualRowsIT {
     }
   }
 
+  /** An update, or the replay after a restart, often has other events and the same sum. */
+  @ParameterizedTest
+  @CsvSource({"NOTHING", "UPDATE SET payments = EXCLUDED.payments"})
+  void soMayTheEqualTotalsOfOneWindow(String action) {
+    try (Job job =
+        Job.open(
+            "jdbc",
+            "pipeline.options={sink: jdbc, to: 'jdbc:postgresql://db/cards', or: 'ON CONFLICT (card, window_start, cents) DO %s'}"
+                .formatted(action),
+            "pipeline.tables.spending=CREATE TABLE spending (card text, window_start timestamptz, payments bigint, cents bigint, PRIMARY KEY (card, window_start, cents))",
+            "workload.events=400",
+            "workload.keys=3",
+            "contract.inputs.payments.fields.cents=long 0..1",
+            "contract.outputs.spending.guarantee=at-least-once",
+            "contract.outputs.spending.fields.payments=ignored")) {
+      assertThat(job.verdicts(4)).allSatisfy(Job::assertPass);
+    }
+  }
+
   @Test
   void butAJobMayNotDropThemItself() {
     try (Job job =

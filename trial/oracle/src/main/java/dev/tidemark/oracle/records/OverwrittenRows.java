@@ -94,7 +94,7 @@ public final class OverwrittenRows {
               rows.committedAtMillis());
       add(version);
       Version before = shown.get(version.row);
-      if (before != null && agree(before, version) && !isVacant(before)) {
+      if (before != null && agree(before, version) && !passesOn(before)) {
         repeats.set(index);
       } else {
         shown.put(version.row, version);
@@ -104,16 +104,26 @@ public final class OverwrittenRows {
   }
 
   /**
-   * Whether a judge that goes by lineage must learn whose row it is now. After a restart, other
-   * events may rightly give it the same values.
+   * Whether a judge that follows events must learn whose row it is now, though its values stay.
+   * After a restart, other events may rightly give it the same ones.
    */
-  private boolean isVacant(Version version) {
+  private boolean passesOn(Version version) {
     Contract.Basis basis = spec.contract().basis();
     Stretch.Fate fate = version.stretch.fate();
-    return byLineage
-        && (basis == Contract.Basis.WINDOW || basis == Contract.Basis.STAGES)
-        && outputs.get(version.output).guarantee() == Contract.Guarantee.AT_LEAST_ONCE
-        && (fate == Stretch.Fate.ROLLED_BACK || fate == Stretch.Fate.REWOUND);
+    return holdsOneWindow(version)
+        || ((basis == Contract.Basis.WINDOW || basis == Contract.Basis.STAGES)
+            && outputs.get(version.output).guarantee() == Contract.Guarantee.AT_LEAST_ONCE
+            && (fate == Stretch.Fate.ROLLED_BACK || fate == Stretch.Fate.REWOUND));
+  }
+
+  /** Whether all rows like it are totals of one window, of which only the last is owed. */
+  private boolean holdsOneWindow(Version version) {
+    Contract.Output terms = outputs.get(version.output);
+    Contract.Join join = spec.contract().join();
+    return spec.contract().basis() == Contract.Basis.WINDOW
+        && terms.holds() == Contract.Holds.RESULTS
+        && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE
+        && (join == null || join.kind() != Contract.JoinKind.INTERVAL);
   }
 
   private void add(Version version) {
@@ -136,7 +146,9 @@ public final class OverwrittenRows {
     for (Version old : replaced) {
       Version last = successor(old);
       // A zombie's row may have the right values from other events.
-      boolean anyEvents = last.stretch.fate() != Stretch.Fate.SURVIVED && !fields(old).isEmpty();
+      boolean anyEvents =
+          holdsOneWindow(old)
+              || (last.stretch.fate() != Stretch.Fate.SURVIVED && !fields(old).isEmpty());
       boolean stands =
           (agree(old, last) && (anyEvents || !ofOtherEvents(old, last, inputs)))
               || held.getOrDefault(identity(old), List.of()).stream()

@@ -114,12 +114,16 @@ final class Database {
       keep(effect, transaction);
     }
     for (SqlEngine.Change change : effect.changes()) {
-      if (rows.isDeclined(change, effect, host)) {
-        continue;
+      if (!rows.isDeclined(change, effect, host)) {
+        write(change, lineage, writer);
       }
-      byte[] row = change.table().json(change.after());
-      writer.write(change.table().output, row, row.length, lineage, rows.changed(change));
     }
+    rows.repeats(effect, host).forEach(repeat -> write(repeat, lineage, writer));
+  }
+
+  private void write(SqlEngine.Change change, long lineage, BackingStore.RecordWriter writer) {
+    byte[] row = change.table().json(change.after());
+    writer.write(change.table().output, row, row.length, lineage, rows.changed(change));
   }
 
   private int count(String sql, SqlEngine.Effect effect) {
@@ -131,6 +135,7 @@ final class Database {
   private List<List<SqlEngine.Effect>> run(
       TaskHost host, @Nullable Transaction transaction, String sql, List<Row> batch)
       throws SQLException {
+    List<SqlEngine.Change> met = new ArrayList<>();
     try {
       return engine.execute(
           sql,
@@ -139,9 +144,14 @@ final class Database {
             requireUnlocked(effect, transaction, host);
             if (!effect.addedAll()) {
               onNoRowAdded.accept(effect.table().output);
+              met.addAll(rows.repeats(effect, host));
             }
           });
     } catch (SQLException rejected) {
+      // A sink may take a duplicate key for its own earlier write.
+      if (transaction == null && batch.size() == 1) {
+        met.forEach(repeat -> write(repeat, batch.get(0).lineage, host.localStore().unguarded()));
+      }
       if (transaction != null && dialect == Dialect.POSTGRESQL) {
         undo(host, transaction);
         transaction.failed = true;

@@ -5,9 +5,12 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.Envelope;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +24,13 @@ final class TableRows {
     }
   }
 
+  private record Key(Table table, Set<String> columns, List<@Nullable Object> values) {}
+
   private final Map<String, Contract.Output> outputs;
+
+  /** Only for outputs whose rows may repeat. */
+  private final Map<Key, @Nullable Object[]> byKey = new HashMap<>();
+
   private final Map<Content, Deque<Long>> stored = new HashMap<>();
   private long inserts;
 
@@ -40,6 +49,43 @@ final class TableRows {
         && (writer.rolledBack()
             || effect.proposed().stream()
                 .anyMatch(row -> change.table().differs(row, change.after(), formulas)));
+  }
+
+  /**
+   * The rows that an insert has met and left alone, though they are its own in all that is checked.
+   * Each counts as written again, as it would under an update that changes nothing.
+   */
+  List<SqlEngine.Change> repeats(SqlEngine.Effect effect, TaskHost writer) {
+    Table table = effect.table();
+    Contract.Output terms = outputs.get(table.output);
+    List<SqlEngine.Change> repeats = new ArrayList<>();
+    if (terms != null
+        && !writer.rolledBack()
+        && !effect.addedAll()
+        && effect.changes().stream().allMatch(change -> change.before() == null)) {
+      for (@Nullable Object[] row : effect.proposed()) {
+        keys(table, row).stream()
+            .map(byKey::get)
+            .filter(met -> met != null && !table.differs(row, met, terms.fields()))
+            .findFirst()
+            .ifPresent(met -> repeats.add(new SqlEngine.Change(table, met, met)));
+      }
+    }
+    return repeats;
+  }
+
+  private List<Key> keys(Table table, @Nullable Object[] row) {
+    Contract.Output terms = outputs.get(table.output);
+    List<Key> keys = new ArrayList<>();
+    if (terms != null && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE) {
+      for (Set<String> columns : table.uniqueKeys()) {
+        List<@Nullable Object> values = table.keyOf(columns, row);
+        if (values != null) {
+          keys.add(new Key(table, columns, values));
+        }
+      }
+    }
+    return keys;
   }
 
   /** Returns the row's envelope, unless its output is unchecked. */
@@ -65,10 +111,12 @@ final class TableRows {
 
   private void put(Table table, @Nullable Object[] values, long row) {
     stored.computeIfAbsent(new Content(table, values), first -> new ArrayDeque<>(1)).add(row);
+    keys(table, values).forEach(key -> byKey.put(key, values));
   }
 
   /** Null for a row that the table's definition has inserted. */
   private @Nullable Long take(Table table, @Nullable Object[] values) {
+    keys(table, values).forEach(byKey::remove);
     Content content = new Content(table, values);
     Deque<Long> alike = stored.get(content);
     if (alike == null) {
