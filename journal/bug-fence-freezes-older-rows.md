@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** The example and the manual compare with `COALESCE(spending.writer, 0)`. A default on the column would also do, but the statement is what people copy, and it is right for either table.
 
-**Test.** `JdbcIT.theFenceLetsRowsFromBeforeItBeUpdated` upgrades to the example from a release that writes no `writer`.
+**Test.** `JdbcIT.theFenceLetsRowsFromBeforeItBeUpdated` upgrades to the example from a release that writes no `writer`. Without the `COALESCE` it fails with `lost`.
 
 **For those who copied it.** Change the statement, and write the affected windows again.

@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** The reader commits a checkpoint's positions when its notice comes, unless the job turns that off. `pipeline.from-savepoint` had replaced the starting offsets outright, which would have failed the same move. It now applies only to a start with no checkpoint.
 
-**Test.** `SourceMovesIT`, with both connectors, and with commits on and off. `OffsetsFidelityIT` runs such moves on a real broker and MiniCluster.
+**Test.** `SourceMovesIT`, with both connectors, and with commits on and off. `OffsetsFidelityIT` runs such moves on a real broker and MiniCluster. Three of them fail if a checkpoint commits nothing.
 
 **What is left.** The search also upgrades from a last checkpoint whose notice never came. That move then fails, as it would in production, and the manual says how to test the savepoint alone. A commit that the broker refuses is not simulated.

@@ -12,6 +12,6 @@ Status: fixed in 0.6.0.
 
 A task's action takes no simulated time, so an outage measured by the clock alone would hold a retry loop for ever. It is also used up by the job's sleeps, by a client's own patience, and a little by each refusal. It ends for a task's successor, or a right job would crash in a loop.
 
-**Test.** `OutagesIT`, whose sink reconnects five times; `SystemOutagesTest`; and `PostgresDriverFidelityTest.aBrokenConnectionStaysClosed_andItsTransactionIsGone`, against PostgreSQL 15. The first case now fails in 21 of 60 trials, and its twin passes 60.
+**Test.** `OutagesIT`, whose sink reconnects five times; `SystemOutagesTest`; and `PostgresDriverFidelityTest.aBrokenConnectionStaysClosed_andItsTransactionIsGone`, against PostgreSQL 15. The first case now fails in 21 of 60 trials, and its twin passes 60. All of `SystemOutagesTest` fails if no system is ever away.
 
 **Cost.** A quarter of the seeds have one or two more restarts.

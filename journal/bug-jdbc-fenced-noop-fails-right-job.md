@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** An update that leaves the row as it was is no write, if it proposed other values in a checked column, or comes from a task that has been replaced. A live task's repeat of the same values still is one, since it makes a rolled-back row good.
 
-**Test.** `TableContentsTest.anUpdateThatKeepsTheOldRowIsNoWrite_butARepeatIs`.
+**Test.** `TableContentsTest.anUpdateThatKeepsTheOldRowIsNoWrite_butARepeatIs`. It fails with the fix taken out.
 
 **Cost.** On PostgreSQL such an update runs a second statement, to learn what it proposed.

@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** `SqlEngine` gives H2 a generator that was never seeded, which draws from the running trial's seed. Letting H2 seed its own outside the sandbox would have left `gen_random_uuid()` to chance.
 
-**Test.** `GeneratedColumnsIT`, with a serial id and a random default. It failed before the fix, but [another bug](bug-spare-error-taken-for-lack-of-memory.md) would have failed it too, so only the report shows this one alone. MySQL was not run.
+**Test.** `GeneratedColumnsIT`, with a serial id and a random default. It fails with only this fix taken out, and also with only that of [another bug](bug-spare-error-taken-for-lack-of-memory.md). MySQL was not run.
 
 **Cost.** It sets a field of H2's by reflection. If an upgrade of H2 moves that, every JDBC test fails.

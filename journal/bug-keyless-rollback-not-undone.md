@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** They are kept for every table. With no key, undoing a row reads the whole table, so that is put off until a statement looks at rows. A job that only inserts never pays for it.
 
-**Test.** `TableContentsTest.aRollbackIsUndoneInATableWithNoKey`. The tester's own job was not run again.
+**Test.** `TableContentsTest.aRollbackIsUndoneInATableWithNoKey`, which fails with the fix taken out. The tester's own job was not run again.
 
 **What is left.** Rows of such a table take no locks.

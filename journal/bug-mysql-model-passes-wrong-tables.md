@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** `MysqlRules` puts each assignment's value in the place of its column in the later ones, and translates `float`, `unsigned`, `datetime`, `timestamp`, `char` and `varchar`.
 
-**Test.** `TableContentsTest`. Its expected rows are those that the tester saw on the real server.
+**Test.** `TableContentsTest`. Its expected rows are those that the tester saw on the real server. Each of its three cases for this bug fails with its rule taken out.
 
 **What is left.** No test runs a real MySQL, so other differences may remain. Accents are still told apart, an unsigned `decimal` takes negative values, and an unsigned overflow has a constraint's SQLSTATE.

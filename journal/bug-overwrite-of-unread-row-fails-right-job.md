@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** It then goes by lineage: a write from the same events, or from one with the same content, is a repeat, and one from others has lost a row. Where rows carry no lineage either, as from a batch, it finds nothing, and the run already says that no value is checked.
 
-**Test.** `OverwrittenRowsIT.ifNoColumnIsRead_lineageTellsARepeatFromAnotherRow`.
+**Test.** `OverwrittenRowsIT.ifNoColumnIsRead_lineageTellsARepeatFromAnotherRow`. It fails with the whole text compared again.
 
 **Cost.** None.

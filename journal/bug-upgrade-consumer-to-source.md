@@ -10,6 +10,6 @@ Status: fixed in 0.6.0.
 
 **Fix.** A saved split names its connector. A `KafkaSource` that restores another's goes to its starting offsets. A consumer goes to the first record, as a restored one does for partitions that its state lacks. All other sources count as a third kind.
 
-**Test.** `SourceMovesIT`, and `OffsetsFidelityIT` against a real broker and MiniCluster. The case that first showed it now fails in 10 of 20 trials.
+**Test.** `SourceMovesIT`, and `OffsetsFidelityIT` against a real broker and MiniCluster, two of whose cases fail if a split does not name its connector. The case that first showed it now fails in 10 of 20 trials.
 
 **Not done.** The consumer's side follows Flink's source, and was not run on a cluster. A change between two other connectors keeps the offsets, since neither runs. A saved split is a few bytes longer, and lives only within a trial.
