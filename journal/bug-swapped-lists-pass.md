@@ -1,17 +1,27 @@
 # A job that swaps two lists, or two `bytes` fields, passes
 
-Status: open.
+Status: fixed in 0.6.0.
 
-**Found by** a model, holding [a job that copies its input](suspects-schemas.md) to `SELECT *`. Every swap of two single values fails.
-A swap of two arrays passes, and by reading so does one of two maps, `bytes`, wider unions or `repeated` fields.
+**Found by** a model, holding [a job that copies its input](suspects-schemas.md) to `SELECT *`. Every swap of two single values failed.
+A swap of two arrays passed, and so did one of two maps, `bytes`, wider unions or `repeated` fields.
 
-**Cause.** Such a field is [filled with samples](bug-empty-collections.md), but is no true field. An output's field of the same name is
-therefore `ignored`, which the report lists as not checked.
+**Cause.** Such an *opaque* field was [filled with samples](bug-empty-collections.md), but was no true field. An output's field of the same
+name was therefore `ignored`.
 
-**What was tried.** Only a design, and no code. The sample follows from the true values, so a query could be shown it as a column. But
-that changes what `SELECT *` means in specs that pass today, and right jobs would fail unless items were resolved between versions,
-bytes were matched with their spelling in JSON, and Protobuf's maps were compared in any order. Formulas and models would need it too.
+**Fix.** The oracle writes the event's record again, and has Avro's resolving decoder or Protobuf's `DynamicMessage` read the field from it.
+So versions, aliases, defaults and null records around it are the libraries' business. A query gets it as a column that it can only
+pass on, and a model as a list or a map. Both sides of a comparison are spelled as one text, so that an empty list is not a null and a
+map has no order. Between formats that text takes in the usual spellings of bytes, numbers and times.
 
-**Test.** `CopiedFieldsIT.aSwapOfTwoListsStillPasses`, marked as expected to fail.
+A field of which the query has no column, or which the model never emits, stays unchecked and is listed, so those jobs pass as before.
 
-**Until then,** describe the items as true fields, and write the records with a codec.
+**Test.** `CopiedAvroContentsTest` and `CopiedProtobufContentsTest` hold the libraries' own copies to a query. `CopiedFieldsIT` has a hosted
+job under a query and under a model. Its swap of two lists passed before the fix, as the test that was expected to fail.
+
+**What failed.** Making the fields true ones, with their samples as symbols, was dropped on paper: it would have refused specs whose
+versions rename or lack a list. Calcite cannot put a Java type of ours through `CASE`, so the column is `ANY`, and all but a few
+operators on it are refused. My reader did not tell the resolving decoder of a null, and a fallback for schemas that do not resolve
+turned that error into an expected null. The last fallback now throws.
+
+**Cost.** `SELECT *` asks for more: a job that changes such a field, or leaves it out of an output with no schema, must say `ignored` or
+name its columns. A Protobuf schema with an opaque field is stored with the descriptors that it uses. Samples of times and bytes changed.

@@ -56,9 +56,9 @@ public final class Harness implements AutoCloseable {
   private LookBacks lookBacks = LookBacks.NONE;
 
   private Harness(Spec spec, EngineProvider engines, Sandbox sandbox, List<String> description) {
-    this.spec = spec;
-    this.scenarios = Scenarios.of(spec);
     this.queries = new Queries(spec.contract());
+    this.spec = queries.settle(spec);
+    this.scenarios = Scenarios.of(this.spec, queries.copied());
     this.engines = engines;
     this.sandbox = sandbox;
     this.description = description;
@@ -90,7 +90,7 @@ public final class Harness implements AutoCloseable {
       List<String> description = new ArrayList<>();
       Harness harness = new Harness(spec, engines, sandbox, description);
       description.addAll(harness.check());
-      description.addAll(ContractTerms.describe(spec.contract()));
+      description.addAll(ContractTerms.describe(harness.spec.contract()));
       description.add(sandbox.describe());
       return harness;
     } catch (RuntimeException | Error e) {

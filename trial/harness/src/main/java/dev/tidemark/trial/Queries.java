@@ -23,6 +23,20 @@ final class Queries {
     contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name)));
   }
 
+  /** The spec, with the opaque fields ignored of which no query says anything. */
+  Spec settle(Spec spec) {
+    Map<String, Contract.Output> outputs = new LinkedHashMap<>(spec.contract().outputs());
+    byOutput.forEach((name, query) -> outputs.put(name, query.output()));
+    return spec.withContract(spec.contract().withOutputs(outputs));
+  }
+
+  /** By output, the fields that are copies of opaque ones. */
+  Map<String, List<String>> copied() {
+    Map<String, List<String>> copied = new LinkedHashMap<>();
+    byOutput.forEach((name, query) -> copied.put(name, query.copied()));
+    return copied;
+  }
+
   Comparison.Result judge(Spec spec, Observed run, TrueEvents events, RowTexts texts) {
     Map<String, RowTable> right = new LinkedHashMap<>();
     for (var query : byOutput.entrySet()) {

@@ -348,6 +348,7 @@ final class Trial {
           Check.LINEAGE_RECONCILES,
           "lineage could not be followed to the sinks, so rows were judged by their values");
     }
+    now.oracle.leftOut().forEach(hazards::leftOut);
     now.engine.report(hazards);
     Machines.reportTamed(hazards);
     Scope scope = VersionGaps.add(TrialScope.of(spec, hazards, seen()), spec, coverage);

@@ -24,6 +24,11 @@ public interface Judge extends Witness {
     return null;
   }
 
+  /** What the job wrote, and the contract turned out to say nothing of. */
+  default List<String> leftOut() {
+    return List.of();
+  }
+
   /** Whether some event was late, so that its route was put to the test. */
   boolean sawLateEvent();
 

@@ -2,6 +2,8 @@ package dev.tidemark.query;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.workload.format.OpaqueFields.Content;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Map;
@@ -18,15 +20,18 @@ import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
-/** One input as a table: a row for each readable event, and a column for each true field. */
+/**
+ * One input as a table: a row for each readable event, and a column for each true or opaque field.
+ */
 final class InputTable extends AbstractTable implements ScannableTable {
-  /** The last column of an input that keeps its event time in no field. */
+  /** A column of an input that keeps its event time in no field. */
   private static final String EVENT_TIME = "event_time";
 
   private static final int DIGITS_OF_A_LONG = 19;
 
   private final int input;
   private final List<Field> fields;
+  private final List<OpaqueField> opaque;
   private final boolean addsTime;
   private final String timeColumn;
   private final Supplier<TrueEvents> events;
@@ -35,6 +40,7 @@ final class InputTable extends AbstractTable implements ScannableTable {
     this.input = input;
     this.events = events;
     fields = rule.fields();
+    opaque = OpaqueField.of(rule);
     addsTime = rule.time() == null;
     timeColumn = Objects.requireNonNullElse(rule.time(), EVENT_TIME);
   }
@@ -52,7 +58,13 @@ final class InputTable extends AbstractTable implements ScannableTable {
     if (addsTime) {
       row.add(EVENT_TIME, SqlTypeName.TIMESTAMP, 3);
     }
+    opaque.forEach(field -> row.add(field.name(), SqlTypeName.ANY).nullable(true));
     return row.build();
+  }
+
+  /** Whether a column of a result is a copy of an opaque field. */
+  static boolean isOpaque(RelDataType type) {
+    return type.getSqlTypeName() == SqlTypeName.ANY;
   }
 
   private static RelDataType typeOf(Field field, RelDataTypeFactory types) {
@@ -81,7 +93,7 @@ final class InputTable extends AbstractTable implements ScannableTable {
   /** Calcite holds a timestamp as its milliseconds since 1970. */
   private @Nullable Object[] row(TrueEvents now, int index) {
     Map<String, Object> values = now.fields(input, index);
-    @Nullable Object[] row = new Object[fields.size() + (addsTime ? 1 : 0)];
+    @Nullable Object[] row = new Object[fields.size() + (addsTime ? 1 : 0) + opaque.size()];
     for (int column = 0; column < fields.size(); column++) {
       Field field = fields.get(column);
       Object value = values.get(field.name());
@@ -90,6 +102,10 @@ final class InputTable extends AbstractTable implements ScannableTable {
     }
     if (addsTime) {
       row[fields.size()] = now.time(input, index);
+    }
+    int column = row.length - opaque.size();
+    for (Content content : opaque.isEmpty() ? List.<Content>of() : now.contents(input, index)) {
+      row[column++] = content.value() == null ? null : content;
     }
     return row;
   }

@@ -1,8 +1,11 @@
 package dev.tidemark.query;
 
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -14,12 +17,14 @@ import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.jdbc.Driver;
@@ -73,8 +78,7 @@ public final class Query implements AutoCloseable {
   private Query(Contract contract, String name, UnaryOperator<RelNode> narrowing) {
     this.contract = contract;
     this.name = name;
-    output = Objects.requireNonNull(contract.outputs().get(name));
-    expected = new ExpectedRows(output);
+    Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
     SchemaPlus tables = Frameworks.createRootSchema(false);
     int input = 0;
     for (var entry : contract.inputs().entrySet()) {
@@ -85,13 +89,13 @@ public final class Query implements AutoCloseable {
     try (Planner planner = Frameworks.getPlanner(Dialect.over(tables))) {
       // Calcite looks itself up there, and a trial whose job used JDBC leaves it empty.
       DriverManager.registerDriver(DRIVER);
-      SqlNode parsed = planner.parse(Objects.requireNonNull(output.query()));
+      SqlNode parsed = planner.parse(Objects.requireNonNull(stated.query()));
       if (!parsed.isA(SqlKind.QUERY)) {
         throw new IllegalArgumentException("it must be a SELECT, with no INSERT");
       }
       RelNode plan = planner.rel(planner.validate(parsed)).project(true);
       Untrustworthy.refuse(plan);
-      columns = plan.getRowType().getFieldList();
+      columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
       byWindow = ClosedWindows.settleAllRowsOf(plan);
       statement = RelRunners.run(Hops.mend(Arithmetic.mend(narrowing.apply(plan))));
     } catch (SqlParseException
@@ -103,6 +107,40 @@ public final class Query implements AutoCloseable {
       throw new BadInputException(
           "contract.outputs.%s.query cannot be run: %s".formatted(name, reason(e)), e);
     }
+    List<String> untold = new ArrayList<>(OpaqueField.namesIn(stated.wire()));
+    untold.retainAll(OpaqueField.namesIn(contract));
+    untold.removeAll(copied());
+    untold.removeIf(
+        field -> stated.fields().keySet().stream().anyMatch(own -> Cell.covers(own, field)));
+    output = stated.ignoring(untold);
+    expected = new ExpectedRows(output, new Copies(contract, output, copied()));
+  }
+
+  /** {@code SELECT *} asks for an opaque field only if the output's schema has a place for it. */
+  private List<RelDataTypeField> withRoomIn(Wire wire, List<RelDataTypeField> all) {
+    Set<String> places = wire.columns().keySet();
+    Set<String> opaque = OpaqueField.namesIn(contract);
+    return all.stream()
+        .filter(
+            column ->
+                places.isEmpty()
+                    || !InputTable.isOpaque(column.getType())
+                    || !opaque.contains(column.getName())
+                    || places.stream().anyMatch(place -> Cell.covers(column.getName(), place)))
+        .toList();
+  }
+
+  /** Its columns that are copies of opaque fields. */
+  public List<String> copied() {
+    return columns.stream()
+        .filter(column -> InputTable.isOpaque(column.getType()))
+        .map(RelDataTypeField::getName)
+        .toList();
+  }
+
+  /** Its output, which ignores a field that is named like an opaque one and is not copied. */
+  public Contract.Output output() {
+    return output;
   }
 
   /** The rows that a watermark has made final. Empty unless each row is that of one window. */

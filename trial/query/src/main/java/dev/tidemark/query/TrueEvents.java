@@ -4,6 +4,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Workload;
+import dev.tidemark.workload.format.OpaqueFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -18,8 +19,10 @@ public final class TrueEvents {
   private final Runnable onStep;
   private final Event event;
 
-  /** By input: each event's time, and then its values. */
+  /** By input: each event's time and version, and then its values. */
   private final List<long[]> rows = new ArrayList<>();
+
+  private final List<OpaqueFields> opaque = new ArrayList<>();
 
   /**
    * @param onStep tells a watchdog that the work is getting on
@@ -29,6 +32,7 @@ public final class TrueEvents {
     this.onStep = onStep;
     event = workload.newEvent();
     while (rows.size() < contract.inputs().size()) {
+      opaque.add(workload.opaqueFields(rows.size()));
       rows.add(load(rows.size()));
     }
   }
@@ -40,7 +44,7 @@ public final class TrueEvents {
         workload.load(EventIds.of(input, partition, offset), event);
         onStep.run();
         if (!event.corrupt) {
-          longs.add(event.time);
+          longs.add(event.time).add(event.version);
           for (long value : event.values) {
             longs.add(value);
           }
@@ -60,12 +64,22 @@ public final class TrueEvents {
 
   Map<String, Object> fields(int input, int index) {
     onStep.run();
+    return workload.describe(event(input, index));
+  }
+
+  List<OpaqueFields.Content> contents(int input, int index) {
+    Event found = event(input, index);
+    return opaque.get(input).of(found.version, found.values);
+  }
+
+  private Event event(int input, int index) {
     event.id = EventIds.of(input, 0, 0);
-    System.arraycopy(rows.get(input), index * width() + 1, event.values, 0, event.values.length);
-    return workload.describe(event);
+    event.version = (int) rows.get(input)[index * width() + 1];
+    System.arraycopy(rows.get(input), index * width() + 2, event.values, 0, event.values.length);
+    return event;
   }
 
   private int width() {
-    return 1 + event.values.length;
+    return 2 + event.values.length;
   }
 }

@@ -1,12 +1,15 @@
 package dev.tidemark.query;
 
+import java.util.Set;
 import org.apache.calcite.rel.RelHomogeneousShuttle;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Sample;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexSubQuery;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSessionTableFunction;
 
@@ -14,6 +17,10 @@ import org.apache.calcite.sql.SqlSessionTableFunction;
  * Refuses a query whose rows cannot be the truth, as when two runs on the same events could differ.
  */
 final class Untrustworthy extends RexShuttle {
+  /** What takes an opaque field as a whole. */
+  private static final Set<SqlKind> WHOLE_VALUES =
+      Set.of(SqlKind.IS_NULL, SqlKind.IS_NOT_NULL, SqlKind.CASE, SqlKind.COALESCE);
+
   private Untrustworthy() {}
 
   static void refuse(RelNode plan) {
@@ -46,6 +53,14 @@ final class Untrustworthy extends RexShuttle {
     if (function instanceof SqlSessionTableFunction) {
       throw new IllegalArgumentException(
           "Calcite's SESSION does not give Flink's sessions. Use 'window' with 'session', or LAG and a running SUM");
+    }
+    if (!call.isA(WHOLE_VALUES)
+        && !(call instanceof RexOver)
+        && !(call.isA(SqlKind.CAST) && InputTable.isOpaque(call.getType()))
+        && call.getOperands().stream().anyMatch(each -> InputTable.isOpaque(each.getType()))) {
+      throw new IllegalArgumentException(
+          function.getName()
+              + " cannot look inside an input's array, map, bytes or union. A query can copy one, and a model can read it");
     }
     return super.visitCall(call);
   }

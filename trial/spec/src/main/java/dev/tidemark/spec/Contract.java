@@ -110,6 +110,10 @@ public record Contract(
     return withWindow(moved);
   }
 
+  public Contract withOutputs(Map<String, Output> others) {
+    return new Contract(inputs, window, join, others, logic, compare, model, graph);
+  }
+
   public Contract withWindow(Window other) {
     return new Contract(inputs, other, join, outputs, logic, compare, model, graph);
   }
@@ -369,7 +373,16 @@ public record Contract(
       @Nullable String filter,
       @Nullable String recordKey,
       @Nullable Map<String, String> headers,
-      @Nullable String query) {}
+      @Nullable String query) {
+
+    /** The same, but that some more fields may hold anything. */
+    public Output ignoring(List<String> more) {
+      Map<String, String> all = new LinkedHashMap<>(fields);
+      more.forEach(field -> all.put(field, Cell.IGNORED));
+      return new Output(
+          holds, guarantee, wire, all, let, tolerance, key, filter, recordKey, headers, query);
+    }
+  }
 
   /** What an output's rows stand for. */
   public enum Holds {

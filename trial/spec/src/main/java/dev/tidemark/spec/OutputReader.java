@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the contract's outputs. What each holds follows from the keys that send records to it. */
@@ -165,7 +164,6 @@ final class OutputReader {
       node.at("fields").entries().forEach((field, place) -> requireColumn(field, place, columns));
       node.at("key").items().forEach(place -> requireColumn(place.text(), place, columns));
     }
-    boolean byTrueFields = node.at("query").given() || (contract.at("model").given() && !formulas);
     for (Column column : columns.values()) {
       boolean mentioned =
           fields.keySet().stream().anyMatch(field -> Cell.covers(field, column.name()));
@@ -176,8 +174,6 @@ final class OutputReader {
               .error("give the schema's '" + column.name() + "' a formula, or 'ignored'");
         }
         fields.put(column.name(), column.holdsValue() ? "`" + column.name() + "`" : Cell.IGNORED);
-      } else if (read && !mentioned && byTrueFields && isUntold(column)) {
-        fields.put(column.name(), Cell.IGNORED);
       }
     }
     return new Output(
@@ -192,15 +188,6 @@ final class OutputReader {
         node.at("record-key").textOrNull(),
         node.at("headers").entries().isEmpty() ? null : node.at("headers").map(Node::text),
         query(node.at("query"), holds));
-  }
-
-  /** Whether it is named like an input's list, map or bytes, which no query or model is shown. */
-  private boolean isUntold(Column column) {
-    return column.encoding() == Column.Encoding.OPAQUE
-        && inputs.values().stream()
-            .flatMap(input -> input.versions().stream())
-            .flatMap(version -> Stream.ofNullable(version.wire().columns().get(column.name())))
-            .anyMatch(own -> own.encoding() == Column.Encoding.OPAQUE);
   }
 
   /** The event's own, as its newest version spells them. None if two inputs share the output. */

@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.workload.format.OpaqueFields;
 import java.util.Map;
 
 /** Another workload's partitions and values. A subclass decides which events come, and when. */
@@ -58,6 +59,11 @@ abstract class DerivedWorkload implements Workload {
   @Override
   public Map<String, Object> describe(Event event) {
     return whole.describe(event);
+  }
+
+  @Override
+  public OpaqueFields opaqueFields(int input) {
+    return whole.opaqueFields(input);
   }
 
   @Override

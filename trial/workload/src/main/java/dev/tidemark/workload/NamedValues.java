@@ -5,6 +5,7 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.format.Boxing;
+import dev.tidemark.workload.format.OpaqueFields;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,6 +17,8 @@ final class NamedValues implements Values {
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Texts texts;
   private long[] values = {};
+  private @Nullable OpaqueFields opaque;
+  private int version;
 
   NamedValues(Texts texts) {
     this.texts = texts;
@@ -23,6 +26,15 @@ final class NamedValues implements Values {
 
   void add(String name, int index, Type type, boolean settable) {
     slots.put(name, new Slot(index, type, settable));
+  }
+
+  void add(OpaqueFields fields) {
+    opaque = fields;
+  }
+
+  void show(Event event) {
+    version = event.version;
+    values = event.values;
   }
 
   void show(long[] array) {
@@ -39,6 +51,9 @@ final class NamedValues implements Values {
 
   @Override
   public @Nullable Object get(String name) {
+    if (opaque != null && !slots.containsKey(name) && opaque.indexOf(name) >= 0) {
+      return opaque.of(version, values).get(opaque.indexOf(name)).value();
+    }
     Slot slot = slot(name);
     return Boxing.box(values[slot.index()], slot.type(), texts);
   }

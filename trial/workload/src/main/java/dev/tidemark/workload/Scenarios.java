@@ -7,10 +7,12 @@ import dev.tidemark.spec.StreamRowFormula;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.Registry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -21,14 +23,24 @@ public final class Scenarios {
   private final Model model;
   private final @Nullable List<Long> only;
 
-  private Scenarios(Model model, @Nullable List<Long> only) {
+  private final Map<String, List<String>> copied;
+
+  private Scenarios(Model model, @Nullable List<Long> only, Map<String, List<String>> copied) {
+    this.copied = copied;
     this.model = model;
     this.only = only;
   }
 
   public static Scenarios of(Spec spec) {
+    return of(spec, Map.of());
+  }
+
+  /**
+   * @param copied by output, the fields that its query copies from opaque ones
+   */
+  public static Scenarios of(Spec spec, Map<String, List<String>> copied) {
     try {
-      return new Scenarios(Model.of(spec), spec.workload().only());
+      return new Scenarios(Model.of(spec), spec.workload().only(), copied);
     } catch (Mistake mistake) {
       throw new BadInputException("the contract cannot be used: " + mistake.reason(), mistake);
     }
@@ -36,7 +48,7 @@ public final class Scenarios {
 
   /** As if {@code workload.only} held these ids, which are {@link Workload#originalId}s. */
   public Scenarios only(List<Long> ids) {
-    return new Scenarios(model, List.copyOf(ids));
+    return new Scenarios(model, List.copyOf(ids), copied);
   }
 
   private RowShape withoutWindow(String name, Contract.Output output, Formats formats) {
@@ -44,10 +56,13 @@ public final class Scenarios {
     if (formula != null) {
       return new StreamRows(name, output, formula, formats);
     }
-    Contract.Basis basis = model.spec().contract().basis();
-    return basis == Contract.Basis.WINDOW || basis == Contract.Basis.STAGES
-        ? new UnreadRows()
-        : new WholeRows(formats.wholeReader(name, output));
+    Contract contract = model.spec().contract();
+    if (contract.basis() == Contract.Basis.WINDOW || contract.basis() == Contract.Basis.STAGES) {
+      return new UnreadRows();
+    }
+    Collection<String> copies =
+        copied.containsKey(name) ? copied.get(name) : Copies.underModel(contract, output);
+    return new WholeRows(formats.wholeReader(name, output, new Copies(contract, output, copies)));
   }
 
   /** The scenario of one trial. {@code userCode} loads the classes that the spec names. */
@@ -57,7 +72,7 @@ public final class Scenarios {
     Texts texts = new Texts(model.formulas().texts());
     Registry registry = new Registry(model.registry(), seed);
     Formats formats = new Formats(texts, registry, user::codec);
-    Workload whole = new SeededWorkload(model, seed, 0, texts, user);
+    Workload whole = new SeededWorkload(model, seed, 0, formats, user);
     List<RowShape> rows = new ArrayList<>();
     for (Map.Entry<String, Contract.Output> output : model.spec().contract().outputs().entrySet()) {
       RowFormula formula = model.formulas().rows().get(output.getKey());
@@ -69,7 +84,7 @@ public final class Scenarios {
     return new Scenario(
         only == null ? whole : new Excerpt(whole, model.inputs().size(), only),
         Upstream.of(
-            model.spec(), seed, variant -> new SeededWorkload(model, seed, variant, texts, user)),
+            model.spec(), seed, variant -> new SeededWorkload(model, seed, variant, formats, user)),
         new Lineage(seed),
         new Producers(model, formats),
         new Totals(model.formulas().totals()),
@@ -103,7 +118,7 @@ public final class Scenarios {
     if (!hasOwnEvents()) {
       return null;
     }
-    Workload workload = new Scenarios(model, null).create(seed, userCode).workload();
+    Workload workload = new Scenarios(model, null, copied).create(seed, userCode).workload();
     for (InputModel input : model.inputs()) {
       for (int partition = 0; partition < workload.partitions(input.index()); partition++) {
         int length = Math.min(most, workload.length(input.index(), partition));

@@ -8,6 +8,8 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Boxing;
+import dev.tidemark.workload.format.Formats;
+import dev.tidemark.workload.format.OpaqueFields;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.Arrays;
@@ -27,6 +29,7 @@ final class SeededWorkload implements Workload {
   private final List<InputModel> models;
   private final KeySpace keySpace;
   private final Texts texts;
+  private final Formats formats;
   private final long epochMillis;
   private final long durationMillis;
   private final long endBeginsAtMillis;
@@ -41,8 +44,9 @@ final class SeededWorkload implements Workload {
   private final RunCache<EventRun> recent;
 
   /** A variant other than 0 has the same partitions and batches, with other events in them. */
-  SeededWorkload(Model model, long seed, long variant, Texts texts, UserCode user) {
-    this.texts = texts;
+  SeededWorkload(Model model, long seed, long variant, Formats formats, UserCode user) {
+    this.formats = formats;
+    texts = formats.texts();
     models = model.inputs();
     keySpace = model.keySpace();
     finishing = newEvent();
@@ -254,6 +258,11 @@ final class SeededWorkload implements Workload {
       }
     }
     return values;
+  }
+
+  @Override
+  public OpaqueFields opaqueFields(int input) {
+    return new OpaqueFields(models.get(input).name(), models.get(input).input(), formats);
   }
 
   private Lane lane(int input, int partition) {

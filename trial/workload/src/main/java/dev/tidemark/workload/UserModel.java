@@ -4,6 +4,7 @@ import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.text.Nearest;
+import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,7 @@ public final class UserModel {
     outputNames = List.copyOf(contract.outputs().keySet());
     for (Contract.Input input : contract.inputs().values()) {
       NamedValues view = new NamedValues(texts);
+      view.add(workload.opaqueFields(views.size()));
       for (int slot = 0; slot < input.fields().size(); slot++) {
         view.add(input.fields().get(slot).name(), slot, input.fields().get(slot).type(), false);
       }
@@ -69,6 +71,11 @@ public final class UserModel {
    */
   public Run start(long timersStopAfter, ObjIntConsumer<Map<String, Object>> rows) {
     return new Run(timersStopAfter, rows);
+  }
+
+  private ExpectedRows expectedRowsOf(Contract.Output output) {
+    return new ExpectedRows(
+        output, new Copies(contract, output, Copies.underModel(contract, output)));
   }
 
   /** One pass over the arrivals. */
@@ -100,7 +107,7 @@ public final class UserModel {
       time = event.time;
       watermark = met;
       int input = EventIds.input(event.id);
-      views.get(input).show(event.values);
+      views.get(input).show(event);
       call(() -> model.onEvent(inputNames.get(input), views.get(input), this));
     }
 
@@ -179,7 +186,7 @@ public final class UserModel {
       }
       if (terms.holds() == Contract.Holds.RESULTS) {
         Map<String, Object> flat =
-            expected.computeIfAbsent(output, name -> new ExpectedRows(terms)).flat(row);
+            expected.computeIfAbsent(output, name -> expectedRowsOf(terms)).flat(row);
         pending.add(() -> rows.accept(flat, outputNames.indexOf(output)));
       }
     }

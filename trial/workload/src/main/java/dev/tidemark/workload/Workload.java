@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.workload.format.OpaqueFields;
 import java.util.List;
 import java.util.Map;
 
@@ -88,4 +89,7 @@ public interface Workload {
 
   /** An event's true values by field name, as numbers, strings and booleans. */
   Map<String, Object> describe(Event event);
+
+  /** Tells what an input's events hold in their arrays, maps and bytes. */
+  OpaqueFields opaqueFields(int input);
 }

@@ -40,7 +40,7 @@ class CopiedFieldsIT {
         options: {format: %s, schema: '%s', mistake: '%s'}
       workload: {events: 200, keys: 10, span: 5m}
       contract:
-        compare: fault-free
+        %s
         inputs:
           events: {key: card, time: ts, watermarks: 5s, %s}
         outputs:
@@ -52,7 +52,10 @@ class CopiedFieldsIT {
   private static final String MILLIS = "{'type': 'long', 'logicalType': 'timestamp-millis'}";
   private static final String TIMESTAMP = "type_name: '.google.protobuf.Timestamp'";
 
+  private static final String LONGS = "{'type': 'array', 'items': 'long'}";
+
   @TempDir Path folder;
+  private String rule = "compare: fault-free";
 
   private record Subject(String format, String schema, String input, String output) {}
 
@@ -67,6 +70,7 @@ class CopiedFieldsIT {
             subject.format,
             subject.schema,
             mistake,
+            rule,
             subject.input,
             subject.output);
     LoadedSpec spec =
@@ -146,12 +150,30 @@ class CopiedFieldsIT {
   }
 
   @Test
-  void aSwapOfTwoListsStillPasses() throws Exception {
-    Subject lists = avro(Map.of("List", "{'type': 'array', 'items': 'long'}"));
+  void aSwapOfTwoListsFailsUnlessTheQueryLeavesThemOut() throws Exception {
+    Subject lists = avro(Map.of("List", LONGS));
+    String output = lists.output.replace("*", "card, ts, cList");
+    Subject silent = new Subject(lists.format, lists.schema, lists.input, output);
 
-    assertThat(run(lists, "swap aList bList", 0).get(0).outcome())
-        .as("expected to fail: swapped-lists-pass")
-        .isEqualTo(Outcome.PASS);
+    assertThat(run(lists, "none", 0).get(0).outcome()).isEqualTo(Outcome.PASS);
+    assertThat(run(lists, "swap aList bList", 0).get(0).outcome()).isEqualTo(Outcome.FAIL);
+    Verdict unchecked = run(silent, "swap aList bList", 0).get(0);
+    assertThat(unchecked.outcome()).isEqualTo(Outcome.PASS);
+    assertThat(unchecked.coverage()).contains("contract/copies/ignores aList");
+  }
+
+  @Test
+  void aModelIsHeldToTheListsThatItGives() throws Exception {
+    Subject avro = avro(Map.of("List", LONGS, "Bytes", "'bytes'"));
+    Subject lists = new Subject(avro.format, avro.schema, avro.input, avro.input);
+    rule = "model: {class: dev.tidemark.dist.flink.jobs.CopiedLists, stage: copy}";
+
+    assertThat(run(lists, "swap aList bList", 0).get(0).outcome()).isEqualTo(Outcome.FAIL);
+    Verdict unchecked = run(lists, "swap aBytes bBytes", 0).get(0);
+    assertThat(unchecked.outcome()).as("%s", unchecked).isEqualTo(Outcome.PASS);
+    assertThat(unchecked.scope().toString())
+        .contains("field aBytes of copies")
+        .doesNotContain("aList");
   }
 
   @Test

@@ -6,7 +6,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The true values of an event or a row, by name. Valid only during the call that is given it. */
 public interface Values {
-  /** A {@link Long}, {@link BigDecimal}, {@link Double}, {@link Boolean} or {@link String}. */
+  /**
+   * A {@link Long}, {@link BigDecimal}, {@link Double}, {@link Boolean} or {@link String}. The
+   * contract's {@link SequentialModel} also gets a schema's array as a {@code List}, its map or an
+   * item's record as a {@code Map}, and its bytes as a {@code byte[]}.
+   */
   @Nullable Object get(String name);
 
   /** Sets a field to a value of its declared type. A number that would need rounding is refused. */

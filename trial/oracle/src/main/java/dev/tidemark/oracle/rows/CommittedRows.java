@@ -100,6 +100,12 @@ public final class CommittedRows {
         .transaction(rows.transaction());
   }
 
+  /** From now on, an output's rows are compared without one of its {@link RowTable#optional}. */
+  public void leaveOut(int output, String field) {
+    committed.get(output).leaveOut(field);
+    stranded.get(output).leaveOut(field);
+  }
+
   public RowTable of(int output) {
     return committed.get(output);
   }

@@ -8,6 +8,8 @@ import dev.tidemark.spec.Mapping;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.taps.Stretch;
+import dev.tidemark.workload.format.Copies;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -22,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,11 @@ public final class RowTable {
   private final LongArrayList sequences = new LongArrayList();
   private final BitSet tombstones = new BitSet();
   private final Map<String, Name> names = new HashMap<>();
+
+  /** For each field that may yet be left out, what it adds to the identity of each row. */
+  private final Map<String, Int2LongOpenHashMap> optional = new TreeMap<>();
+
+  private final List<String> leftOut = new ArrayList<>();
   private final IntComparator order = this::compare;
   private int @Nullable [] standing;
 
@@ -70,6 +78,12 @@ public final class RowTable {
             .flatMap(input -> input.versions().stream())
             .flatMap(version -> version.mappings().stream())
             .anyMatch(Mapping::single));
+    if (output.wire().schema() != null) {
+      Copies.underModel(spec.contract(), output).stream()
+          .filter(
+              field -> output.fields().keySet().stream().noneMatch(own -> Cell.covers(own, field)))
+          .forEach(field -> optional.put(field, new Int2LongOpenHashMap()));
+    }
   }
 
   private RowTable(Contract.Output output, FieldNames naming, RowTexts texts, boolean floatInputs) {
@@ -83,7 +97,23 @@ public final class RowTable {
 
   /** An empty one for the same output. */
   public RowTable another() {
-    return new RowTable(output, naming, texts, floatInputs);
+    RowTable other = new RowTable(output, naming, texts, floatInputs);
+    other.leftOut.addAll(leftOut);
+    return other;
+  }
+
+  /** The schema's fields that are named like an input's opaque ones. A model need not give them. */
+  public List<String> optional() {
+    return List.copyOf(optional.keySet());
+  }
+
+  void leaveOut(String field) {
+    leftOut.add(field);
+    Objects.requireNonNull(optional.remove(field))
+        .int2LongEntrySet()
+        .forEach(
+            row -> identities.set(row.getIntKey(), identity(row.getIntKey()) - row.getLongValue()));
+    standing = null;
   }
 
   /** Adds a flat row. Of two with one key, the one with the higher sequence stands. */
@@ -92,10 +122,16 @@ public final class RowTable {
     long key = 0;
     positions.add(texts.begin());
     for (Map.Entry<String, Object> field : naming.of(fields).entrySet()) {
+      if (leftOut.contains(field.getKey())) {
+        continue;
+      }
       Name name = nameOf(field.getKey());
       texts.add(name.number, field.getValue());
       long hash = addField(name, field.getValue());
       identity += hash;
+      if (optional.containsKey(name.text)) {
+        optional.get(name.text).put(size(), hash);
+      }
       key += name.inKey ? hash : 0;
     }
     texts.end();
@@ -307,6 +343,8 @@ public final class RowTable {
 
   /** A row's fields in words, for evidence. */
   public Map<String, String> fields(int row) {
-    return texts.get(positions.getLong(row));
+    Map<String, String> fields = texts.get(positions.getLong(row));
+    leftOut.forEach(fields::remove);
+    return fields;
   }
 }

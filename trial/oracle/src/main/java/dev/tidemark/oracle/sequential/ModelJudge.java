@@ -27,10 +27,13 @@ import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.UserModel;
+import it.unimi.dsi.fastutil.ints.IntIterators;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +60,7 @@ public final class ModelJudge implements Judge {
   private final CommittedRows committed;
   private final UndonePredictions undone;
   private final List<Rows> deadLetters = new ArrayList<>();
+  private final List<String> leftOut = new ArrayList<>();
   private final DueRows due;
 
   /** By output, the place among all writes of each row whose order counts. */
@@ -168,6 +172,7 @@ public final class ModelJudge implements Judge {
     Predictor predictor =
         new Predictor(outputs, scenario, arrivals, committed, onStep, timers.stoppedAfter());
     try {
+      leaveOutWhatItNeverGives(predictor);
       RaceSearch search = new RaceSearch(predictor, spec.contract());
       boolean settled = search.settle();
       if (predictor.usedWatermarks()) {
@@ -186,6 +191,31 @@ public final class ModelJudge implements Judge {
     } catch (UserModel.Broken broken) {
       doubt = broken.getMessage();
     }
+  }
+
+  private void leaveOutWhatItNeverGives(Predictor predictor) {
+    List<Set<String>> untold = new ArrayList<>();
+    for (int output = 0; output < outputs.size(); output++) {
+      untold.add(new TreeSet<>(committed.of(output).optional()));
+    }
+    if (untold.stream().allMatch(Set::isEmpty)) {
+      return;
+    }
+    UserModel.Run model =
+        predictor.start((row, output) -> untold.get(output).removeAll(row.keySet()));
+    arrivals.playTo(model, IntIterators.fromTo(0, arrivals.size()), Set.of(), onStep, true);
+    List<String> names = List.copyOf(spec.contract().outputs().keySet());
+    for (int output = 0; output < outputs.size(); output++) {
+      for (String field : untold.get(output)) {
+        committed.leaveOut(output, field);
+        leftOut.add("field " + field + " of " + names.get(output));
+      }
+    }
+  }
+
+  @Override
+  public List<String> leftOut() {
+    return leftOut;
   }
 
   /** Rows that the job wrote and never committed are lost, however its timers fired. */

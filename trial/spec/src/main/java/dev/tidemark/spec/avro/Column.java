@@ -35,6 +35,9 @@ public record Column(
 
   public static final long DAY_MILLIS = 86_400_000;
 
+  /** The times inside opaque fields lie just after this one, in 2023. */
+  public static final long SAMPLE_SECOND = 1_700_000_000;
+
   /** How a value is written. */
   public enum Encoding {
     INT,
@@ -48,7 +51,7 @@ public record Column(
     ENUM,
     /** A nullable nested record, of which only the union's index is written here. */
     RECORD,
-    /** What no contract can speak of: an array, map, bytes, wider union or recursion. */
+    /** What a contract can only copy: an array, map, bytes, wider union or recursion. */
     OPAQUE
   }
 

@@ -6,12 +6,13 @@ import com.google.protobuf.Descriptors.EnumValueDescriptor;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Descriptors.OneofDescriptor;
 import com.google.protobuf.DynamicMessage;
+import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.text.Mistake;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Values for a field of which no contract speaks, as the Protobuf library writes them. */
+/** Values for an opaque field, as the Protobuf library writes them. */
 final class FieldSamples {
   private static final int SAMPLES = 8;
   private static final int MAX_ITEMS = 3;
@@ -89,6 +90,9 @@ final class FieldSamples {
     DynamicMessage.Builder message = DynamicMessage.newBuilder(type);
     if (type.getOptions().getMapEntry()) {
       type.getFields().forEach(field -> message.setField(field, value(field, depth - 1)));
+    } else if (type.getFullName().equals("google.protobuf.Timestamp")) {
+      message.setField(type.findFieldByNumber(1), Column.SAMPLE_SECOND + 7L * sample + values);
+      message.setField(type.findFieldByNumber(2), sample * 1_000_000 % 1_000_000_000);
     } else if (!type.getFullName().equals("google.protobuf.Any")) {
       type.getFields().forEach(field -> fill(message, field, depth));
     }

@@ -20,8 +20,8 @@ import org.apache.avro.Schema;
  *
  * <p>A field is nullable if a reader can tell that it is missing and gets no declared default. Any
  * other has the default that a reader gets. Lists, maps, bytes, the members of a {@code oneof} and
- * a message inside itself become bytes, of which no contract speaks, with some values to write in
- * their place.
+ * a message inside itself become bytes, which a contract can only copy, with some values to write
+ * in their place.
  */
 public final class MessageSchema {
   static final String NUMBER = "number";
@@ -40,7 +40,11 @@ public final class MessageSchema {
    * @param later the same message in later versions, the newest first, which name its enums' values
    */
   public static Schema of(Descriptor message, List<Descriptor> later) {
-    return new MessageSchema().record(message, later);
+    Schema schema = new MessageSchema().record(message, later);
+    if (Columns.of(schema).stream().anyMatch(each -> each.encoding() == Column.Encoding.OPAQUE)) {
+      KeptDescriptors.add(schema, message);
+    }
+    return schema;
   }
 
   private Schema record(Descriptor message, List<Descriptor> later) {

@@ -1,5 +1,8 @@
 package dev.tidemark.workload.format;
 
+import dev.tidemark.spec.avro.Column;
+import dev.tidemark.spec.avro.Columns;
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.Dice;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -10,7 +13,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
 
-/** Values for a column of which no contract speaks, such as an array, in Avro's binary form. */
+/** Values for an opaque column, such as an array, in Avro's binary form. */
 final class AvroSamples {
   private static final int SAMPLES = 16;
   private static final int MAX_ITEMS = 3;
@@ -58,7 +61,7 @@ final class AvroSamples {
     switch (schema.getType()) {
       case NULL -> {}
       case BOOLEAN -> out.writeBoolean(number % 2 == 0);
-      case INT, LONG -> out.writeInt(number);
+      case INT, LONG -> out.writeLong(whole(schema, number));
       case FLOAT -> out.writeFloat(number + 0.5f);
       case DOUBLE -> out.writeDouble(number + 0.25);
       case STRING -> out.writeString(text(schema, number));
@@ -78,6 +81,18 @@ final class AvroSamples {
       }
       case ARRAY, MAP -> writeItems(schema, shortest ? 0 : choose(MAX_ITEMS + 1, depth), depth);
     }
+  }
+
+  /**
+   * Times are whole milliseconds, and those of a day whole seconds, so that any format has them.
+   */
+  private static long whole(Schema schema, int number) {
+    String logical = String.valueOf(schema.getProp("logicalType"));
+    if (logical.contains("timestamp") && schema.getType() == Schema.Type.LONG) {
+      return (Column.SAMPLE_SECOND * 1_000 + number * 1_001L)
+          * Type.powerOfTen(Columns.scale(schema.getLogicalType()));
+    }
+    return logical.equals("time-millis") ? number * 1_000L : number;
   }
 
   private int choose(int choices, int depth) {
@@ -130,7 +145,8 @@ final class AvroSamples {
     }
     byte[] any = new byte[length];
     for (int i = 0; i < length; i++) {
-      any[i] = (byte) dice.nextLong();
+      // The last is never UTF-8, and tells bytes from text in Avro's JSON.
+      any[i] = (byte) (dice.nextLong() | (i == length - 1 ? 0xF8 : 0));
     }
     return any;
   }

@@ -14,7 +14,9 @@ import java.util.Map;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.ResolvingDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,22 +27,31 @@ final class AvroValues {
   private static final int MAX_DEPTH = 100;
   private static final int MAX_ITEMS = 1_000_000;
 
-  private final BinaryDecoder in;
+  private final Decoder in;
   private final int length;
   private int items;
 
-  private AvroValues(byte[] row, int from) {
-    length = row.length - from;
-    in = DecoderFactory.get().binaryDecoder(row, from, length, null);
+  private AvroValues(Decoder in, int length) {
+    this.in = in;
+    this.length = length;
   }
 
   /** Throws unless the bytes are exactly one value of the schema. */
   static @Nullable Object read(Schema schema, byte[] row, int from) throws IOException {
-    AvroValues values = new AvroValues(row, from);
-    Object value = values.next(schema, 0);
-    if (!values.in.isEnd()) {
+    BinaryDecoder in = DecoderFactory.get().binaryDecoder(row, from, row.length - from, null);
+    Object value = new AvroValues(in, row.length - from).next(schema, 0);
+    if (!in.isEnd()) {
       throw new IOException("the row goes on after its value");
     }
+    return value;
+  }
+
+  /** Reads a sound record with another schema than its writer's. */
+  static @Nullable Object resolve(Schema reader, ResolvingDecoder in, byte[] record, int from)
+      throws IOException {
+    in.configure(DecoderFactory.get().binaryDecoder(record, from, record.length - from, null));
+    Object value = new AvroValues(in, Integer.MAX_VALUE).next(reader, 0);
+    in.drain();
     return value;
   }
 
@@ -49,20 +60,26 @@ final class AvroValues {
       throw new IOException("the row is too deep or too long");
     }
     return switch (schema.getType()) {
-      case NULL -> null;
+      case NULL -> {
+        in.readNull();
+        yield null;
+      }
       case BOOLEAN -> in.readBoolean();
       case INT -> (long) in.readInt();
       case LONG -> Boxing.exact(in.readLong(), Columns.scale(schema.getLogicalType()));
       case FLOAT -> in.readFloat();
       case DOUBLE -> in.readDouble();
       case STRING -> text();
-      case BYTES -> binary(schema, bytes(in.readLong()));
+      case BYTES -> binary(schema, bytes());
       case FIXED -> binary(schema, bytes(schema.getFixedSize()));
       case ENUM -> schema.getEnumSymbols().get(in.readEnum());
       case UNION -> next(schema.getTypes().get(in.readIndex()), depth + 1);
       case RECORD -> {
         Map<String, @Nullable Object> fields = new HashMap<>();
-        for (Schema.Field field : schema.getFields()) {
+        for (Schema.Field field :
+            in instanceof ResolvingDecoder resolving
+                ? List.of(resolving.readFieldOrder())
+                : schema.getFields()) {
           fields.put(field.name(), next(field.schema(), depth + 1));
         }
         yield fields;
@@ -87,7 +104,20 @@ final class AvroValues {
   }
 
   private String text() throws IOException {
-    return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(in.readLong()))).toString();
+    return in instanceof ResolvingDecoder
+        ? in.readString()
+        : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes())).toString();
+  }
+
+  /** A job's row may claim any length, so that is checked before room is made for it. */
+  private byte[] bytes() throws IOException {
+    if (!(in instanceof ResolvingDecoder)) {
+      return bytes(in.readLong());
+    }
+    ByteBuffer read = in.readBytes(null);
+    byte[] bytes = new byte[read.remaining()];
+    read.get(bytes);
+    return bytes;
   }
 
   private byte[] bytes(long count) throws IOException {

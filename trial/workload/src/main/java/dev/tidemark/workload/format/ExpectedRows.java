@@ -10,7 +10,14 @@ public final class ExpectedRows {
   private final Contract.Output output;
   private final List<String> floats;
 
+  private final Copies copies;
+
   public ExpectedRows(Contract.Output output) {
+    this(output, Copies.NONE);
+  }
+
+  public ExpectedRows(Contract.Output output, Copies copies) {
+    this.copies = copies;
     this.output = output;
     floats =
         output.wire().columns().values().stream()
@@ -21,7 +28,7 @@ public final class ExpectedRows {
 
   /** As a {@link FlatRow}. */
   public Map<String, Object> flat(Map<?, ?> row) {
-    Map<String, Object> flat = FlatRow.of(row, output);
+    Map<String, Object> flat = FlatRow.of(row, output, copies, true);
     for (String name : floats) {
       if (flat.get(name) instanceof Number number) {
         flat.put(name, (double) number.floatValue());

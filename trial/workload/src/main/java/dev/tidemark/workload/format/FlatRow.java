@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A row as single values under names such as {@code order.items[2].price}, whatever its format.
  * Each is a Long, BigDecimal, Double, Boolean or String. Nulls and ignored fields are left out.
+ * Each of the {@link Copies} is one string.
  */
 public final class FlatRow {
   private static final int MAX_DEPTH = 100;
@@ -25,14 +26,21 @@ public final class FlatRow {
 
   private final boolean binary;
 
-  private FlatRow(Collection<String> ignored, boolean binary) {
+  private final Copies copies;
+  private final boolean expected;
+
+  private FlatRow(Collection<String> ignored, boolean binary, Copies copies, boolean expected) {
+    this.copies = copies;
+    this.expected = expected;
     this.binary = binary;
     this.ignored = ignored;
   }
 
   /** Flattens maps and collections. An ignored name covers that field in every item of a list. */
-  public static SortedMap<String, Object> of(Map<?, ?> row, Contract.Output output) {
-    FlatRow flat = new FlatRow(output.fields().keySet(), output.wire().described());
+  static SortedMap<String, Object> of(
+      Map<?, ?> row, Contract.Output output, Copies copies, boolean expected) {
+    FlatRow flat =
+        new FlatRow(output.fields().keySet(), output.wire().described(), copies, expected);
     row.forEach((name, value) -> flat.put(String.valueOf(name), value, 0));
     return flat.fields;
   }
@@ -44,7 +52,12 @@ public final class FlatRow {
     if (value == null || isIgnored(name, ignored)) {
       return;
     }
-    if (value instanceof Map<?, ?> map) {
+    if (copies.has(name)) {
+      String text = expected ? copies.expected(name, value) : copies.actual(name, value);
+      if (text != null) {
+        fields.put(name, text);
+      }
+    } else if (value instanceof Map<?, ?> map) {
       map.forEach((inner, each) -> put(name + "." + inner, each, depth + 1));
     } else if (value instanceof Collection<?> items) {
       int index = 0;

@@ -52,9 +52,10 @@ public record Formats(Texts texts, Registry registry, Function<String, Codec> co
     };
   }
 
-  public WholeReader wholeReader(String name, Contract.Output output) {
+  public WholeReader wholeReader(String name, Contract.Output output, Copies copies) {
     Wire wire = output.wire();
-    return new WholeReader(name, output, registry, wire.codec() == null ? null : codec(wire));
+    return new WholeReader(
+        name, output, copies, registry, wire.codec() == null ? null : codec(wire));
   }
 
   static List<MessageField> message(Wire wire) {

@@ -107,7 +107,7 @@ record ProtobufReader(List<MessageField> message) {
     };
   }
 
-  private static Object unsigned(long bits) {
+  static Object unsigned(long bits) {
     return bits >= 0 ? (Object) bits : new BigInteger(Long.toUnsignedString(bits));
   }
 

@@ -7,8 +7,10 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
+import com.google.protobuf.Message;
 import dev.tidemark.api.contract.Codec;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Columns;
 import java.io.IOException;
@@ -41,7 +43,10 @@ public final class WholeReader {
           .build();
   private final String name;
   private final Contract.Output output;
+  private final Copies copies;
   private final Registry registry;
+  private final List<String> opaque;
+  private final @Nullable OpaqueProtobuf library;
   private final @Nullable Codec codec;
   private final @Nullable ProtobufReader protobuf;
   private final Map<Integer, Schema> schemas = new HashMap<>();
@@ -51,13 +56,22 @@ public final class WholeReader {
   private String problem = "";
   private @Nullable JsonFields usual;
 
-  WholeReader(String name, Contract.Output output, Registry registry, @Nullable Codec codec) {
+  WholeReader(
+      String name,
+      Contract.Output output,
+      Copies copies,
+      Registry registry,
+      @Nullable Codec codec) {
+    this.copies = copies;
     this.name = name;
     this.output = output;
     this.registry = registry;
     this.codec = codec;
     Wire wire = output.wire();
     contract = new ContractSchema(wire);
+    opaque = OpaqueField.namesIn(wire);
+    library =
+        OpaqueColumns.of(wire).orElse(null) instanceof OpaqueProtobuf message ? message : null;
     protobuf =
         wire.format() == Wire.Format.PROTOBUF ? new ProtobufReader(Formats.message(wire)) : null;
   }
@@ -78,7 +92,9 @@ public final class WholeReader {
     try {
       Object value = Objects.requireNonNull(decode(row));
       Map<String, Object> fields = flat(value instanceof Map<?, ?> map ? map : Map.of("f0", value));
-      if (output.wire().format() == Wire.Format.JSON && misses.worthLearning()) {
+      if (output.wire().format() == Wire.Format.JSON
+          && copies.isEmpty()
+          && misses.worthLearning()) {
         usual = JsonFields.of(JsonTemplate.of(row, 0, row.length), output.fields().keySet());
       }
       return fields;
@@ -88,18 +104,30 @@ public final class WholeReader {
   }
 
   private Map<String, Object> flat(Map<?, ?> row) {
-    return FlatRow.of(row, output);
+    return FlatRow.of(row, output, copies, false);
   }
 
   private @Nullable Object decode(byte[] row) throws IOException {
     return switch (output.wire().format()) {
       case JSON -> json(row);
-      case PROTOBUF -> Objects.requireNonNull(protobuf).read(row);
+      case PROTOBUF -> protobuf(row);
       case CODEC -> Objects.requireNonNull(codec).decode(name, row);
       case AVRO -> avro(registry.register(Objects.requireNonNull(output.wire().schema())), row, 0);
       case CONFLUENT_AVRO ->
           row[0] == 0 ? avro(ByteBuffer.wrap(row).getInt(1), row, AvroWriter.FRAME_BYTES) : null;
     };
+  }
+
+  private Object protobuf(byte[] row) throws IOException {
+    Map<String, @Nullable Object> fields = Objects.requireNonNull(protobuf).read(row);
+    if (library != null) {
+      Message message = library.parse(row);
+      opaque.forEach(
+          column ->
+              fields.computeIfPresent(
+                  column, (same, bytes) -> OpaqueProtobuf.valueIn(message, column)));
+    }
+    return fields;
   }
 
   private @Nullable Object avro(int id, byte[] row, int from) throws IOException {

@@ -72,6 +72,8 @@ public final class CopyJob {
         .flatMap(
             new Copy(
                 options.get("format", ""), options.get("schema", ""), options.get("mistake", "")))
+        .name("copy")
+        .startNewChain()
         .sinkTo(sink);
     flink.execute();
   }

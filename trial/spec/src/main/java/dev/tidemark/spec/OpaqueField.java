@@ -1,0 +1,80 @@
+package dev.tidemark.spec;
+
+import dev.tidemark.spec.avro.Column;
+import dev.tidemark.spec.avro.Columns;
+import dev.tidemark.spec.protobuf.MessageField;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * An input's array, map, bytes, wide union or recursion. A contract can copy one, and no formula
+ * looks inside it.
+ *
+ * @param name as in the newest version that has it
+ * @param columns what each version that has it calls it, by the version's place
+ */
+public record OpaqueField(String name, NavigableMap<Integer, String> columns) {
+  /** An older version's column is the same field by its alias in Avro, or number in Protobuf. */
+  public static List<OpaqueField> of(Contract.Input input) {
+    Map<String, OpaqueField> byName = new LinkedHashMap<>();
+    Map<String, OpaqueField> byFormerName = new HashMap<>();
+    for (int place = input.versions().size() - 1; place >= 0; place--) {
+      Wire wire = input.versions().get(place).wire();
+      for (Column column : wire.columns().values()) {
+        if (column.encoding() != Column.Encoding.OPAQUE) {
+          continue;
+        }
+        String known = wire.avro() ? column.name() : numbersOf(column.name(), wire);
+        OpaqueField field = byFormerName.get(known);
+        if (field == null) {
+          field = new OpaqueField(column.name(), new TreeMap<>());
+          byName.putIfAbsent(field.name, field);
+        }
+        field.columns.putIfAbsent(place, column.name());
+        byFormerName.put(known, field);
+        for (String alias : column.aliases()) {
+          byFormerName.putIfAbsent(alias, field);
+        }
+      }
+    }
+    List<OpaqueField> fields = new ArrayList<>(byName.values());
+    fields.removeIf(field -> input.indexOf(field.name) >= 0);
+    return Collections.unmodifiableList(fields);
+  }
+
+  /** The names of every input's opaque columns, in any version. */
+  public static Set<String> namesIn(Contract contract) {
+    Set<String> names = new TreeSet<>();
+    for (Contract.Input input : contract.inputs().values()) {
+      input.versions().forEach(version -> names.addAll(namesIn(version.wire())));
+    }
+    return names;
+  }
+
+  /** Those of a schema's opaque columns. */
+  public static List<String> namesIn(Wire wire) {
+    return wire.columns().values().stream()
+        .filter(column -> column.encoding() == Column.Encoding.OPAQUE)
+        .map(Column::name)
+        .toList();
+  }
+
+  private static String numbersOf(String column, Wire wire) {
+    List<MessageField> message =
+        MessageField.of(Columns.parse(Objects.requireNonNull(wire.schema())));
+    return MessageField.namesByNumber(message).entrySet().stream()
+        .filter(entry -> entry.getValue().equals(column))
+        .findFirst()
+        .orElseThrow()
+        .getKey();
+  }
+}

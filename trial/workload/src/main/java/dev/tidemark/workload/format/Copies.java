@@ -1,0 +1,80 @@
+package dev.tidemark.workload.format;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The fields of an output that are copies of opaque ones. Each is compared as a whole, as a {@link
+ * ContentText}, so that an empty list is not taken for a null.
+ */
+public final class Copies {
+  static final Copies NONE = new Copies();
+
+  private final Set<String> names = new HashSet<>();
+  private final List<String> inSchema;
+  private final Optional<OpaqueColumns> columns;
+  private final ContentText text;
+
+  private Copies() {
+    inSchema = List.of();
+    columns = Optional.empty();
+    text = ContentText.EXACT;
+  }
+
+  public Copies(Contract contract, Contract.Output output, Collection<String> fields) {
+    fields.forEach(field -> names.add(loose(field)));
+    inSchema = OpaqueField.namesIn(output.wire());
+    columns = fields.isEmpty() ? Optional.empty() : OpaqueColumns.of(output.wire());
+    text = fields.isEmpty() ? ContentText.EXACT : ContentText.of(contract, output);
+  }
+
+  /**
+   * Under a model, those that are named like an input's. Without a schema, a list that needs the
+   * tolerance is the model's own, and is compared item by item.
+   */
+  public static Set<String> underModel(Contract contract, Contract.Output output) {
+    boolean ownLists = output.wire().schema() == null && output.tolerance() > 0;
+    if (contract.basis() != Contract.Basis.MODEL || ownLists) {
+      return Set.of();
+    }
+    Set<String> names = OpaqueField.namesIn(contract);
+    if (output.wire().schema() != null) {
+      names.retainAll(OpaqueField.namesIn(output.wire()));
+    }
+    return names;
+  }
+
+  /** A table's column has a field's name in any case, and with any underscores. */
+  private static String loose(String name) {
+    return name.toLowerCase(Locale.ROOT).replace("_", "");
+  }
+
+  boolean isEmpty() {
+    return names.isEmpty();
+  }
+
+  boolean has(String name) {
+    return !names.isEmpty() && names.contains(loose(name));
+  }
+
+  /** What a row holds. */
+  @Nullable String actual(String name, @Nullable Object value) {
+    return text.of(name, value);
+  }
+
+  /** What a row must hold, given an input's content or a model's own value. */
+  @Nullable String expected(String name, @Nullable Object value) {
+    OpaqueColumns schema = inSchema.contains(name) ? columns.orElse(null) : null;
+    if (value instanceof OpaqueFields.Content content) {
+      value = schema == null ? content.value() : content.valueAs(schema.typeOf(name));
+    }
+    return text.of(name, schema == null ? value : schema.fit(name, value));
+  }
+}

@@ -1,0 +1,201 @@
+package dev.tidemark.workload.format;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.apache.avro.AvroTypeException;
+import org.apache.avro.Schema;
+import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.ResolvingDecoder;
+import org.jspecify.annotations.Nullable;
+
+/** Has Avro resolve a record to a schema that holds one column alone. */
+final class OpaqueAvro implements OpaqueColumns {
+  private final Schema schema;
+  private final int frameBytes;
+  private final Map<String, Schema> types = new HashMap<>();
+
+  /** By a record's full name, what a reader gives for the fields that have a default. */
+  private final Map<String, Map<?, ?>> defaults = new HashMap<>();
+
+  OpaqueAvro(Schema schema, boolean framed) {
+    this.schema = schema;
+    frameBytes = framed ? AvroWriter.FRAME_BYTES : 0;
+  }
+
+  @Override
+  public Schema typeOf(String column) {
+    return types.computeIfAbsent(
+        column,
+        first -> {
+          Schema type = schema;
+          for (String name : pathOf(column)) {
+            type = recordIn(type).getField(name).schema();
+          }
+          return type;
+        });
+  }
+
+  @Override
+  public Function<byte[], @Nullable Object> reader(
+      String column, OpaqueColumns writer, @Nullable String theirs) {
+    OpaqueAvro written = (OpaqueAvro) writer;
+    if (theirs == null) {
+      return written.resolving(
+          only(schema, pathOf(column), OpaqueAvro::copy), column, bytes -> null);
+    }
+    List<String> path = pathOf(theirs);
+    // No consumer can read what does not resolve, unless it takes the writer's own schema.
+    return written.resolving(
+        only(written.schema, path, field -> new Schema.Field(field.name(), typeOf(column))),
+        theirs,
+        written.resolving(only(written.schema, path, OpaqueAvro::copy), theirs, null));
+  }
+
+  private Function<byte[], @Nullable Object> resolving(
+      Schema reader, String column, @Nullable Function<byte[], @Nullable Object> otherwise) {
+    List<String> path = pathOf(column);
+    @Nullable ResolvingDecoder[] sound = {null};
+    return bytes -> {
+      try {
+        ResolvingDecoder decoder = sound[0] == null ? decoder(schema, reader) : sound[0];
+        sound[0] = null;
+        Object value = AvroValues.resolve(reader, decoder, bytes, frameBytes);
+        sound[0] = decoder;
+        for (String name : path) {
+          value = value instanceof Map<?, ?> members ? members.get(name) : null;
+        }
+        return value;
+      } catch (AvroTypeException incompatible) {
+        if (otherwise == null) {
+          throw incompatible;
+        }
+        return otherwise.apply(bytes);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    };
+  }
+
+  private static ResolvingDecoder decoder(Schema writer, Schema reader) throws IOException {
+    return DecoderFactory.get().resolvingDecoder(Schema.applyAliases(writer, reader), reader, null);
+  }
+
+  /** A record, or a union of one with null, cut down to the way to one field. */
+  private static Schema only(Schema type, List<String> path, UnaryOperator<Schema.Field> last) {
+    if (type.isUnion()) {
+      return Schema.createUnion(
+          type.getTypes().stream()
+              .map(each -> each.getType() == Schema.Type.RECORD ? only(each, path, last) : each)
+              .toList());
+    }
+    Schema.Field field = type.getField(path.get(0));
+    List<String> rest = path.subList(1, path.size());
+    return recordLike(
+        type,
+        List.of(
+            rest.isEmpty()
+                ? last.apply(field)
+                : new Schema.Field(field, only(field.schema(), rest, last))));
+  }
+
+  private static Schema.Field copy(Schema.Field field) {
+    return new Schema.Field(field, field.schema());
+  }
+
+  private static Schema recordLike(Schema record, List<Schema.Field> fields) {
+    Schema like = Schema.createRecord(record.getName(), null, record.getNamespace(), false, fields);
+    record.getAliases().forEach(like::addAlias);
+    return like;
+  }
+
+  private static Schema recordIn(Schema type) {
+    return type.isUnion() ? branch(type, Schema.Type.RECORD).findFirst().orElseThrow() : type;
+  }
+
+  private static Stream<Schema> branch(Schema type, Schema.Type kind) {
+    return (type.isUnion() ? type.getTypes().stream() : Stream.of(type))
+        .filter(each -> each.getType() == kind);
+  }
+
+  private static List<String> pathOf(String column) {
+    return List.of(column.split("\\.", -1));
+  }
+
+  @Override
+  public @Nullable Object fit(String column, @Nullable Object value) {
+    return fit(typeOf(column), value);
+  }
+
+  private @Nullable Object fit(Schema type, @Nullable Object value) {
+    if (value instanceof Collection<?> items) {
+      Optional<Schema> array = branch(type, Schema.Type.ARRAY).findFirst();
+      List<@Nullable Object> fitted = new ArrayList<>();
+      items.forEach(
+          item -> fitted.add(array.isEmpty() ? item : fit(array.get().getElementType(), item)));
+      return fitted;
+    }
+    if (!(value instanceof Map<?, ?> members)) {
+      return value;
+    }
+    Optional<Schema> record =
+        branch(type, Schema.Type.RECORD)
+            .max(
+                Comparator.comparingLong((Schema each) -> shared(each, members))
+                    .thenComparingInt(each -> -each.getFields().size()));
+    Optional<Schema> map = branch(type, Schema.Type.MAP).findFirst();
+    Map<Object, @Nullable Object> fitted = new HashMap<>();
+    if (record.isPresent() && (map.isEmpty() || shared(record.get(), members) > 0)) {
+      fitted.putAll(defaultsOf(record.get()));
+      for (Schema.Field field : record.get().getFields()) {
+        nameIn(members, field)
+            .ifPresent(name -> fitted.put(field.name(), fit(field.schema(), members.get(name))));
+      }
+    } else {
+      members.forEach(
+          (key, each) ->
+              fitted.put(key, map.isEmpty() ? each : fit(map.get().getValueType(), each)));
+    }
+    return fitted;
+  }
+
+  private static long shared(Schema record, Map<?, ?> members) {
+    return record.getFields().stream().filter(field -> nameIn(members, field).isPresent()).count();
+  }
+
+  private static Optional<String> nameIn(Map<?, ?> members, Schema.Field field) {
+    return ContentText.nameIn(
+        members, Stream.concat(Stream.of(field.name()), field.aliases().stream()).toList());
+  }
+
+  private Map<?, ?> defaultsOf(Schema record) {
+    return defaults.computeIfAbsent(
+        record.getFullName(),
+        first -> {
+          Schema reader =
+              recordLike(
+                  record,
+                  record.getFields().stream()
+                      .filter(Schema.Field::hasDefaultValue)
+                      .map(OpaqueAvro::copy)
+                      .toList());
+          try {
+            ResolvingDecoder decoder = decoder(recordLike(record, List.of()), reader);
+            return (Map<?, ?>)
+                Objects.requireNonNull(AvroValues.resolve(reader, decoder, new byte[0], 0));
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
+  }
+}
