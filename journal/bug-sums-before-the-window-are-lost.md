@@ -17,9 +17,9 @@ A sum that is sent again brings only its new records. My first attempt sent them
 It also failed a job that makes new watermarks of its sums, by the rule for events. The contract has no rule for those, so such a finding leaves the trial inconclusive.
 
 **Test.** `SumsBeforeTheWindowIT`, with late events and faults under both contracts. Seven right ways to keep the sums pass, and five mistakes fail. With the fix taken out, 16 of those 17 rows fail; in the other, a job that loses its changes failed already.
-`UpdatesAndZombiesIT` has the first job, which fails with the first fix taken out. By hand, right jobs passed over 400 more small trials: also at-least-once, unaligned, under `values-only` and with two such functions in a row. So did two of 2,000,000 events.
+`UpdatesAndZombiesIT` has the first job, which fails with the first fix taken out. By hand, right jobs passed over 400 more small trials: also at-least-once, unaligned, under `values-only`, with sliding windows, on Flink 1.20 and with two such functions in a row. So did two of 2,000,000 events.
 
 **What no trial can decide.** A function that adds up in a plain field or operator state, or keeps several sums in one value, does not show which events a row holds. These contracts give each event its route by the watermark that it met,
-so two jobs with the same rows can be one right and one wrong. That job is inconclusive, names the function, and is sent to a `query`, under which nothing is late.
+so two jobs with the same rows can be one right and one wrong. That job is inconclusive, and the reason names the function. The manual sends it to a `query`, under which nothing is late. Of those three ways only the last was run.
 
 **Cost.** Such a job's trial is executed twice, and keeps 16 bytes for each record that is added. A keyed function that holds records out of sight and has a timer costs one execution more than it did.
