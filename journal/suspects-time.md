@@ -24,9 +24,9 @@ for its next checkpoint. `GentleEndIT` has both with three seeds.
 | Timers, before these fixes | 1,000 | 1,000 | 1,000 | 983 | 988 |
 | Timers, after | 1,000 | 1,000 | 1,000 | 1,000 | 1,000 |
 | A later checkpoint, before | 1,000 | 1,000 | 1,000 | 983 | 986 |
-| A later checkpoint, after | not run | not run | not run | 1,000 | 1,000 |
+| A later checkpoint, after | 1,000 | 1,000 | 1,000 | 1,000 | 1,000 |
 
-The others were inconclusive, because [the input made events late](bug-sparse-partition-late-under-compare.md).
+Both "after" rows were run again once [timers were told apart by line](bug-short-cleanup-timer-passes.md). The others were inconclusive, because [the input made events late](bug-sparse-partition-late-under-compare.md).
 
 **Drafts.** `init` drafted `stages`, `--window` and `--compare` for windows of a second, an hour, a day and a week. Only the marks were deleted, and the formulas of `--window` filled in.
 At parallelisms of 1, 4 and 12, each of the 36 passed 32 of 32 trials of 20,000 events, before these fixes. After them, the 24 of `stages` and `--compare` passed 6 of 6.
