@@ -31,16 +31,7 @@ class GateIT {
     first = releases.spec("first", false);
     renamed = releases.spec("window-uid", false);
     reshaped = releases.spec("reshaped", false);
-    tidemark
-        .run(
-            "cluster",
-            "up",
-            "--dir=c",
-            "--coordinators=1",
-            "--workers=1",
-            "--no-warm-up",
-            "--runners=2")
-        .expect(0);
+    tidemark.startSmallCluster();
   }
 
   @AfterAll

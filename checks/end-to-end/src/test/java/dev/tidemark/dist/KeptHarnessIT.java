@@ -32,16 +32,7 @@ class KeptHarnessIT {
       throws Exception {
     Tidemark tidemark = new Tidemark(folder);
     Path other = otherRelease(tidemark.folder.resolve("other"));
-    tidemark
-        .run(
-            "cluster",
-            "up",
-            "--dir=c",
-            "--coordinators=1",
-            "--workers=1",
-            "--runners=2",
-            "--no-warm-up")
-        .expect(0);
+    tidemark.startSmallCluster();
     ClusterFile file = ClusterFile.read(tidemark.folder.resolve("c/reader.yaml"));
     try (ClusterClient client = new ClusterClient(file, Duration.ofMinutes(1))) {
       Tidemark.await(

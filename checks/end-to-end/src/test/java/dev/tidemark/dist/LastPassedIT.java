@@ -19,16 +19,7 @@ class LastPassedIT {
     Path first = releases.spec("first", false);
     Path reshaped = releases.spec("reshaped", false);
     Path renamed = releases.spec("window-uid", false);
-    tidemark
-        .run(
-            "cluster",
-            "up",
-            "--dir=c",
-            "--coordinators=1",
-            "--workers=1",
-            "--no-warm-up",
-            "--runners=2")
-        .expect(0);
+    tidemark.startSmallCluster();
     try {
       assertThat(gate(tidemark, first, "one").expect(0).out()).contains(NOT_UPGRADED);
       Tidemark.Result second = gate(tidemark, reshaped, "two").expect(0);

@@ -65,6 +65,12 @@ public final class Tidemark {
     return start(arguments).await();
   }
 
+  /** One coordinator and one worker, in the folder {@code c}. */
+  void startSmallCluster() throws IOException, InterruptedException {
+    List<String> size = List.of("--coordinators=1", "--workers=1", "--runners=2");
+    run("cluster", "up", "--dir=c", size, "--no-warm-up").expect(0);
+  }
+
   Started start(Object... arguments) throws IOException {
     List<String> line = new ArrayList<>(List.of("/bin/sh", "-c", HEED_INTERRUPTS, "sh"));
     line.add(HOME.resolve("bin/tidemark").toString());
