@@ -86,15 +86,14 @@ final class DataFolder {
    */
   static void requireLog(Path data) throws IOException {
     Path log = data.resolve("log");
-    if (listIfThere(log).isEmpty()
-        && listIfThere(data.resolve("chunks")).stream().anyMatch(Files::isRegularFile)) {
+    if (!hasFiles(log) && hasFiles(data.resolve("chunks"))) {
       throw new BadInputException(
           new DamageException(log, "it is gone, though the node has stored jars").withCure());
     }
   }
 
-  private static List<Path> listIfThere(Path folder) throws IOException {
-    return Files.exists(folder) ? Folders.list(folder) : List.of();
+  private static boolean hasFiles(Path folder) throws IOException {
+    return Files.exists(folder) && Folders.list(folder).stream().anyMatch(Files::isRegularFile);
   }
 
   /** It can be cut at any point, and repeated. */

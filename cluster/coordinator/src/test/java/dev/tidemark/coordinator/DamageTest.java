@@ -120,6 +120,8 @@ class DamageTest {
       String id = cluster.members.get(0).id();
       cluster.stop(id);
       Folders.delete(cluster.data(id).resolve("log"));
+      // As on a new volume.
+      Files.createDirectories(cluster.data(id).resolve("log/lost+found"));
       // A kill before the first flush leaves no more than this.
       Folders.delete(cluster.data(id).resolve("state"));
 
