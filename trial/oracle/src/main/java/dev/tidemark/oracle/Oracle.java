@@ -104,7 +104,7 @@ public final class Oracle implements Judge {
             .toList();
     commits = new Commits(context, checks::get, spill.rows);
 
-    upsertRecords = new WindowUpserts(spec, scenario, findings, spill);
+    upsertRecords = new WindowUpserts(spec, scenario, windows, findings, spill);
     partnerRecords = new PartnerRecords(context, spec.assume(), windows, pairing);
     Router.Targets targets =
         new Router.Targets(
@@ -162,21 +162,22 @@ public final class Oracle implements Judge {
 
   @Override
   public void committed(Rows rows) {
-
-    commits.committed(rows);
+    Rows written = upsertRecords.withoutDeletes(rows);
+    commits.committed(written);
     upsertRecords.committed(rows);
-    partnerRecords.committed(rows);
+    partnerRecords.committed(written);
   }
 
   @Override
   public void neverCommitted(Rows rows) {
-    commits.neverCommitted(rows);
+    commits.neverCommitted(upsertRecords.withoutDeletes(rows));
   }
 
   @Override
   public void finish() {
     commits.finish();
     results.finish();
+    upsertRecords.finish();
     partnerRecords.finish();
     sideOutputs.finish();
     audit.finish();

@@ -88,6 +88,14 @@ public record Contract(
             output -> output.holds() == Holds.RESULTS && output.guarantee() == Guarantee.UPSERT);
   }
 
+  /** Whether an output is the upserts of a session window, which deletes the parts it merges. */
+  public boolean upsertsSessions(Output output) {
+    return basis() == Basis.WINDOW
+        && window().kind() == WindowKind.SESSION
+        && output.holds() == Holds.RESULTS
+        && output.guarantee() == Guarantee.UPSERT;
+  }
+
   /** The same, but that these inputs' records have their event time as their timestamp. */
   public Contract stampingEventTime(List<String> names) {
     Map<String, Input> changed = new LinkedHashMap<>(inputs);

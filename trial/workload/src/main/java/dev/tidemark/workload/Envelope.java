@@ -26,8 +26,13 @@ public record Envelope(
 
   /** For a write to a database: which of the table's rows it has made or changed. */
   public static Envelope ofTableRow(long number) {
+    return ofTableRow(number, false);
+  }
+
+  /** The same, for a write that may have deleted the row. */
+  public static Envelope ofTableRow(long number, boolean deleted) {
     return new Envelope(
-        OF_A_TABLE, ByteBuffer.allocate(Long.BYTES).putLong(number).array(), List.of(), false);
+        OF_A_TABLE, ByteBuffer.allocate(Long.BYTES).putLong(number).array(), List.of(), deleted);
   }
 
   /** Its key then tells rows apart, and is nothing that the job wrote. */

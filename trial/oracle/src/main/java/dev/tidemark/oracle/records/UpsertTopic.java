@@ -58,6 +58,7 @@ public final class UpsertTopic {
   private static final int DIFFERENCES = 3;
   private static final int OTHER_PARTITION = 1;
   private static final int OTHER_VALUES = 2;
+  private static final int GONE = 4;
   private static final int WIDTH = 4;
 
   private final Findings findings;
@@ -86,6 +87,11 @@ public final class UpsertTopic {
     keysCount = true;
   }
 
+  /** Whether a reader keeps only the last record with this one's key. */
+  boolean isReadByKey(Envelope record) {
+    return record.isTableRow() || keysCount;
+  }
+
   /**
    * @param values a hash of the row's checked fields
    * @param about makes the evidence for a message
@@ -93,7 +99,7 @@ public final class UpsertTopic {
   public void add(Identity row, int values, Envelope record, Function<String, Evidence> about) {
     long recordKey = hash(record);
     boolean inTable = record.isTableRow();
-    boolean readByKey = inTable || keysCount;
+    boolean readByKey = isReadByKey(record);
     if (readByKey && record.key() == null) {
       findings.add(
           MALFORMED_OUTPUT,
@@ -115,9 +121,15 @@ public final class UpsertTopic {
                           ? "a key of the table that only this row has"
                           : "a record key that only this row has"));
     }
+    if (owner != null && !owner.equals(row)) {
+      unplace(owner);
+    }
     long slot = row.hash() + (identities == Identities.SHARED ? recordKey : 0);
     long[] first = {recordKey, record.partition(), values, 0};
     if (placements.read(slot, first)) {
+      if (first[DIFFERENCES] == GONE) {
+        first = new long[] {recordKey, record.partition(), values, 0};
+      }
       first[DIFFERENCES] |= first[PARTITION] != record.partition() ? OTHER_PARTITION : 0;
       first[DIFFERENCES] |= first[VALUES] != values ? OTHER_VALUES : 0;
     }
@@ -160,7 +172,17 @@ public final class UpsertTopic {
                       "A row and its tombstone went to different partitions, so a reader may keep the row.")
                   .expected("all records of a row in one partition"));
     }
+    if (owner[IS_OWNED] != 0) {
+      unplace(new Identity(owner[0], owner[1], owner[2]));
+    }
     ownersByRecordKey.write(hash(tombstone), new long[WIDTH]);
+  }
+
+  /** A replay may write a part again that is gone, and a table then gives it a new row. */
+  private void unplace(Identity part) {
+    if (identities == Identities.MERGING) {
+      placements.write(part.hash(), new long[] {0, 0, 0, GONE});
+    }
   }
 
   /** Stands for the record's partition, and is never 0. */
@@ -184,7 +206,7 @@ public final class UpsertTopic {
             && owner.start < row.end);
   }
 
-  private static long hash(Envelope record) {
+  static long hash(Envelope record) {
     return record.key() == null ? 0 : hash(record.key());
   }
 

@@ -4,6 +4,7 @@ import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Spill;
+import dev.tidemark.oracle.model.Windows;
 import dev.tidemark.oracle.records.UpsertTopic.Identities;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
@@ -11,20 +12,31 @@ import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.RowShape;
 import dev.tidemark.workload.Scenario;
+import java.util.BitSet;
 import java.util.List;
 
-/** Holds a window's results to the rules of an {@link UpsertTopic}, if they are Kafka's upserts. */
+/**
+ * Holds a window's upserts to the rules of an {@link UpsertTopic}, and of {@link StandingSessions}.
+ */
 public final class WindowUpserts {
   private final Scenario scenario;
   private final List<String> names;
   private final List<Contract.Output> outputs;
   private final UpsertTopic topic;
+  private final StandingSessions sessions;
 
-  public WindowUpserts(Spec spec, Scenario scenario, Findings findings, Spill spill) {
+  /** The place of the output that upserts sessions, or -1. */
+  private final int ofSessions;
+
+  public WindowUpserts(
+      Spec spec, Scenario scenario, Windows windows, Findings findings, Spill spill) {
     this.scenario = scenario;
     names = List.copyOf(spec.contract().outputs().keySet());
     outputs = List.copyOf(spec.contract().outputs().values());
     topic = new UpsertTopic(spec.assume(), identities(spec.contract()), findings, spill);
+    ofSessions = outputs.stream().map(spec.contract()::upsertsSessions).toList().indexOf(true);
+    boolean filtered = ofSessions >= 0 && outputs.get(ofSessions).filter() != null;
+    sessions = new StandingSessions(windows, findings, filtered);
   }
 
   private static Identities identities(Contract contract) {
@@ -34,6 +46,25 @@ public final class WindowUpserts {
     return contract.window().kind() == Contract.WindowKind.SESSION
         ? Identities.MERGING
         : Identities.DISTINCT;
+  }
+
+  /** The rows that have values to check. Only a session's row may be deleted. */
+  public Rows withoutDeletes(Rows rows) {
+    if (rows.output() != ofSessions) {
+      return rows;
+    }
+    BitSet deletes = new BitSet();
+    for (int row = 0; row < rows.size(); row++) {
+      Envelope record = rows.envelope(row);
+      deletes.set(row, record != null && record.tombstone() && isKeyedSession(rows, record));
+    }
+    return deletes.isEmpty() ? rows : rows.without(deletes);
+  }
+
+  private boolean isKeyedSession(Rows rows, Envelope record) {
+    return rows.output() == ofSessions
+        && record.key() != null
+        && (rows.isUnordered() || topic.isReadByKey(record));
   }
 
   public void committed(Rows rows) {
@@ -50,20 +81,44 @@ public final class WindowUpserts {
     shape.select(Lookups.MOST);
     for (int row = 0; row < rows.size(); row++) {
       Envelope record = rows.envelope(row);
-      if (record != null && rows.read(row, shape) && shape.key() >= 0) {
+      if (record == null) {
+        continue;
+      }
+      if (record.tombstone() && isKeyedSession(rows, record)) {
+        topic.free(
+            record,
+            message -> about(rows, message).actual(UpsertTopic.describe("a tombstone", record)));
+        sessions.clear(record, rows.sequence(row));
+      } else if (rows.read(row, shape) && shape.key() >= 0) {
+        UpsertTopic.Identity identity =
+            new UpsertTopic.Identity(shape.key(), shape.windowStart(), shape.windowEnd());
         topic.add(
-            new UpsertTopic.Identity(shape.key(), shape.windowStart(), shape.windowEnd()),
+            identity,
             shape.actual().hashCode(),
             record,
             message ->
-                new Evidence(message)
-                    .at(rows.committedAtMillis())
-                    .output(names.get(rows.output()))
-                    .transaction(rows.transaction())
-                    .key(scenario.workload().keyText(shape.key()))
-                    .window(shape.windowStart(), shape.windowEnd())
+                of(identity, about(rows, message))
                     .actual(UpsertTopic.describe(shape.actual(), record)));
+        if (isKeyedSession(rows, record)) {
+          sessions.write(identity, record, rows.sequence(row));
+        }
       }
     }
+  }
+
+  public void finish() {
+    sessions.finish(
+        (session, message) -> of(session, new Evidence(message).output(names.get(ofSessions))));
+  }
+
+  private Evidence about(Rows rows, String message) {
+    return new Evidence(message)
+        .at(rows.committedAtMillis())
+        .output(names.get(rows.output()))
+        .transaction(rows.transaction());
+  }
+
+  private Evidence of(UpsertTopic.Identity row, Evidence evidence) {
+    return evidence.key(scenario.workload().keyText(row.key())).window(row.start(), row.end());
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,9 @@ final class Database {
    * Is given the output of each execution that does not insert all its rows, even one that fails.
    */
   Consumer<String> onNoRowAdded = output -> {};
+
+  /** The outputs whose judge knows what a deleted row means. */
+  Predicate<String> mayDeleteFrom = output -> false;
 
   private final SqlEngine engine;
   private final List<Transaction> open = new ArrayList<>();
@@ -122,7 +126,12 @@ final class Database {
   }
 
   private void write(SqlEngine.Change change, long lineage, BackingStore.RecordWriter writer) {
-    byte[] row = change.table().json(change.after());
+    if (change.deletes() && !mayDeleteFrom.test(change.table().output)) {
+      throw new EngineFailure(
+          "A statement deletes a row of %s. That is simulated only for the upserts of a session window."
+              .formatted(change.table().output));
+    }
+    byte[] row = change.deletes() ? new byte[0] : change.table().json(change.after());
     writer.write(change.table().output, row, row.length, lineage, rows.changed(change));
   }
 

@@ -104,6 +104,7 @@ public final class JdbcBinding implements Binding {
                   Objects.requireNonNull(spec.contract().outputs().get(output)).fields().keySet());
       database.mayHaveCommitters = mayHaveCommitters;
       database.onNoRowAdded = onNoRowAdded;
+      database.mayDeleteFrom = this::mayDeleteFrom;
       database.rows = new TableRows(spec.contract().outputs());
     }
     if (database.dialect != dialect) {
@@ -160,5 +161,10 @@ public final class JdbcBinding implements Binding {
             "Sink \"%s\": all of it is real, and its statements run. The driver and the database are simulated."
                 ::formatted)
         .toList();
+  }
+
+  private boolean mayDeleteFrom(String output) {
+    Contract.Output terms = Objects.requireNonNull(spec.contract().outputs().get(output));
+    return terms.holds() == Contract.Holds.UNCHECKED || spec.contract().upsertsSessions(terms);
   }
 }

@@ -37,9 +37,10 @@ import org.jspecify.annotations.Nullable;
 public final class SqlEngine {
   private static final Pattern WRITE =
       Pattern.compile(
-          "(?is)\\s*(?:(?:INSERT(?:\\s+IGNORE)?|MERGE)\\s+INTO|UPDATE)\\s+(?:[\\w\"`]+\\.)?([\\w\"`]+).*");
+          "(?is)\\s*(?:(?:INSERT(?:\\s+IGNORE)?|MERGE)\\s+INTO|UPDATE|DELETE\\s+FROM)\\s+(?:[\\w\"`]+\\.)?([\\w\"`]+).*");
 
-  private static final Pattern READS_ROWS = Pattern.compile("(?i)\\b(UPDATE|MERGE|SELECT)\\b");
+  private static final Pattern READS_ROWS =
+      Pattern.compile("(?i)\\b(UPDATE|MERGE|SELECT|DELETE)\\b");
 
   /** H2 makes its triggers by name, so they can only find the running statement here. */
   private static final ThreadLocal<@Nullable Effect> RUNNING = new ThreadLocal<>();
@@ -56,10 +57,22 @@ public final class SqlEngine {
     }
   }
 
-  /** One row, before and after a statement. */
-  record Change(Table table, @Nullable Object @Nullable [] before, @Nullable Object[] after) {
+  /**
+   * One row, before and after a statement.
+   *
+   * @param deletes whether the row is gone. Both sides then hold its last values
+   */
+  record Change(
+      Table table,
+      @Nullable Object @Nullable [] before,
+      @Nullable Object[] after,
+      boolean deletes) {
+    Change(Table table, @Nullable Object @Nullable [] before, @Nullable Object[] after) {
+      this(table, before, after, false);
+    }
+
     boolean isIdle() {
-      return Arrays.deepEquals(before, after);
+      return !deletes && Arrays.deepEquals(before, after);
     }
   }
 
@@ -127,6 +140,17 @@ public final class SqlEngine {
     }
   }
 
+  /** Called by H2 for each row that is deleted. */
+  public static final class Deletes implements Trigger {
+    @Override
+    public void fire(Connection unused, Object[] before, Object @Nullable [] after) {
+      Effect effect = RUNNING.get();
+      if (effect != null) {
+        effect.changes.add(new Change(effect.table, before, before, true));
+      }
+    }
+  }
+
   private final Dialect dialect;
   private final JdbcConnection h2;
   private final Map<String, Table> tablesByName = new HashMap<>();
@@ -182,6 +206,7 @@ public final class SqlEngine {
           tablesByName.put(Table.plain(name), table);
           listen(schema, table, "BEFORE INSERT, UPDATE", Proposals.class);
           listen(schema, table, "AFTER INSERT, UPDATE", Changes.class);
+          listen(schema, table, "AFTER DELETE", Deletes.class);
         }
       }
     }
@@ -280,7 +305,7 @@ public final class SqlEngine {
     Table table = write.matches() ? tablesByName.get(Table.plain(write.group(1))) : null;
     if (table == null) {
       throw new EngineFailure(
-          "Only an INSERT, UPDATE or MERGE on one of pipeline.tables is simulated, and not: "
+          "Only an INSERT, UPDATE, MERGE or DELETE on one of pipeline.tables is simulated, and not: "
               + sql);
     }
     TypedStatement typed = new TypedStatement(sql, types, table, dialect);
@@ -331,7 +356,12 @@ public final class SqlEngine {
 
   private void undoNow(Change change) {
     try {
-      change.table.undo(h2, change.before, change.after);
+      if (!change.deletes) {
+        change.table.delete(h2, change.after);
+      }
+      if (change.before != null) {
+        change.table.insert(h2, change.before);
+      }
       h2.commit();
     } catch (SQLException e) {
       throw new EngineFailure("The simulated database cannot roll a row back.", e);

@@ -151,12 +151,11 @@ final class Table {
     return value instanceof OffsetDateTime time ? time.toInstant() : value;
   }
 
-  /** Takes a change back. In a table with no key, that reads all of it. */
-  void undo(Connection engine, @Nullable Object @Nullable [] before, @Nullable Object[] after)
-      throws SQLException {
+  /** Takes a row out. In a table with no key, that reads all of it. */
+  void delete(Connection engine, @Nullable Object[] row) throws SQLException {
     Set<String> key =
         uniqueKeys.stream()
-            .filter(each -> !valuesOf(each, after).contains(null))
+            .filter(each -> !valuesOf(each, row).contains(null))
             .findFirst()
             .orElseGet(() -> columns.stream().map(Column::plainName).collect(Collectors.toSet()));
     String where =
@@ -167,14 +166,15 @@ final class Table {
     update(
         engine,
         "DELETE FROM " + qualifiedName + " WHERE " + where + " FETCH FIRST ROW ONLY",
-        valuesOf(key, after).toArray());
-    if (before != null) {
-      String marks = String.join(", ", Collections.nCopies(before.length, "?"));
-      update(
-          engine,
-          "INSERT INTO " + qualifiedName + " OVERRIDING SYSTEM VALUE VALUES (" + marks + ")",
-          before);
-    }
+        valuesOf(key, row).toArray());
+  }
+
+  void insert(Connection engine, @Nullable Object[] row) throws SQLException {
+    String marks = String.join(", ", Collections.nCopies(row.length, "?"));
+    update(
+        engine,
+        "INSERT INTO " + qualifiedName + " OVERRIDING SYSTEM VALUE VALUES (" + marks + ")",
+        row);
   }
 
   private static void update(Connection engine, String sql, @Nullable Object[] values)

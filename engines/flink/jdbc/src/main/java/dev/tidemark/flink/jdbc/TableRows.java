@@ -32,6 +32,10 @@ final class TableRows {
   private final Map<Key, @Nullable Object[]> byKey = new HashMap<>();
 
   private final Map<Content, Deque<Long>> stored = new HashMap<>();
+
+  /** The number that a deleted row gets back in a rollback. */
+  private final Map<SqlEngine.Change, Long> deleted = new HashMap<>();
+
   private long inserts;
 
   TableRows(Map<String, Contract.Output> outputs) {
@@ -94,16 +98,20 @@ final class TableRows {
     @Nullable Object[] before = change.before();
     Long old = before == null ? null : take(table, before);
     long number = old == null ? ++inserts : old;
-    put(table, change.after(), number);
+    if (change.deletes()) {
+      deleted.put(change, number);
+    } else {
+      put(table, change.after(), number);
+    }
 
     Contract.Output terms = outputs.get(table.output);
     return terms == null || terms.holds() == Contract.Holds.UNCHECKED
         ? null
-        : Envelope.ofTableRow(number);
+        : Envelope.ofTableRow(number, change.deletes());
   }
 
   void undone(SqlEngine.Change change) {
-    Long row = take(change.table(), change.after());
+    Long row = change.deletes() ? deleted.remove(change) : take(change.table(), change.after());
     if (row != null && change.before() != null) {
       put(change.table(), change.before(), row);
     }

@@ -1,0 +1,141 @@
+package dev.tidemark.oracle.records;
+
+import static dev.tidemark.verdict.FindingKind.DUPLICATE;
+import static dev.tidemark.verdict.FindingKind.LOST;
+
+import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.model.Pane;
+import dev.tidemark.oracle.model.Total;
+import dev.tidemark.oracle.model.Windows;
+import dev.tidemark.oracle.records.UpsertTopic.Identity;
+import dev.tidemark.workload.Envelope;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions that a reader by key is left with. A merged session has other bounds than its parts,
+ * so the job must delete each part or write over it, and may do that to no other session.
+ *
+ * <p>Bounds alone do not tell a part: a session may grow around one that was purged, and then both
+ * are owed. So the model is asked, in the end.
+ */
+final class StandingSessions {
+  private record Row(long recordKey, Identity session) {}
+
+  private final Windows windows;
+  private final Findings findings;
+  private final boolean filtered;
+
+  /** The place of each row's last write, and of each record key's, in the order of all writes. */
+  private final Object2LongLinkedOpenHashMap<Row> written = new Object2LongLinkedOpenHashMap<>();
+
+  private final Long2LongOpenHashMap lastByRecordKey = new Long2LongOpenHashMap();
+
+  /**
+   * @param filtered whether a session's complete total may have no row
+   */
+  StandingSessions(Windows windows, Findings findings, boolean filtered) {
+    this.windows = windows;
+    this.findings = findings;
+    this.filtered = filtered;
+  }
+
+  void write(Identity session, Envelope record, long sequence) {
+    written.mergeLong(new Row(UpsertTopic.hash(record), session), sequence, Math::max);
+    clear(record, sequence);
+  }
+
+  /** Whatever the record key held before is gone. */
+  void clear(Envelope record, long sequence) {
+    lastByRecordKey.mergeLong(UpsertTopic.hash(record), sequence, Math::max);
+  }
+
+  /**
+   * @param about makes the evidence for a session and a message
+   */
+  void finish(BiFunction<Identity, String, Evidence> about) {
+    Map<Long, List<Identity>> standing = new TreeMap<>();
+    List<Identity> gone = new ArrayList<>();
+    for (Row row : written.keySet()) {
+      if (written.getLong(row) == lastByRecordKey.get(row.recordKey)) {
+        standing.computeIfAbsent(row.session.key(), first -> new ArrayList<>()).add(row.session);
+      } else if (isOwed(row.session)) {
+        gone.add(row.session);
+      }
+    }
+    standing.values().forEach(ofOneKey -> findParts(ofOneKey, about));
+    for (Identity session : gone) {
+      if (standing.getOrDefault(session.key(), List.of()).stream()
+          .noneMatch(other -> contains(other, session) && hasMerged(other, session))) {
+        findings.add(
+            LOST,
+            () ->
+                about
+                    .apply(
+                        session, "A session that no other has merged was deleted or written over.")
+                    .expected("its row")
+                    .actual("no row"));
+      }
+    }
+  }
+
+  private void findParts(List<Identity> sessions, BiFunction<Identity, String, Evidence> about) {
+    sessions.sort(Comparator.comparingLong(Identity::start).thenComparingLong(each -> -each.end()));
+    List<Identity> open = new ArrayList<>();
+    for (Identity part : sessions) {
+      open.removeIf(earlier -> earlier.end() <= part.start());
+      open.stream()
+          .filter(whole -> contains(whole, part) && hasMerged(whole, part))
+          .findFirst()
+          .ifPresent(whole -> findings.add(DUPLICATE, () -> beside(part, whole, about)));
+      open.add(part);
+    }
+  }
+
+  private Evidence beside(
+      Identity part, Identity whole, BiFunction<Identity, String, Evidence> about) {
+    String cure =
+        paneOf(part) == null || paneOf(whole) == null
+            ? "One of the two may stem from a history that was rolled back, whose rows a transactional sink does not show."
+            : "Delete a merged session's parts, or write over them.";
+    return about
+        .apply(
+            part,
+            "A session stays beside the one that merged it, so a reader counts its events twice. "
+                + cure)
+        .expected(
+            "only the session from %s to %s"
+                .formatted(Words.time(whole.start()), Words.time(whole.end())))
+        .actual("both");
+  }
+
+  private static boolean contains(Identity whole, Identity part) {
+    return !whole.equals(part) && whole.start() <= part.start() && part.end() <= whole.end();
+  }
+
+  /** A session that the model lacks is of a rolled-back history, which had other late events. */
+  private boolean hasMerged(Identity whole, Identity part) {
+    Pane pane = paneOf(part);
+    return pane == null || pane.excused() || paneOf(whole) == null;
+  }
+
+  private boolean isOwed(Identity session) {
+    Pane pane = paneOf(session);
+    return pane != null
+        && !pane.excused()
+        && (!filtered || pane.total(pane.totals() - 1).sequence(Total.SOLE) >= 0);
+  }
+
+  private @Nullable Pane paneOf(Identity session) {
+    return windows.find(session.key(), session.start(), session.end());
+  }
+}
