@@ -96,12 +96,16 @@ final class Fleet {
         .allMatch(
             main ->
                 main.info.harness().equals(harness)
-                    || agents.containsKey(SideWorkers.name(main.id, harness)));
+                    || agents.containsKey(SideWorkers.name(main.machine, harness)));
   }
 
-  /** While a commit of another harness runs, a machine has a second worker. */
+  /** One worker of each: the main one, unless that is silent. */
   private Stream<WorkerState> machines() {
-    return agents.values().stream().filter(agent -> mainWorkerBeside(agent.info) == null);
+    Map<String, WorkerState> byMachine = new LinkedHashMap<>();
+    for (WorkerState agent : agents.values()) {
+      byMachine.putIfAbsent(agent.machine, agents.getOrDefault(agent.machine, agent));
+    }
+    return byMachine.values().stream();
   }
 
   private @Nullable WorkerState mainWorkerBeside(WorkerInfo info) {

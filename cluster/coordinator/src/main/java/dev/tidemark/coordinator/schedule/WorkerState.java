@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
+import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.Stillness;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -28,6 +29,10 @@ final class WorkerState {
   record Poll(CompletableFuture<Lease> answer, long untilMillis) {}
 
   final String id;
+
+  /** The id of its machine's main worker. */
+  final String machine;
+
   final int ordinal;
   final long joinedAtMillis;
   final Map<TrialId, Hold> holds = new HashMap<>();
@@ -59,6 +64,7 @@ final class WorkerState {
   WorkerState(WorkerInfo info, int ordinal, long nowMillis) {
     joinedAtMillis = nowMillis;
     id = info.id();
+    machine = SideWorkers.mainOf(id, info.harness()).orElse(id);
     this.info = info;
     this.ordinal = ordinal;
   }
@@ -72,9 +78,9 @@ final class WorkerState {
     return stillness.stillFor(STALLED_HEARTBEATS);
   }
 
-  /** Whether it has been silent ever since the other came, which may be it under a new name. */
+  /** Whether the other is on its machine, or came only after it was last heard, and so may be. */
   boolean mayHaveBecome(WorkerState other) {
-    return heardAtMillis < other.joinedAtMillis;
+    return machine.equals(other.machine) || heardAtMillis < other.joinedAtMillis;
   }
 
   boolean holdsAny(String commit) {

@@ -239,10 +239,50 @@ class SickWorkersTest {
     RunStatus run = fleet.submit("a", 6);
     fleet.runFor(15_000);
 
-    String beside = SideWorkers.name("sound", TestCluster.HARNESS);
-    fleet.workers.add(new Model(new WorkerInfo(beside, TestCluster.HARNESS, 1), 100));
+    fleet.workers.add(besideOf("sound", TestCluster.HARNESS));
 
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aMachineThatIsUpgradedInAMomentIsNotItsOwnSecondWitness() {
+    Model sound = fleet.add(1, 2, 500).get(0);
+    Model main = new Model(new WorkerInfo("sick", "older", 1), 50);
+    Model side = besideOf("sick", TestCluster.HARNESS);
+    side.verdict = DISK_ERROR;
+    fleet.workers.addAll(List.of(main, side));
+    fleet.runFor(1_000);
+    sound.alive = false;
+    RunStatus run = fleet.submit("a", 4);
+    fleet.runFor(10_000);
+
+    fleet.workers.removeAll(List.of(main, side));
+    Model upgraded = new Model(new WorkerInfo("sick", TestCluster.HARNESS, 1), 50);
+    upgraded.verdict = DISK_ERROR;
+    fleet.workers.add(upgraded);
+    fleet.runFor(10_000);
+
+    sound.alive = true;
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void twoSideWorkersAreOneMachineWhileTheirMainOneIsSilent() {
+    Model main = fleet.add(1, 1, 50).get(0);
+    main.verdict = OWN_BUG;
+    List<Model> sides = List.of(besideOf(main.info.id(), "1"), besideOf(main.info.id(), "2"));
+    fleet.workers.addAll(sides);
+    main.alive = false;
+    fleet.runFor(6_000);
+    main.alive = true;
+    fleet.workers.removeAll(sides);
+    fleet.runFor(6_000);
+
+    assertThat(fleet.finish(fleet.submit("a", 2)).failed()).isEqualTo(2);
+  }
+
+  private static Model besideOf(String main, String harness) {
+    return new Model(new WorkerInfo(SideWorkers.name(main, harness), harness, 1), 100);
   }
 
   @Test
