@@ -36,7 +36,9 @@ class OldCaseIT {
                 .expect(1)
                 .out())
         .startsWith("lost: ");
-    assertThat(notDue.await().expect(3).err()).contains("a row of 'late' that is not due");
+    assertThat(notDue.await().expect(3).err())
+        .as("expected to fail: rare-old-case-passes, since the right job should pass")
+        .contains("a row of 'late' that is not due");
     Tidemark.Result passed = due.await().expect(0);
     assertThat(passed.err()).contains("None of 64 trials near it");
     assertThat(passed.out()).contains("the case's own timing: only harness 0.5.0+40 has it");
