@@ -9,6 +9,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The baseline for timing](baseline.md)
 - [Comparing a job with itself](comparing-a-job-with-itself.md)
 - [Checking the fixes of 0.6.0](checking-the-fixes.md)
+- [The planted bugs and the examples on 0.6.0](rates-of-0.6.0.md)
 - What was suspected of 0.5.0, and tried: [cluster](suspects-cluster.md), [guard](suspects-guard.md), [machines](suspects-machines.md), [oracle](suspects-oracle.md), [time](suspects-time.md), [systems](suspects-systems.md), [hosting](suspects-hosting.md), [gate](suspects-gate.md), [schemas](suspects-schemas.md)
 - [A review for false passes](design-review.md)
 - [A graph of stages: the job says when, the contract says what](graph-of-stages.md)
