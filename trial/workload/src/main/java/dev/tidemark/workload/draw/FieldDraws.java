@@ -43,11 +43,13 @@ public final class FieldDraws {
     int fields = input.fields().size();
     rules = new FieldRule[input.versions().size()][fields];
     absences = new Absences[rules.length];
+    Presence presence = new Presence(input);
     for (int index = 0; index < rules.length; index++) {
       Contract.Version version = input.versions().get(index);
       Map<String, Column> columns = version.wire().columns();
       Arrays.setAll(
-          rules[index], slot -> new FieldRule(slot, input.fields(), version, columns, texts));
+          rules[index],
+          slot -> new FieldRule(slot, input.fields(), version, columns, presence, texts));
       absences[index] = new Absences(input, version, columns);
     }
     List<Field> key = input.keyFields();
@@ -162,7 +164,10 @@ public final class FieldDraws {
 
   public void zeroAmounts(int version, long[] values) {
     for (int slot : drawnSlots) {
-      values[slot] = rules[version][slot].amount() && values[slot] != NULL ? 0 : values[slot];
+      values[slot] =
+          rules[version][slot].amount() && values[slot] != NULL
+              ? rules[version][slot].asRead(0)
+              : values[slot];
     }
   }
 
@@ -188,6 +193,7 @@ public final class FieldDraws {
       if (values[slot] == NULL && !rule.nulls) {
         values[slot] = rule.draw(1, time, 0);
       }
+      values[slot] = rule.asRead(values[slot]);
     }
   }
 

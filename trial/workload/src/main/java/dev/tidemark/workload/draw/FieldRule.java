@@ -60,11 +60,15 @@ final class FieldRule {
   private final long[] symbols;
   private final boolean enumerated;
 
+  /** The value that this version leaves out, and that a reader takes for null; or null itself. */
+  private final long unset;
+
   FieldRule(
       int slot,
       List<Field> fields,
       Contract.Version version,
       Map<String, Column> columns,
+      Presence presence,
       Texts texts) {
     this.slot = slot;
     field = fields.get(slot);
@@ -101,7 +105,8 @@ final class FieldRule {
     min = least;
     max = greatest;
     whole = integers;
-    nulls = nullable;
+    nulls = nullable && !presence.hidesNull(field);
+    unset = presence.readAsNull(field, version, texts);
     enumerated = listed;
     symbols = allowed.stream().mapToLong(texts::intern).toArray();
     String fallback = version.defaults().get(field.name());
@@ -135,7 +140,16 @@ final class FieldRule {
     return (bits & (NULL_ODDS - 1)) == 0;
   }
 
+  /** A value as the newest version reads it from this one's record. */
+  long asRead(long value) {
+    return value == unset ? NULL : value;
+  }
+
   long draw(long bits, long time, int serial) {
+    return asRead(drawAny(bits, time, serial));
+  }
+
+  private long drawAny(long bits, long time, int serial) {
     if (lacking) {
       return first;
     }

@@ -91,6 +91,9 @@ final class AvroReader implements RowReader {
   /** Returns how many nested columns to pass over, because their record is null. */
   private int readColumn(Column column, int cell) {
     if (column.nullable() && index(2) != column.branch()) {
+      if (contract.refusesNull(column.name())) {
+        throw new Malformed(ContractSchema.NULL);
+      }
       return column.nested();
     }
     switch (column.encoding()) {
@@ -118,7 +121,11 @@ final class AvroReader implements RowReader {
       case STRING -> row.setText(cell, bytes, take(varint()), at);
       case ENUM -> {
         List<String> symbols = column.schema().getEnumSymbols();
-        row.set(cell, symbols.get(index(symbols.size())));
+        String symbol = symbols.get(index(symbols.size()));
+        if (contract.refusesSymbol(column.name(), symbol)) {
+          throw new Malformed(ContractSchema.SYMBOL + symbol);
+        }
+        row.set(cell, symbol);
       }
       case OPAQUE -> skip(column.schema(), cell);
       case RECORD -> {}

@@ -4,8 +4,11 @@ import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Column.Encoding;
+import dev.tidemark.spec.avro.Columns;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -18,10 +21,69 @@ final class ContractSchema {
 
   private static final List<Schema.Type> BYTES = List.of(Schema.Type.STRING, Schema.Type.BYTES);
 
+  static final String NULL = "is null, which the contract's schema does not allow";
+  static final String SYMBOL = "has a symbol that the contract's enum lacks: ";
+
   private final Map<String, Column> columns;
+  private final @Nullable Schema schema;
+  private final Set<String> required = new HashSet<>();
 
   ContractSchema(Wire wire) {
     columns = wire.columns();
+    schema = wire.avroSchema() == null ? null : Columns.parse(wire.avroSchema());
+    if (schema != null) {
+      required.addAll(Columns.paths(schema));
+      columns.values().stream()
+          .filter(column -> column.nullable() || column.schema().isNullable())
+          .forEach(column -> required.remove(column.name()));
+    }
+  }
+
+  boolean refusesNull(String name) {
+    return required.contains(name);
+  }
+
+  boolean refusesSymbol(String name, String symbol) {
+    Column column = columns.get(name);
+    return column != null && lacks(column.schema(), symbol);
+  }
+
+  private static boolean lacks(Schema type, String symbol) {
+    return type.getType() == Schema.Type.ENUM
+        && !type.hasEnumSymbol(symbol)
+        && type.getEnumDefault() == null;
+  }
+
+  /** Why it cannot read one row, as {@link AvroValues} gives it; empty if it can. */
+  String objectionToRow(@Nullable Object row) {
+    return schema == null ? "" : objectionTo(schema, row, "");
+  }
+
+  private static String objectionTo(Schema type, @Nullable Object value, String name) {
+    if (value == null) {
+      return type.isNullable() ? "" : "its field '" + name + "' " + NULL;
+    }
+    Stream<String> inside = Stream.empty();
+    if (type.isUnion()) {
+      List<Schema> others = type.getTypes().stream().filter(each -> !each.isNullable()).toList();
+      return others.size() == 1 ? objectionTo(others.get(0), value, name) : "";
+    } else if (value instanceof String symbol && lacks(type, symbol)) {
+      return "its field '" + name + "' " + SYMBOL + symbol;
+    } else if (type.getType() == Schema.Type.RECORD && value instanceof Map<?, ?> members) {
+      String prefix = name.isEmpty() ? "" : name + ".";
+      inside =
+          type.getFields().stream()
+              .filter(field -> members.containsKey(field.name()))
+              .map(
+                  field ->
+                      objectionTo(
+                          field.schema(), members.get(field.name()), prefix + field.name()));
+    } else if (type.getType() == Schema.Type.MAP && value instanceof Map<?, ?> entries) {
+      inside = entries.values().stream().map(each -> objectionTo(type.getValueType(), each, name));
+    } else if (type.getType() == Schema.Type.ARRAY && value instanceof List<?> items) {
+      inside = items.stream().map(each -> objectionTo(type.getElementType(), each, name));
+    }
+    return inside.filter(each -> !each.isEmpty()).findFirst().orElse("");
   }
 
   /** Whether it promises more digits in a field than a float has. */
@@ -32,7 +94,7 @@ final class ContractSchema {
 
   /**
    * Why it cannot read, or misreads, every row of a schema. A null or a symbol that it lacks spoils
-   * only the rows that have it, and those differ from the expected ones.
+   * only the rows that have it.
    */
   @Nullable String objection(List<Column> written) {
     for (Column own : columns.values()) {

@@ -139,7 +139,11 @@ public final class WholeReader {
               id,
               known -> Objects.requireNonNullElse(contract.objection(registry.columns(id)), ""));
     }
-    return AvroValues.read(schema, row, from);
+    Object value = AvroValues.read(schema, row, from);
+    if (output.holds() == Contract.Holds.RESULTS && problem.isEmpty()) {
+      problem = contract.objectionToRow(value);
+    }
+    return value;
   }
 
   private @Nullable Object json(byte[] row) throws IOException {
