@@ -15,8 +15,11 @@ map has no order. Between formats that text takes in the usual spellings of byte
 
 A field of which the query has no column, or which the model never emits, stays unchecked and is listed, so those jobs pass as before.
 
+A late row, or a row under `stages` that stands for one event, is held to that event's contents in the same way. For that, the records of
+such an input carry the event's id through the stages. A window's total and a join's partner have no opaque fields.
+
 **Test.** `CopiedAvroContentsTest` and `CopiedProtobufContentsTest` hold the libraries' own copies to a query. `CopiedFieldsIT` has a hosted
-job under a query and under a model. Its swap of two lists passed before the fix, as the test that was expected to fail.
+job under a query, a model and stages, and `LateContentsTest` has late rows. Its swap of two lists passed before the fix, as the test that was expected to fail.
 
 **What failed.** Making the fields true ones, with their samples as symbols, was dropped on paper: it would have refused specs whose
 versions rename or lack a list. Calcite cannot put a Java type of ours through `CASE`, so the column is `ANY`, and all but a few
@@ -24,4 +27,4 @@ operators on it are refused. My reader did not tell the resolving decoder of a n
 turned that error into an expected null. The last fallback now throws.
 
 **Cost.** `SELECT *` asks for more: a job that changes such a field, or leaves it out of an output with no schema, must say `ignored` or
-name its columns. A Protobuf schema with an opaque field is stored with the descriptors that it uses. Samples of times and bytes changed.
+name its columns. One that changes it in a late row or under `stages` must say `ignored` too. A Protobuf schema with an opaque field is stored with the descriptors that it uses. Samples of times and bytes changed.

@@ -60,7 +60,13 @@ public record Formulas(
               try {
                 if (graph != null && !output.fields().isEmpty()) {
                   String stream = Objects.requireNonNull(graph.graph().outputs().get(name));
-                  var row = new StreamRowFormula(output, graph.layoutOf(stream), texts);
+                  var row =
+                      new StreamRowFormula(
+                          output,
+                          graph.layoutOf(stream),
+                          texts,
+                          field ->
+                              OpaqueField.isIn(contract.inputs(), graph.graph(), stream, field));
                   RowChecks.check(contract, output, row.cells());
                   streamRows.put(name, row);
                 } else if (contract.basis() == Contract.Basis.WINDOW
@@ -83,17 +89,17 @@ public record Formulas(
 
   private static Map<String, Layout> layouts(Contract contract) {
     Map<String, Layout> layouts = new LinkedHashMap<>();
-    contract
-        .inputs()
-        .forEach(
-            (name, input) ->
-                layouts.put(
-                    name,
-                    new Layout(
-                        input.fields().stream()
-                            .map(field -> new Layout.Slot(field.name(), field.type(), name))
-                            .toList())));
+    contract.inputs().forEach((name, input) -> layouts.put(name, layoutOf(name, input)));
     return layouts;
+  }
+
+  private static Layout layoutOf(String name, Input input) {
+    List<Layout.Slot> slots = new ArrayList<>();
+    input.fields().forEach(field -> slots.add(new Layout.Slot(field.name(), field.type(), name)));
+    if (!OpaqueField.of(input).isEmpty()) {
+      slots.add(new Layout.Slot(Layout.EVENT, Type.INTEGER, name));
+    }
+    return new Layout(List.copyOf(slots));
   }
 
   private static void checkLogic(Contract contract, String name, Input input) {

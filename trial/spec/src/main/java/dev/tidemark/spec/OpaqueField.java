@@ -3,7 +3,9 @@ package dev.tidemark.spec;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Columns;
 import dev.tidemark.spec.protobuf.MessageField;
+import dev.tidemark.spec.stages.Graph;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -49,6 +51,31 @@ public record OpaqueField(String name, NavigableMap<Integer, String> columns) {
     List<OpaqueField> fields = new ArrayList<>(byName.values());
     fields.removeIf(field -> input.indexOf(field.name) >= 0);
     return Collections.unmodifiableList(fields);
+  }
+
+  /** The place of the field that has a name, or had it in an older version; or -1. */
+  public static int indexOf(List<OpaqueField> fields, String column) {
+    int place = fields.stream().map(OpaqueField::name).toList().indexOf(column);
+    for (int field = 0; place < 0 && field < fields.size(); field++) {
+      place = fields.get(field).columns.containsValue(column) ? field : -1;
+    }
+    return place;
+  }
+
+  /** Whether an output's rows each stand for one event, which has such a field of this name. */
+  static boolean isIn(Collection<Contract.Input> senders, String column) {
+    return !senders.isEmpty()
+        && senders.stream()
+            .allMatch(input -> input.indexOf(column) < 0 && indexOf(of(input), column) >= 0);
+  }
+
+  /** The same for a stream, none of whose stages gives the name to a field of its own. */
+  static boolean isIn(
+      Map<String, Contract.Input> inputs, Graph graph, String stream, String column) {
+    return isIn(
+            graph.eventsIn(stream).stream().map(inputs::get).filter(Objects::nonNull).toList(),
+            column)
+        && graph.upstreamOf(stream).stream().noneMatch(stage -> stage.fields().containsKey(column));
   }
 
   /** The names of every input's opaque columns, in any version. */

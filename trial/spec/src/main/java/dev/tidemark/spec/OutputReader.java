@@ -173,7 +173,12 @@ final class OutputReader {
           throw node.at("fields")
               .error("give the schema's '" + column.name() + "' a formula, or 'ignored'");
         }
-        fields.put(column.name(), column.holdsValue() ? "`" + column.name() + "`" : Cell.IGNORED);
+        boolean known =
+            column.holdsValue()
+                || (graph != null && stream != null
+                    ? OpaqueField.isIn(inputs, graph, stream, column.name())
+                    : OpaqueField.isIn(sendersOfLateEvents(name), column.name()));
+        fields.put(column.name(), known ? "`" + column.name() + "`" : Cell.IGNORED);
       }
     }
     return new Output(
@@ -190,8 +195,7 @@ final class OutputReader {
         query(node.at("query"), holds));
   }
 
-  /** The event's own, as its newest version spells them. None if two inputs share the output. */
-  private Map<String, String> fieldsOfLateEvents(String output) {
+  private List<Input> sendersOfLateEvents(String output) {
     List<Input> senders = new ArrayList<>();
     if (contract.at("window").at("late").text().equals(output)) {
       senders.add(main);
@@ -200,6 +204,12 @@ final class OutputReader {
     if (join.given() && output.equals(join.at("late").textOrNull())) {
       senders.add(inputs.get(join.at("input").text()));
     }
+    return senders;
+  }
+
+  /** The event's own, as its newest version spells them. None if two inputs share the output. */
+  private Map<String, String> fieldsOfLateEvents(String output) {
+    List<Input> senders = sendersOfLateEvents(output);
     Map<String, String> fields = new LinkedHashMap<>();
     Input sender = senders.size() == 1 ? senders.get(0) : null;
     if (sender != null) {

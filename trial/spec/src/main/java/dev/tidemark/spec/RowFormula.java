@@ -56,6 +56,7 @@ public final class RowFormula {
   private final Map<Integer, Value> totals = new TreeMap<>();
   private final List<Cell> cells = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
+  private final Map<String, String> opaque = new LinkedHashMap<>();
   private final Contract contract;
   private final EventFormula terms;
   private final Texts texts;
@@ -124,6 +125,12 @@ public final class RowFormula {
     return filter;
   }
 
+  /** A late row's fields that copy an opaque one of its event, with its name. */
+  public Map<String, String> opaque() {
+    return opaque;
+  }
+
+  /** The fields that are no cells. */
   public List<String> ignored() {
     return ignored;
   }
@@ -185,6 +192,15 @@ public final class RowFormula {
                 Use.LOGIC));
       } else {
         Expression formula = Parser.parse(styled.formula());
+        if (written
+            && !result
+            && !name.startsWith("@")
+            && formula instanceof Name bare
+            && isOpaque(bare.name())) {
+          opaque.put(name, bare.name());
+          ignored.add(name);
+          return;
+        }
         Value value = new Translator(code, new Names()).translate(formula);
         names.putIfAbsent(name, value);
         if (written) {
@@ -198,6 +214,10 @@ public final class RowFormula {
     } catch (Mistake mistake) {
       throw mistake.at(section, name);
     }
+  }
+
+  private boolean isOpaque(String name) {
+    return event != null && !names.containsKey(name) && OpaqueField.isIn(List.of(event), name);
   }
 
   /** A key or a header is always text, so a number in it is spelled out. */

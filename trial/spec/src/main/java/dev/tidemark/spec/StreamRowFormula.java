@@ -7,8 +7,11 @@ import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.text.Mistake;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +23,11 @@ public final class StreamRowFormula {
   private final List<List<Integer>> reads = new ArrayList<>();
   private final List<@Nullable String> copies = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
+  private final Map<String, String> opaque = new LinkedHashMap<>();
+  private final Predicate<String> isOpaque;
 
-  StreamRowFormula(Contract.Output output, Layout stream, Texts texts) {
+  StreamRowFormula(Contract.Output output, Layout stream, Texts texts, Predicate<String> isOpaque) {
+    this.isOpaque = isOpaque;
     this.stream = stream;
     formulas = new Projection(stream, texts::intern);
     output.fields().forEach((name, text) -> add(name, text, false, List.of("fields", name)));
@@ -42,6 +48,11 @@ public final class StreamRowFormula {
         return;
       }
       Expression formula = Parser.parse(styled.formula());
+      if (!alwaysText && formula instanceof Expression.Name bare && isOpaque.test(bare.name())) {
+        opaque.put(name, bare.name());
+        ignored.add(name);
+        return;
+      }
       Value value = formulas.translate(formula);
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
@@ -71,9 +82,25 @@ public final class StreamRowFormula {
     return cells;
   }
 
+  /** The fields that copy an opaque one of their event, with its name. They follow the cells. */
+  public Map<String, String> opaque() {
+    return opaque;
+  }
+
+  /** The place of the event's id in a record, if a field is {@link #opaque}. */
+  public int eventPlace() {
+    return stream.indexOf(Layout.EVENT);
+  }
+
+  public String nameOf(int cell) {
+    return cell < cells.size()
+        ? cells.get(cell).name()
+        : List.copyOf(opaque.keySet()).get(cell - cells.size());
+  }
+
   /** The places of the record's fields that a cell is made from. */
   public List<Integer> readBy(int cell) {
-    return reads.get(cell);
+    return cell < cells.size() ? reads.get(cell) : List.of();
   }
 
   /** The record's field that a cell shows as it is, or null. */
@@ -81,6 +108,7 @@ public final class StreamRowFormula {
     return copies.get(cell);
   }
 
+  /** The fields that are no cells. */
   public List<String> ignored() {
     return ignored;
   }

@@ -42,6 +42,7 @@ final class CheckedRows implements RowShape {
   private final int endCell;
   private final long endCorrection;
   private final boolean result;
+  private final OpaqueCells opaque;
 
   /** For each place: its row's key, and where its window starts and ends. */
   private long[] addresses = {KeySpace.UNKNOWN, 0, 0};
@@ -53,10 +54,12 @@ final class CheckedRows implements RowShape {
       String name,
       RowFormula formula,
       Formats formats,
-      @Nullable BusinessLogic logic) {
+      @Nullable BusinessLogic logic,
+      Workload workload) {
     Contract contract = model.spec().contract();
     Contract.Output output = Objects.requireNonNull(contract.outputs().get(name));
     cells = formula.cells();
+    opaque = new OpaqueCells(contract, name, formula.opaque(), formats, workload);
     texts = formats.texts();
     keySpace = model.keySpace();
     result = output.holds() == Contract.Holds.RESULTS;
@@ -112,6 +115,7 @@ final class CheckedRows implements RowShape {
 
   @Override
   public boolean read(byte[] bytes, int offset, int length, @Nullable Envelope envelope) {
+    opaque.read(bytes, offset, length);
     if (!RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope)) {
       return false;
     }
@@ -172,6 +176,9 @@ final class CheckedRows implements RowShape {
         differences |= flags[cell];
       }
     }
+    if (!opaque.isEmpty() && facts.event != null && opaque.firstDifference(facts.event.id) >= 0) {
+      differences |= OWN_FIELDS_DIFFER;
+    }
     return differences;
   }
 
@@ -220,14 +227,18 @@ final class CheckedRows implements RowShape {
 
   @Override
   public Map<String, Object> actual() {
-    return RowCells.byName(cells, row::actual);
+    return opaque.withActual(RowCells.byName(cells, row::actual));
   }
 
   @Override
   public Map<String, Object> expected(RowFacts facts) {
     long[] expected = expectation.of(facts);
-    return RowCells.byName(
-        cells,
-        cell -> Boxing.box(expected[registers[cell]], cells.get(cell).value().type(), texts));
+    Map<String, Object> fields =
+        RowCells.byName(
+            cells,
+            cell -> Boxing.box(expected[registers[cell]], cells.get(cell).value().type(), texts));
+    return opaque.isEmpty() || facts.event == null
+        ? fields
+        : opaque.withExpected(fields, facts.event.id);
   }
 }

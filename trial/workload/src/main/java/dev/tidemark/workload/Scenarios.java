@@ -51,10 +51,16 @@ public final class Scenarios {
     return new Scenarios(model, List.copyOf(ids), copied);
   }
 
-  private RowShape withoutWindow(String name, Contract.Output output, Formats formats) {
+  private RowShape withoutWindow(
+      String name, Contract.Output output, Formats formats, Workload workload) {
     StreamRowFormula formula = model.formulas().streamRows().get(name);
     if (formula != null) {
-      return new StreamRows(name, output, formula, formats);
+      return new StreamRows(
+          name,
+          output,
+          formula,
+          formats,
+          new OpaqueCells(model.spec().contract(), name, formula.opaque(), formats, workload));
     }
     Contract contract = model.spec().contract();
     if (contract.basis() == Contract.Basis.WINDOW || contract.basis() == Contract.Basis.STAGES) {
@@ -73,16 +79,17 @@ public final class Scenarios {
     Registry registry = new Registry(model.registry(), seed);
     Formats formats = new Formats(texts, registry, user::codec);
     Workload whole = new SeededWorkload(model, seed, 0, formats, user);
+    Workload workload = only == null ? whole : new Excerpt(whole, model.inputs().size(), only);
     List<RowShape> rows = new ArrayList<>();
     for (Map.Entry<String, Contract.Output> output : model.spec().contract().outputs().entrySet()) {
       RowFormula formula = model.formulas().rows().get(output.getKey());
       rows.add(
           formula == null
-              ? withoutWindow(output.getKey(), output.getValue(), formats)
-              : new CheckedRows(model, output.getKey(), formula, formats, user.logic()));
+              ? withoutWindow(output.getKey(), output.getValue(), formats, workload)
+              : new CheckedRows(model, output.getKey(), formula, formats, user.logic(), workload));
     }
     return new Scenario(
-        only == null ? whole : new Excerpt(whole, model.inputs().size(), only),
+        workload,
         Upstream.of(
             model.spec(), seed, variant -> new SeededWorkload(model, seed, variant, formats, user)),
         new Lineage(seed),

@@ -43,7 +43,7 @@ public final class StageValues {
     Map<String, Object> fields = new LinkedHashMap<>();
     for (int place = 0; place < layout.size(); place++) {
       Object value = box(record[place], layout.slots().get(place).type());
-      if (value != null) {
+      if (value != null && !layout.slots().get(place).name().endsWith(Layout.EVENT)) {
         fields.put(layout.slots().get(place).name(), value);
       }
     }

@@ -32,8 +32,17 @@ public final class StreamRows extends UnreadRows {
   private final int[] recordCells;
   private final int[] keyCells;
   private final long[] resolutions;
+  private final OpaqueCells opaque;
+  private final int eventPlace;
 
-  StreamRows(String name, Contract.Output output, StreamRowFormula formula, Formats formats) {
+  StreamRows(
+      String name,
+      Contract.Output output,
+      StreamRowFormula formula,
+      Formats formats,
+      OpaqueCells opaque) {
+    this.opaque = opaque;
+    eventPlace = formula.eventPlace();
     this.formula = formula;
     cells = formula.cells();
     texts = formats.texts();
@@ -64,6 +73,7 @@ public final class StreamRows extends UnreadRows {
 
   @Override
   public boolean read(byte[] bytes, int offset, int length, @Nullable Envelope envelope) {
+    opaque.read(bytes, offset, length);
     return RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope);
   }
 
@@ -80,16 +90,19 @@ public final class StreamRows extends UnreadRows {
         return cell;
       }
     }
-    return -1;
+    int copy = opaque.isEmpty() ? -1 : opaque.firstDifference(record[eventPlace]);
+    return copy < 0 ? -1 : registers.length + copy;
   }
 
   /** How many are not. */
   public int differences(long[] record) {
     long[] expected = formulas.over(record);
-    return (int)
-        IntStream.range(0, registers.length)
-            .filter(cell -> !row.agrees(cell, expected[registers[cell]]))
-            .count();
+    int copies = !opaque.isEmpty() && opaque.firstDifference(record[eventPlace]) >= 0 ? 1 : 0;
+    return copies
+        + (int)
+            IntStream.range(0, registers.length)
+                .filter(cell -> !row.agrees(cell, expected[registers[cell]]))
+                .count();
   }
 
   /** The same for a record and for each row that agrees with it. */
@@ -134,14 +147,16 @@ public final class StreamRows extends UnreadRows {
 
   @Override
   public Map<String, Object> actual() {
-    return RowCells.byName(cells, row::actual);
+    return opaque.withActual(RowCells.byName(cells, row::actual));
   }
 
   /** The fields that a record calls for. */
   public Map<String, Object> expected(long[] record) {
     long[] expected = formulas.over(record);
-    return RowCells.byName(
-        cells,
-        cell -> Boxing.box(expected[registers[cell]], cells.get(cell).value().type(), texts));
+    Map<String, Object> fields =
+        RowCells.byName(
+            cells,
+            cell -> Boxing.box(expected[registers[cell]], cells.get(cell).value().type(), texts));
+    return opaque.isEmpty() ? fields : opaque.withExpected(fields, record[eventPlace]);
   }
 }

@@ -153,7 +153,7 @@ class ProtobufTest {
 
   @Property(seed = "3", tries = 30)
   void aRowFromTheLibraryAgreesOnlyWithItsOwnEvent(@ForAll long seed) throws IOException {
-    Scenario scenario = trades(seed);
+    Scenario scenario = trades(seed, "contract.outputs.late.fields={tags: ignored}");
     RowShape late = scenario.rows().get(1);
     List<Event> events = events(scenario.workload(), 0).subList(0, 40);
     RowFacts facts = new RowFacts();

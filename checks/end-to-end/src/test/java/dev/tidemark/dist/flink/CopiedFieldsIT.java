@@ -177,6 +177,19 @@ class CopiedFieldsIT {
   }
 
   @Test
+  void aStreamOfEventsHoldsTheirLists() throws Exception {
+    Subject avro = avro(Map.of("List", LONGS));
+    String output = avro.input + ", from: kept, fields: {card: card}";
+    Subject lists = new Subject(avro.format, avro.schema, avro.input, output);
+    rule = "stages: {kept: {filter: 'true'}}";
+
+    assertThat(run(lists, "none", 0))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+    assertThat(run(lists, "swap aList bList", 0).get(0).findings().toString())
+        .contains("a wrong 'aList'");
+  }
+
+  @Test
   void inProtobuf() throws Exception {
     Map<String, String> types =
         byName(

@@ -150,9 +150,8 @@ final class OutputFindings {
     int cell = fields.firstDifference(values);
     TrueRecord.Total total = record.total();
     Suspect suspect = record.suspect();
-    String what = "was written with a wrong '" + fields.formula().cells().get(cell).name() + "'.";
-    String stage =
-        makerOf(fields.formula().readBy(cell), fields.formula().cells().get(cell).name());
+    String what = "was written with a wrong '" + fields.formula().nameOf(cell) + "'.";
+    String stage = makerOf(fields.formula().readBy(cell), fields.formula().nameOf(cell));
     boolean twice =
         total != null
             && total.withUpdatesAdded() != null

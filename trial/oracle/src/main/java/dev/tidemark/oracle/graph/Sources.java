@@ -6,6 +6,7 @@ import dev.tidemark.oracle.checks.EventSet;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
@@ -24,6 +25,10 @@ final class Sources {
   private final Routes routes;
   private final Readers[] streams;
   private final Readers[] deadLetters;
+
+  /** By input. One with opaque fields has the event's id after its true ones. */
+  private final int[] widths;
+
   private final EventSet read;
   private final Event event;
 
@@ -47,6 +52,10 @@ final class Sources {
         contract.inputs().values().stream()
             .map(input -> outputs.apply(input.unreadable()))
             .toArray(Readers[]::new);
+    widths =
+        contract.inputs().values().stream()
+            .mapToInt(input -> input.fields().size() + (OpaqueField.of(input).isEmpty() ? 0 : 1))
+            .toArray();
     read = new EventSet(inputs);
     event = workload.newEvent();
   }
@@ -58,6 +67,7 @@ final class Sources {
     }
     String name = inputs.nameOf(input);
     int fields = inputs.get(input).fields().size();
+    int width = widths[input];
     int consumer = task.consumer();
     EventRun run = runOf(firstId);
     for (long id = firstId; id < firstId + count; id++) {
@@ -77,7 +87,10 @@ final class Sources {
         need = Need.FILTERED;
         routes.note(id, Route.FILTERED, task, Long.MIN_VALUE);
       }
-      long[] values = Arrays.copyOf(event.values, fields);
+      long[] values = Arrays.copyOf(event.values, width);
+      if (width > fields) {
+        values[fields] = id;
+      }
       streams[input].offer(new TrueRecord(lineage, event.time, values, null, null), need, name);
     }
   }

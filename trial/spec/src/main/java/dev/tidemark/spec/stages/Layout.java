@@ -8,6 +8,11 @@ import java.util.List;
 
 /** The fields of a stream's records, in the order in which an array of longs holds them. */
 public record Layout(List<Slot> slots) {
+  /**
+   * The last field of an input that has opaque ones: the event's id, which tells what they hold.
+   */
+  public static final String EVENT = "@event";
+
   public static final Layout EMPTY = new Layout(List.of());
 
   /**

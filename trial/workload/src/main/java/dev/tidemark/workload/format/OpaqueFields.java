@@ -38,20 +38,12 @@ public final class OpaqueFields {
     }
   }
 
-  public List<String> names() {
-    return fields.stream().map(OpaqueField::name).toList();
-  }
-
   /** The place of the field that has a name, or had it in an older version; or -1. */
   public int indexOf(String column) {
-    int place = names().indexOf(column);
-    for (int field = 0; place < 0 && field < fields.size(); field++) {
-      place = fields.get(field).columns().containsValue(column) ? field : -1;
-    }
-    return place;
+    return OpaqueField.indexOf(fields, column);
   }
 
-  /** Those of an event, in the order of their names. */
+  /** Those of an event, in the order of {@link OpaqueField#of}. */
   public List<Content> of(int version, long[] values) {
     List<Content> contents = new ArrayList<>();
     byte[] record = fields.isEmpty() ? buffer : write(version, values);
