@@ -14,6 +14,6 @@ descriptor at hand.
 **Test.** `SchemaValuesTest.listsMapsBytesAndUnionsHaveContents` and
 `SchemaRowsTest.repeatedFieldsAndOneofsHaveContentsAndMessagesAreSometimesUnset`.
 
-**Cost and limits.** The oracle does not know the contents. A query or model cannot give them, so an output schema's field of the same
-name is `ignored`, and listed as such; in JSON the spec must say so. A job whose results depend on the items passed only because there
+**Cost and limits.** At first the oracle did not know the contents, so [a swap of two lists passed](bug-swapped-lists-pass.md).
+In JSON, a field that the contract does not give must be `ignored`. A job whose results depend on the items passed only because there
 were none, and now needs a codec. Stored Protobuf schemas grow by their samples.

@@ -20,9 +20,9 @@ Each was tried by a model. A run is four seeds of a hosted Flink SQL job, before
 every type, dropped fields, proto2 and negative numbers, it found four bugs within minutes:
 [two about nested records](bug-added-field-in-null-record.md) and [two about defaults](bug-defaults-misread.md). A property test is
 only as good as what it draws. It still draws no unit, and no enum that loses a symbol: Avro reads that as the enum's default, while the
-truth keeps the symbol, since the oracle does not know the job's reader schema. Lists are parsed, but not compared.
+truth keeps the symbol, since the oracle does not know the job's reader schema. Lists and maps were added later, and are compared too.
 
 **A job that copies its input.** `CopiedFieldsIT` decodes and encodes each record with Avro, Protobuf or Jackson, in a hosted Flink job
 under a query. For 13, 10 and 8 types, the plain copy passes, while a swap of two fields and a filled null each fail on the first seed.
 So do a swap with the key or the event time, and dropping the records with a null. With a generator that gives no null, equal times and equal ids,
-13 of JSON's mistakes pass, and the test fails. [A swap of two lists passes](bug-swapped-lists-pass.md).
+13 of JSON's mistakes pass, and the test fails. [A swap of two lists passed](bug-swapped-lists-pass.md).
