@@ -24,7 +24,8 @@ job under a query, a model and stages, and `LateContentsTest` has late rows. Its
 **What failed.** Making the fields true ones, with their samples as symbols, was dropped on paper: it would have refused specs whose
 versions rename or lack a list. Calcite cannot put a Java type of ours through `CASE`, so the column is `ANY`, and all but a few
 operators on it are refused. My reader did not tell the resolving decoder of a null, and a fallback for schemas that do not resolve
-turned that error into an expected null. The last fallback now throws.
+turned that error into an expected null. The last fallback now throws. `SchemaPairsTest`, once it compared lists, found that a list which
+an older Protobuf version lacks was null and not empty.
 
 **Cost.** `SELECT *` asks for more: a job that changes such a field, or leaves it out of an output with no schema, must say `ignored` or
 name its columns. One that changes it in a late row or under `stages` must say `ignored` too. A Protobuf schema with an opaque field is stored with the descriptors that it uses. Samples of times and bytes changed.

@@ -119,7 +119,7 @@ class AvroTest {
   @Property(seed = "3", tries = 40)
   void aRowFromTheLibraryAgreesOnlyWithItsOwnEvent(
       @ForAll long seed, @ForAll @IntRange(max = 62) int amountBits) throws IOException {
-    Scenario scenario = wide(seed, amountBits, "0");
+    Scenario scenario = wide(seed, amountBits, "0", "contract.outputs.late.fields.tags=ignored");
     RowShape late = scenario.rows().get(1);
     List<Event> events = events(scenario.workload(), 0).subList(0, 40);
     RowFacts facts = new RowFacts();

@@ -14,15 +14,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
+import dev.tidemark.spec.avro.Columns;
+import dev.tidemark.workload.format.OpaqueFields;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.avro.Conversions;
@@ -65,6 +69,14 @@ class SchemaPairsTest {
           List.of(decimal(38, 18), decimal(38, 18), "'\\u0000'"),
           List.of(FIXED_DECIMAL, FIXED_DECIMAL, "'\\u0000\\u0000\\u0001\\u0080'"),
           List.of("{'type': 'array', 'items': 'int'}", "{'type': 'array', 'items': 'long'}", "[]"),
+          List.of(
+              "{'type': 'array', 'items': ['null', 'float']}",
+              "{'type': 'array', 'items': ['null', 'double']}",
+              "[null]"),
+          List.of(
+              "{'type': 'map', 'values': 'int'}",
+              "{'type': 'map', 'values': 'double'}",
+              "{'k': 2}"),
           List.of(
               "{'type': 'enum', 'name': 'NAME', 'symbols': ['A', 'B']}",
               "{'type': 'enum', 'name': 'NAME', 'symbols': ['C', 'B', 'A']}",
@@ -147,13 +159,26 @@ class SchemaPairsTest {
       flat.put(name, new BigDecimal(((Number) value).doubleValue()).stripTrailingZeros());
     } else if (value instanceof Number) {
       flat.put(name, new BigDecimal(value.toString()).stripTrailingZeros());
-    } else if (value != null && !(value instanceof List)) {
+    } else if (value instanceof Map<?, ?> entries) {
+      flat.put(name, entries.size());
+      entries.forEach((key, each) -> put(flat, name + "/" + key, each));
+    } else if (value instanceof List<?> items) {
+      flat.put(name, items.size());
+      for (int index = 0; index < items.size(); index++) {
+        put(flat, name + "/" + index, items.get(index));
+      }
+    } else if (value != null) {
       flat.put(name, value.toString());
     }
   }
 
-  private static Map<String, Object> truth(Scenario scenario, Event event) {
+  private static Map<String, Object> truth(
+      Scenario scenario, Event event, OpaqueFields opaque, Collection<String> names) {
     Map<String, Object> flat = new HashMap<>();
+    List<OpaqueFields.Content> contents = opaque.of(event.version, event.values);
+    names.stream()
+        .filter(name -> opaque.indexOf(name) >= 0)
+        .forEach(name -> put(flat, name, contents.get(opaque.indexOf(name)).value()));
     scenario.workload().describe(event).forEach((name, value) -> put(flat, name, value));
     flat.keySet().removeIf(name -> name.contains(DROPPED));
     return flat;
@@ -224,11 +249,13 @@ class SchemaPairsTest {
         payments.scenario(seed, "versions: {v1: v1.avsc, v2: v2.avsc}", "workload.events=200");
     List<Event> events = events(scenario);
     List<GenericRecord> records = read(scenario, reader);
+    OpaqueFields opaque = scenario.workload().opaqueFields(0);
+    Set<String> names = Columns.paths(reader);
 
     for (int index = 0; index < events.size(); index++) {
       Map<String, Object> flat = new HashMap<>();
       flatten(records.get(index), "", flat);
-      assertThat(flat).isEqualTo(truth(scenario, events.get(index)));
+      assertThat(flat).isEqualTo(truth(scenario, events.get(index), opaque, names));
     }
   }
 
@@ -260,11 +287,13 @@ class SchemaPairsTest {
     String input = "message: Payment, versions: {v1: v1.desc, v2: v2.desc}, fields: {%s}";
     Scenario scenario =
         payments.scenario(seed, input.formatted(String.join(", ", ranges)), "workload.events=200");
+    OpaqueFields opaque = scenario.workload().opaqueFields(0);
+    List<String> names = reader.getFields().stream().map(each -> each.getName()).toList();
 
     for (Event event : events(scenario)) {
       Map<String, Object> flat = new HashMap<>();
       flatten(DynamicMessage.parseFrom(reader, bytes(scenario, event)), "", flat);
-      assertThat(flat).isEqualTo(truth(scenario, event));
+      assertThat(flat).isEqualTo(truth(scenario, event, opaque, names));
     }
   }
 

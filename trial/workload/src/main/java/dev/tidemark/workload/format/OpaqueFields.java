@@ -2,6 +2,7 @@ package dev.tidemark.workload.format;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.spec.Wire;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -63,8 +64,10 @@ public final class OpaqueFields {
 
   private Function<byte[], @Nullable Object> reader(Way way) {
     Map<Integer, String> columns = fields.get(way.field).columns();
-    Optional<OpaqueColumns> writer = versions.get(way.writer);
     Optional<OpaqueColumns> reader = versions.get(way.reader);
+    // Protobuf needs no writer's schema, and a version with no opaque field keeps none.
+    boolean protobuf = input.versions().get(way.writer).wire().format() == Wire.Format.PROTOBUF;
+    Optional<OpaqueColumns> writer = protobuf ? reader : versions.get(way.writer);
     if (writer.isEmpty() || reader.isEmpty()) {
       return record -> null;
     }
