@@ -12,5 +12,6 @@ expected ones. They need not: nothing held the expected rows to the schema.
 has no default for. Whole rows are checked inside their lists too, and rows with formulas only outside them.
 
 **Test.** `MissingValuesTest.aRowIsMalformedIfTheContractsSchemaCannotHoldItsNullOrSymbol`.
+It failed before the fix, and the find's script now shows it mended.
 
 **Cost.** One more walk over each whole Avro row, which was not timed. A field that the job writes under an alias is not checked so.

@@ -10,5 +10,6 @@ Status: fixed in 0.6.0.
 the truth. If it is not, no older version's field is null by itself.
 
 **Test.** `MissingValuesTest.theNewestProtobufVersionSaysWhetherAMissingFieldIsNull`, for a number, a boolean and an enum, in both directions.
+It failed before the fix, and the find's script now shows it mended.
 
 **Cost and limits.** Such specs get other events. A field that is described without `or null` keeps its zero.
