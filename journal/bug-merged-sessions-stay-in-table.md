@@ -29,4 +29,6 @@ the start fails with 48. A twin that sends tombstones through an exactly-once `K
 - The job needs no lateness to be wrong. With none, the plain upsert fails 20 of 60 trials with faults: an event is in time in one history and too late in the other,
   and the table keeps the sessions of both. In the seed that we took apart, rows of 3,363 and 368 cents stood beside one of 3,731, which was all the input.
 
+This holds under `contract.window`. Under `stages` the bug [is still open](bug-merged-sessions-stay-under-stages.md).
+
 **Cost.** Two entries in memory for each row of such an output. No format changed.
