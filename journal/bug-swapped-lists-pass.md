@@ -21,6 +21,9 @@ such an input carry the event's id through the stages. A window's total and a jo
 **Test.** `CopiedAvroContentsTest` and `CopiedProtobufContentsTest` hold the libraries' own copies to a query. `CopiedFieldsIT` has a hosted
 job under a query, a model and stages, and `LateContentsTest` has late rows. Its swap of two lists passed before the fix, as the test that was expected to fail.
 
+A Flink SQL job that copies Avro into JSON was run once by hand, with lists, a map, bytes and items of seven types. It passed 4 of 4 trials,
+and failed 4 of 4 with a swap. Protobuf's JSON is only imitated in the test, and no table was tried as the output.
+
 **What failed.** Making the fields true ones, with their samples as symbols, was dropped on paper: it would have refused specs whose
 versions rename or lack a list. Calcite cannot put a Java type of ours through `CASE`, so the column is `ANY`, and all but a few
 operators on it are refused. My reader did not tell the resolving decoder of a null, and a fallback for schemas that do not resolve

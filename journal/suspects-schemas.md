@@ -13,6 +13,9 @@ Each was tried by a model. A run is four seeds of a hosted Flink SQL job, before
 | `sum(p * q)` of two fine decimals overflows | That sum, by the minute | [Inconclusive](bug-decimal-products-overflow.md). Now it passes |
 | An Avro `float` that is copied into JSON fails | That copy, against a query | [It failed](bug-float-copied-into-json.md). Now it passes, as does a job that widens the value |
 | An Avro `date` that is copied into JSON fails | The same | The column is a number of days, which a job may as well write. With `DATE_FROM_UNIX_DATE(CAST(d AS INT))` the job passes, and the manual now says so |
+| A `time-millis` that is written where the contract has `time-micros` passes | `SchemaRowsTest.aTimeOfDayInAnotherUnitIsMisread`. No job | [It was read](bug-time-of-day-unit-passes.md), and now is not |
+| A job that drops the microseconds of a time passes | `FineTimesTest`. No job | [It does](bug-dropped-microseconds-pass.md) |
+| A JSON input's null is always written, so a job that breaks on a missing field passes | `MissingValuesTest.aJsonVersionWhoseDefaultIsNullLeavesTheFieldOut`. No job | True of `or null` alone. JSON has no schema that says whether producers leave a null out, and such a job is right if they never do, so no trial can decide. A version with a null default leaves it out, and the manual now says so |
 
 ## Two wider checks
 

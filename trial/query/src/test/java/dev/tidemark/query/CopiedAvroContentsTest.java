@@ -6,14 +6,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericData;
 import org.apache.avro.generic.GenericRecord;
@@ -136,6 +140,27 @@ class CopiedAvroContentsTest {
                 + LONGS
                 + "}]}")) {
       assertOnlyTheCopyIsRight("{'type': 'array', 'items': " + item + "}", List.of());
+    }
+  }
+
+  @Test
+  void jsonMayHoldTheTimesInAListAsSecondsOrAsText() throws Exception {
+    Schema schema =
+        three("{'type': 'array', 'items': {'type': 'long', 'logicalType': 'timestamp-millis'}}");
+    List<LongFunction<Object>> spellings =
+        List.of(
+            millis -> BigDecimal.valueOf(millis, 3).setScale(9),
+            millis -> Instant.ofEpochMilli(millis).toString());
+
+    for (LongFunction<Object> spelling : spellings) {
+      CopyTrial.Job job =
+          (version, bytes) -> {
+            List<?> times = (List<?>) read(schema, schema, bytes).get("a");
+            return new ObjectMapper()
+                .writeValueAsBytes(
+                    Map.of("a", times.stream().map(each -> spelling.apply((Long) each)).toList()));
+          };
+      assertThat(trial.difference(V1, "SELECT a FROM t", JSON, job)).isEmpty();
     }
   }
 

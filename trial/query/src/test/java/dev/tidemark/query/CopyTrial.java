@@ -16,6 +16,7 @@ import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -88,6 +89,17 @@ record CopyTrial(Path folder) {
     return out.toByteArray();
   }
 
+  /** Numbers are equal by value, as they are to the oracle. */
+  private static String text(Map<String, Object> row) {
+    Map<String, Object> sorted = new TreeMap<>(row);
+    sorted.replaceAll(
+        (name, value) ->
+            value instanceof BigDecimal number
+                ? number.stripTrailingZeros().toPlainString()
+                : value);
+    return sorted.toString();
+  }
+
   /** The first rows that differ, the query's and then the job's. Empty if the job is right. */
   String difference(String input, String query, String output, Job job) throws Exception {
     Spec spec =
@@ -105,7 +117,7 @@ record CopyTrial(Path folder) {
       compiled.run(
           new TrueEvents(spec.contract(), scenario.workload(), () -> {}),
           false,
-          row -> expected.add(new TreeMap<>(row).toString()));
+          row -> expected.add(text(row)));
       Event event = scenario.workload().newEvent();
       RowShape shape = scenario.rows().get(0);
       byte[] buffer = new byte[scenario.encoder().maxLength()];
@@ -113,10 +125,7 @@ record CopyTrial(Path folder) {
         scenario.workload().load(EventIds.of(0, 0, offset), event);
         byte[] row =
             job.row(event.version, Arrays.copyOf(buffer, scenario.encoder().encode(event, buffer)));
-        actual.add(
-            shape.read(row, 0, row.length)
-                ? new TreeMap<>(shape.actual()).toString()
-                : shape.problem());
+        actual.add(shape.read(row, 0, row.length) ? text(shape.actual()) : shape.problem());
       }
     }
     List<String> missing = new ArrayList<>(expected);

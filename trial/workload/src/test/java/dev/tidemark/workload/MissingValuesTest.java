@@ -4,6 +4,7 @@ import static dev.tidemark.workload.Payments.bytes;
 import static dev.tidemark.workload.Payments.events;
 import static dev.tidemark.workload.Payments.field;
 import static dev.tidemark.workload.Payments.framed;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.Descriptor;
@@ -53,6 +54,19 @@ class MissingValuesTest {
       assertThat(reads(rule, ENUM.formatted("MEDIUM", ", 'default': 'LOW'"), high, "HIGH"))
           .isTrue();
     }
+  }
+
+  @Test
+  void aJsonVersionWhoseDefaultIsNullLeavesTheFieldOut() throws IOException {
+    Scenario scenario =
+        new Payments()
+            .scenario(
+                1, "fields: {x: long or null}, versions: {terse: {defaults: {x: null}}, full: {}}");
+
+    assertThat(events(scenario))
+        .filteredOn(event -> !scenario.workload().describe(event).containsKey("x"))
+        .map(event -> new String(bytes(scenario, event), UTF_8).contains("\"x\":null"))
+        .contains(true, false);
   }
 
   @Test

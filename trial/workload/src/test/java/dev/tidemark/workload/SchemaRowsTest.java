@@ -57,6 +57,16 @@ class SchemaRowsTest {
   }
 
   @Test
+  void aTimeOfDayInAnotherUnitIsMisread() throws IOException {
+    String micros = "{'type': 'long', 'logicalType': 'time-micros'}";
+    payments.avro("out.avsc", field("x", micros));
+    Scenario scenario = payments.scenarioUnder(WHOLE, 1, INPUT);
+
+    assertThat(row(scenario, micros, 5_000L)).isNotNull();
+    assertThat(row(scenario, "{'type': 'int', 'logicalType': 'time-millis'}", 5)).isNull();
+  }
+
+  @Test
   void aWholeRowsTimestampIsInMilliseconds() throws IOException {
     payments.avro("out.avsc", field("x", MICROS));
     Map<String, Object> row = row(payments.scenarioUnder(WHOLE, 1, INPUT), MICROS, 5_000L);

@@ -218,6 +218,10 @@ record ContentText(
     if (unitless && number instanceof Long && (wholeDigits == 16 || wholeDigits == 19)) {
       exact = exact.scaleByPowerOfTen(13 - wholeDigits);
     }
+    // Nor has any ten, but for a time in seconds, as Jackson writes an Instant.
+    if (unitless && wholeDigits == 10) {
+      exact = exact.scaleByPowerOfTen(3).stripTrailingZeros();
+    }
     return Math.abs(exact.scale()) < 40 ? exact.toPlainString() : exact.toString();
   }
 }

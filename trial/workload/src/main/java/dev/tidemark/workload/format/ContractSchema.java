@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
 import org.jspecify.annotations.Nullable;
@@ -115,6 +116,12 @@ final class ContractSchema {
     return null;
   }
 
+  private static Set<String> logicalTypes(Column one, Column other) {
+    return Stream.of(one, other)
+        .map(column -> String.valueOf(column.schema().getProp("logicalType")))
+        .collect(Collectors.toSet());
+  }
+
   private static boolean hasDefault(Column own, List<Column> written) {
     return own.fallbacks().keySet().stream()
         .anyMatch(level -> written.stream().noneMatch(each -> Cell.covers(level, each.name())));
@@ -134,6 +141,7 @@ final class ContractSchema {
                 || (BYTES.contains(from) && BYTES.contains(to));
     return resolves
         && own.scale() == theirs.scale()
+        && !Set.of("time-millis", "time-micros").equals(logicalTypes(own, theirs))
         && !(theirs.date() && own.encoding() == Encoding.TIMESTAMP);
   }
 }
