@@ -149,11 +149,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-- [A key that was too short passed, if the rows that shared it were equal](bug-equal-rows-overwritten-pass.md)
-- [`run` refuses a spec with files that the manual allows](bug-large-files-refused-by-run.md)
+- [A job that drops the microseconds of a time passes](bug-dropped-microseconds-pass.md)
+- [Under `stages`, a table keeps each session beside the one that merged it, and passes](bug-merged-sessions-stay-under-stages.md)
 - [A leader of 0.4.0 passed a run that tested too little](bug-old-leader-passes-untested-run.md)
-- [Under a query that joins or cascades windows, a job that writes hours late is only inconclusive](bug-silent-job-under-nested-query.md)
-- [A job that swaps two lists, or two `bytes` fields, passes](bug-swapped-lists-pass.md)
+- [An old case passed with a bug that was too rare for the search near it](bug-rare-old-case-passes.md)
 - [Replicas differed on a run's `--set` flags](bug-upgrade-drops-set-flags.md)
 
 ## Bugs that were fixed in 0.6.0
@@ -186,10 +185,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A `cluster replace` that was cut short could not be repeated](bug-cut-replace-cannot-be-repeated.md)
 - [After a cut restore the coordinator started empty](bug-cut-restore-starts-empty.md)
 - [A daily job could not name its day in JSON](bug-daily-job-cannot-name-its-day.md)
+- [A right job that clears its state at midnight could never pass](bug-daily-reset-never-passes.md)
 - [A right job with daily windows ran out of steps](bug-daily-window-runs-out-of-steps.md)
 - [A flipped bit in a chunk gave a wrong job a pass](bug-damaged-chunk-changes-verdicts.md)
 - [One flipped bit in a worker's jar decided a verdict](bug-damaged-jar-cache-decides-verdict.md)
 - [A flipped bit in the cached JDK patch changed verdicts](bug-damaged-jdk-patch-decides-verdict.md)
+- [A flipped bit in a worker's copy of a kept release decided an older commit's verdict](bug-damaged-kept-release-decides-verdict.md)
 - [A node that had stopped over a damaged table started again as ready](bug-damaged-node-restarts-as-ready.md)
 - [One flipped bit spoilt the backup, and then every coordinator](bug-damaged-state-is-copied.md)
 - [A damaged table failed every backup while its leader stayed ready](bug-damaged-table-fails-every-backup.md)
@@ -206,6 +207,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A job that dropped its periodic timer was only inconclusive](bug-dropped-periodic-timer-inconclusive.md)
 - [`early: true` hid a total that was committed twice](bug-early-hides-duplicates.md)
 - [Lists, maps and bytes were always empty](bug-empty-collections.md)
+- [A key that was too short passed, if the rows that shared it were equal](bug-equal-rows-overwritten-pass.md)
 - [A tab that began as an error page never moved to another coordinator](bug-error-page-never-fails-over.md)
 - [A job that swallowed the errors of its exactly-once sink passed](bug-exactly-once-error-swallowed.md)
 - [A failure that rests on an exception was saved on one worker's word](bug-exception-saved-on-one-word.md)
@@ -221,6 +223,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A job that filtered before its assigner was blamed for going idle](bug-filter-before-assigner-fails.md)
 - [A window that fired at every event was `lost`](bug-fire-on-each-is-lost.md)
 - [One member's short retention expired commits, if it was the first to lead](bug-first-leader-shortens-retention.md)
+- [The cure for a newly named backend could not be followed under `--upgrade-from-last-passed`](bug-first-named-backend-has-no-cure.md)
+- [In a rolling upgrade, a sick worker confirmed its own exception before the others had started its harness](bug-first-upgraded-worker-confirms-itself.md)
 - [Five flaky workers got a right job's seed saved as inconclusive](bug-five-flaky-workers-believed.md)
 - [A fixed-rate timer was told when it fired, not when it was due](bug-fixed-rate-drift.md)
 - [The host's constants stayed in UTC while the job was in another zone](bug-flink-keeps-utc-in-other-zone.md)
@@ -262,8 +266,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A table with a generated id never passed](bug-jdbc-serial-column-never-passes.md)
 - [`setObject` with a target type failed a right job and passed a wrong one](bug-jdbc-setobject-with-type.md)
 - [A JDBC table that overwrote or doubled windows passed](bug-jdbc-table-key-unchecked.md)
+- [An upsert of several rows failed, with an error that PostgreSQL does not give](bug-jdbc-two-row-upsert-fails.md)
+- [A null of the wrong type, or a boolean for a number, passed](bug-jdbc-typed-null-passes.md)
+- [A right upsert broke its own key, if that had equal nulls or a rounded time](bug-jdbc-upsert-misses-its-key.md)
 - [A copied HashMap had another order on JDK 25 than on 17](bug-jdk-changes-map-order.md)
 - [A few of the JDK's answers differed between workers](bug-jdk-shows-through.md)
+- [A job did not get its own jar's manifest](bug-job-cannot-read-its-manifest.md)
 - [A test of joint membership demanded one of two legal outcomes](bug-joint-membership-test-flakes.md)
 - [`@TidemarkTest` crashed on a spec with a previous release](bug-junit-crashes-on-previous.md)
 - [Under JUnit a wrong job passed, a looping one hung the build, and a warning was missing](bug-junit-weaker-than-run.md)
@@ -275,29 +283,37 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A lagging founder and two blank disks rolled a cluster of five back](bug-lagging-founder-refounds-cluster.md)
 - [A watermark that lagged by days passed under a query](bug-lagging-watermark-passes-query.md)
 - [A removal during an upgrade wrote files that 0.5.0 could not start from](bug-landmark-stops-older-member.md)
+- [`run` refused a spec with files that the manual allows](bug-large-files-refused-by-run.md)
 - [A sink that left a refused commit for its next checkpoint failed](bug-last-commit-refused.md)
 - [A commit whose gate had failed was taken for the last release](bug-last-passed-also-failed.md)
 - [The previous release ran with the new environment](bug-last-passed-gets-new-environment.md)
 - [A build was upgraded from itself](bug-last-passed-is-itself.md)
 - [After an upgrade of Tidemark, the job's upgrade was skipped](bug-last-passed-on-older-harness-skipped.md)
 - [A JSON late output with no `fields` was never read](bug-late-rows-unread.md)
+- [An upsert whose every last row came only at the end passed under a model](bug-late-upsert-passes-model.md)
 - [Work on a pool passed if a helper in another package handed it over](bug-library-pool-work.md)
 - [A static format passed if it was in another package than the job](bug-library-statics.md)
 - [Edits to a list that was read from state were kept under RocksDB](bug-list-state-edits-kept.md)
 - [A local run failed when its port was taken](bug-local-run-port-race.md)
 - [With its log on another file system a follower could take no snapshot](bug-log-on-own-disk-never-catches-up.md)
 - [A cluster of one cut its log at a flipped bit](bug-lone-node-drops-damaged-log.md)
+- [A cluster of one that had lost its whole log could start empty](bug-lone-node-forgets-its-whole-log.md)
 - [A cluster of one served without its newest log segment](bug-lone-node-serves-without-its-log.md)
+- [A cluster of one started empty on a new volume for its log](bug-lone-node-starts-on-blank-log-volume.md)
+- [On a worker of one runner, a small run's recheck waited for the long runs](bug-lone-runner-starves-recheck.md)
 - [Half a surrogate pair in a coverage name broke a run's status](bug-lone-surrogate-in-coverage.md)
 - [State that an event-time timer clears after a day passed untested](bug-long-cleanup-timer-passes.md)
+- [What a timer of a day leaves behind passed untested, if it emitted a row](bug-long-timer-that-emits-passes.md)
 - [A lookup that a Kafka callback answered failed as a crash loop](bug-lookup-answered-by-callback-times-out.md)
 - [The cure for a rescaled lookup only silenced the check](bug-lookup-cure-still-loses.md)
 - [Lookups met no outage, and hid the outages of the other systems](bug-lookups-meet-no-outage.md)
 - [Whether a lost jar was filled in hung on the garbage collector](bug-lost-jar-filled-by-chance.md)
 - [A job that started from a recent date could not be run](bug-main-in-2019.md)
 - [A main method that exits on any throwable could never pass](bug-main-that-catches-throwable.md)
+- [A job that counted on the heap's order of a map passed, if it named no backend](bug-map-order-is-the-heaps.md)
 - [Under RocksDB, a walk over a map saw changes that the real one does not](bug-map-walk-sees-changes.md)
 - [`may-stop` forgot its yes for a node that was slow](bug-may-stop-forgets-slow-node.md)
+- [A table kept each session beside the one that merged it, and passed](bug-merged-sessions-stay-in-table.md)
 - [`explain` sent people to look at subtasks](bug-misleading-hint.md)
 - [A missing idleness timeout above two minutes was never found](bug-missing-idleness-passes.md)
 - [Founders from two backups with one index listed different runs](bug-mixed-backups-with-one-index-diverge.md)
@@ -318,7 +334,9 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A field that may be null never was](bug-optional-field-never-null.md)
 - [The unshaded jar made up for what shading had lost](bug-original-jar-masks-shaded-jar.md)
 - [A job that named a partition above 6 failed](bug-output-has-seven-partitions.md)
+- [Rows with a null or a symbol that the output's schema cannot read passed](bug-output-null-or-symbol-unreadable-passes.md)
 - [Rows passed that the contract's schema could not read](bug-output-schema-not-enforced.md)
+- [Events that a watermark overtook were lost unseen under a model, a query and `compare`](bug-overtaken-events-pass-without-a-window.md)
 - [A repeat with a new `written` time was `lost`, if the output had no formulas](bug-overwrite-of-unread-row-fails-right-job.md)
 - [A window with a parallelism of its own could not be guarded](bug-own-parallelism-cannot-be-guarded.md)
 - [A busy wait for a producer's callbacks never ended](bug-own-producer-busy-wait-hangs.md)
@@ -330,6 +348,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A sink that pools its ids, and was bound by name, found no lingering transactions](bug-pooling-misses-bound-sink.md)
 - [A previous release that was the build itself counted as an upgrade](bug-previous-is-itself.md)
 - [A renamed value of a Protobuf enum failed a right job](bug-protobuf-enum-rename.md)
+- [A right job failed once a version made a proto3 field `optional`](bug-protobuf-made-optional-fails-right-job.md)
 - [`uint64` was taken for signed](bug-protobuf-uint64-is-signed.md)
 - [An unset Protobuf message was read as zeros](bug-protobuf-unset-message-is-zero.md)
 - [A right job that purges failed `init`'s own draft](bug-purging-trigger-draft-fails.md)
@@ -354,13 +373,16 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An upgrade that renamed a source's topic passed](bug-renamed-topic-passes.md)
 - [A sick worker under a new name was its own second witness](bug-renamed-worker-confirms-own-exception.md)
 - [The changelog's step to get a landmark needed a file that the manual sends away](bug-repeated-add-needs-members-file.md)
+- [A hand-back that was reported twice counted twice](bug-repeated-problem-report-ends-run.md)
 - [A repeated removal was confirmed before it was committed](bug-repeated-remove-not-committed.md)
+- [A repeated `replace` could exit 3 after it had succeeded](bug-repeated-replace-races-the-leader.md)
 - [A repeated `cluster replace` told the operator to stop the new member](bug-repeated-replace-retires-new-member.md)
 - [A new coordinator put retention back to 90 days](bug-replace-resets-retention.md)
 - [A new coordinator brought a revoked token back](bug-replace-revives-revoked-token.md)
 - [After two full stops all waited for a removed member](bug-replay-revives-removed-member.md)
 - [A backup with a damaged entry's name was restored without that chunk](bug-restore-accepts-damaged-name.md)
 - [The manual's restore filled another folder than the units use](bug-restore-path-differs-from-unit.md)
+- [`restore` refused a new volume](bug-restore-refuses-fresh-volume.md)
 - [The one restored coordinator could not be restored again](bug-restore-serves-before-jars-are-copied.md)
 - [A restored cluster took its backup's retention for one that its members had agreed](bug-restored-retention-skips-longest.md)
 - [Submitting a much-failed commit again stopped all saving](bug-resubmit-of-failed-commit-stalls.md)
@@ -382,12 +404,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`--set` could not reach a consumer's option](bug-set-cannot-reach-consumer-option.md)
 - [Some settings of the JDK, of Flink and of logging outlived a trial](bug-settings-outlive-a-trial.md)
 - [Two Kafka sinks that shared their settings failed](bug-shared-producer-settings.md)
+- [State that an event-time timer clears after a quiet hour passed untested](bug-short-cleanup-timer-passes.md)
 - [A time to live below the longest outage was never a failure](bug-short-ttl-never-fails.md)
 - [Shrinking could slip to another bug](bug-shrinking-slips-to-another-output.md)
 - [While the sound worker was away, a sick one confirmed its own exception](bug-sick-worker-confirms-itself.md)
+- [A sick worker outvoted a sound one whose trials were undecided](bug-sick-worker-outvotes-undecided-one.md)
 - [A worker with no --heap gave a commit of 0.4.0 only 512 MiB](bug-side-worker-gets-512-mib.md)
+- [Two side workers counted as two machines while their main one was paused](bug-side-workers-count-as-machines.md)
 - [While an older commit ran, half the fleet counted as all of it](bug-side-workers-hide-absent-machines.md)
+- [With a run of 0.5.0 and one of 0.6.0 open, each worker started workers without end](bug-side-workers-start-each-other.md)
 - [A silent minority stalled submits](bug-silent-follower-stalls-submits.md)
+- [Under a query that joins or cascades windows, a job that writes hours late was only inconclusive](bug-silent-job-under-nested-query.md)
 - [`assume.sink-guarantee` turned a failure into a pass](bug-sink-guarantee-hides.md)
 - [A file sink that compacted every 60 checkpoints failed as `lost`](bug-slow-compaction.md)
 - [A small worker closed inquests that it could not run](bug-small-worker-closes-inquests.md)
@@ -422,14 +449,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right job that added events up before its window failed with `lost`](bug-sums-before-the-window-are-lost.md)
 - [`--supersede` cancelled another branch's gate](bug-supersede-cancels-other-branch.md)
 - [A swallowed error of a `KafkaSink` was found half as often as in 0.5.0](bug-swallowed-send-found-half-as-often.md)
+- [A job that swaps two lists, or two `bytes` fields, passes](bug-swapped-lists-pass.md)
 - [All ids of a record were equal](bug-swapped-uuid-fields-pass.md)
 - [A table's columns did not match a model's fields or a query's timestamps](bug-table-columns-under-model.md)
+- [A time of day in the wrong unit passed](bug-time-of-day-unit-passes.md)
 - [A timer that fired only after the last record counted as tested](bug-timer-fired-in-final-wait-passes.md)
 - [A tombstone in another partition than its row passed](bug-tombstone-in-other-partition.md)
 - [A crowd of connections was taken for a failed disk](bug-too-many-open-files.md)
 - [A short time to live counted as a test of its long namesake](bug-ttl-namesake-lifts-bar.md)
 - [An upgrade that no trial tried was not listed](bug-uid-change.md)
 - [A leader that its followers could not call took no new jar](bug-uncallable-leader-takes-no-jars.md)
+- [After an upgrade, an unchanged commit was refused for having "another spec"](bug-unchanged-commit-refused-after-upgrade.md)
 - [Bindings, stubs and tables that named nothing were taken and ignored](bug-unknown-names-accepted.md)
 - [More files counted as build stamps than the manual lists](bug-unlisted-stamps-ignored.md)
 - [A worker that was unpacked over an older release failed every right Flink job](bug-unpacked-over-old-release-fails-right-job.md)
@@ -440,6 +470,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The upgrade was dropped in silence for a label that was first sent without it](bug-upgrade-flag-ignored-on-known-label.md)
 - [The upgrade from the copied guard kept a drained savepoint's end of time](bug-upgrade-from-drained-copy-drops-all.md)
 - [An upgrade was held to the heap's rules, whatever backend the job named](bug-upgrade-ignores-backend.md)
+- [A sick machine that was upgraded within 4 s was its own second witness](bug-upgraded-worker-confirms-its-side-worker.md)
 - [Slow uploads ran the coordinators out of heap](bug-uploads-exhaust-heap.md)
 - [Pages of large verdicts ran the coordinators out of heap](bug-verdict-pages-exhaust-heap.md)
 - [`verdicts --outcome fail` missed a seed that failed in its rerun](bug-verdicts-hides-failed-rerun.md)
@@ -447,10 +478,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The main methods of two versions shared one process](bug-versions-share-a-process.md)
 - [An addition that had waited wrote the old members into the clients' files](bug-waiting-add-publishes-stale-members.md)
 - [A walk saw a value that the job had overwritten, if it named no backend](bug-walk-sees-overwritten-value.md)
+- [A watermark that waited five minutes for five seconds passed under a query and `compare`](bug-watermark-minutes-behind-passes.md)
 - [A rescale from an unaligned checkpoint passed, though Flink drops events in it](bug-watermarks-in-flight-not-replayed.md)
 - [Every `decimal(38, 18)` was nearly zero](bug-wide-decimal-is-always-zero.md)
 - [A promoted field never needed its new type](bug-widened-field-stays-narrow.md)
 - [Wiped founders founded a grown cluster anew](bug-wiped-founders-start-empty-cluster.md)
+- [Under a later leader, a worker whose cache was emptied could not write its jar again](bug-wiped-worker-lacks-index-under-new-leader.md)
 - [A worker that was wiped while it ran could fetch nothing](bug-wiped-worker-never-recovers.md)
 - [The wire rounded a large integer in a `double`](bug-wire-rounds-long-in-double.md)
 - [A job that windowed by the wrong timestamp field passed](bug-wrong-timestamp-field-passes.md)
