@@ -51,6 +51,26 @@ In the 7.0 s, the three members that were left took five seconds to elect a lead
 `rolling-upgrade` from 0.5.0 broke three rules, and held the rest. Those three demanded that an old commit can be neither replayed nor finished before `add-harness`. That is right for 0.4.0 alone: 0.5.0 keeps a copy of itself, and the
 manual promises that it is used. For such a release the script now demands the exact replay and the finished run.
 
+### Two more runs on 5 coordinators
+
+The three slow returns above had a cause of my own making. I had started the suite by hand, on a release without `tidemark prepare`, which its script always runs. Five cold starts then cost 23 CPU-seconds, against 11 to 20 with it. Prepared, 0.6.0 starts as quickly as 0.5.0.
+
+| Seed 9205 | The five promises, and the Flink gate | Time limits | Its 8 cores |
+|---|---|---|---|
+| 3,967,848 **stub** verdicts and 2,676 real | Held | **Missed eight times,** once by 31 s for 10 | Six busy runners of another job shared them throughout. I noticed that only afterwards |
+| 2,705,724 **stub** and 2,578 real, on later code | Held | **Missed once,** by 12.4 s for 10. The worst of 110 losses of the leader took 2.0 s | Watched every 2 s. They were free of other work in 87% of the looks, but had 9 to 25 other threads during the miss |
+
+The worst return of both runs was of one kind: all five are killed, and two come back on old disks. The new leader then checks and sends two snapshots while it is still cold. Those checks are new in 0.6.0, so the miss may be partly ours. No run has yet had the machine to itself.
+
+## The fourth look
+
+Five more testers found 21 bugs, three of them of rank 1. The last two tried the newest fixes: two of their four finds were gaps in those, and two had been made by them. Records of clients on 3 and on 5 coordinators (172,293 **stub** receipts and 3,880 real verdicts, under 156 faults)
+broke no rule. The one on 5 left four runs unended after its drain: three got one recheck in 30 s, apparently behind a looping commit. Both were made before these fixes. None of 16,779 calls over the whole matrix of rights was answered wrongly.
+
+The simulated cluster ran seeds 0 to 99,999 with no breach, before the last change to how it counts machines.
+
+A model read the changed tests again. It refused `OldCaseIT`, whose right job had gone from a pass to a refusal, so [that bug](bug-rare-old-case-passes.md) stays open.
+
 ## Not run on 0.6.0
 
-The fault suite on a quiet machine, the rates of the planted bugs beyond `DetectionIT`, and the cost of the fixes in a trial's time.
+The fault suite on a quiet machine, and the cost of the fixes in a trial's time.
