@@ -22,12 +22,13 @@ behind each owed row needs code in four judges, and neither a query nor a model 
 
 The new fix then failed a right window job in 4 of 150 seeds, and with `DO NOTHING` in 11. A row from before a restart had the sum of the replay's, but from other events, and the oracle waited for a write that it was not shown.
 So under `window` and `stages` the first write that meets a rolled-back row is shown, and so is each total of one window. An insert that meets its own row counts as such a write, whether it does nothing or breaks the key.
-A rolled-back row can thereby hide one missing equal row, in a trial that is judged by values. And an insert that first looks for its row, as `WHERE NOT EXISTS` does, proposes none, so it can still fail in that way. Neither was run.
+That let one row of the table count twice: a job that lacked 6 equal rows passed after one restart. Now the rolled-back write no longer counts once another has taken its row over.
+An insert that looks for its row first, by `WHERE NOT EXISTS` or `MERGE`, proposes none, and still failed. It is now run on an empty copy of the table, to learn its row.
 
 **Not decided.** Under `compare` with no query, a key that is too short for equal rows passes, as any mistake does that is the same without faults.
 The same job is right if its table is meant to be a set, and that contract does not say.
 
-**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; a window's equal totals; and a job that drops equal events.
+**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; a window's equal totals under four statements; the loss after a restart; and a job that drops equal events.
 `OverwrittenRowsIT.andUnderAQuery` was the test that was expected to fail. All were seen to fail without their fix, but for the right join. The insert that breaks the key has no test.
 
 **Cost.** Three executions for a trial in which equal events share a row, and two for one that fails `lost` with repeats in its table. The verdict of the former is that of an input without the equal events, in all its outputs.

@@ -12,8 +12,9 @@ Status: fixed in 0.6.0.
 Typing it would have refused `setObject(i, true, Types.INTEGER)`, which the driver converts, so those conversions between booleans, numbers and text are made too.
 A boolean in a text column was `TRUE`, and is now `true`.
 
-**Test.** `PostgresBindingFidelityTest.aNullOrABooleanHasTheTypeThatWasBound` binds 56 ways to nine kinds of column, here and on PostgreSQL 15. Eight of the nine failed before the fix.
+A review found two more: bytes fitted any column, and so did a null whose type is given by its name. Both are typed now, and bytes in a text column are spelled in hexadecimal, as PostgreSQL does.
+The driver leaves a name such as `integer` open, since the catalog has only `int4`. A name that H2 does not know makes the trial inconclusive.
 
-**What is left.** Bytes that are not null, and a null whose type is given by its name, are still taken to fit.
+**Test.** `PostgresBindingFidelityTest.aNullOrABooleanHasTheTypeThatWasBound` binds some 80 ways to nine kinds of column, here and on PostgreSQL 15. Eight of the nine failed before the first fix, and all before the second.
 
 **Cost.** None.

@@ -12,8 +12,8 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.postgresql.xa.PGXADataSource;
 
 /**
- * Inserts the rows, or with {@code --key} upserts them. {@code --or} gives another clause for a
- * conflict, and {@code --api xa} commits in two phases.
+ * Inserts the rows, or with {@code --key} upserts them, or runs a {@code --statement}. {@code --api
+ * xa} commits in two phases.
  */
 final class ToDatabase {
   private static final String INSERT =
@@ -26,7 +26,7 @@ final class ToDatabase {
   static void write(DataStream<Spending> rows, Map<String, String> options) {
     String url = options.getOrDefault("to", "");
     String sql =
-        INSERT + (options.containsKey("key") ? OR_UPDATE : " " + options.getOrDefault("or", ""));
+        options.getOrDefault("statement", options.containsKey("key") ? INSERT + OR_UPDATE : INSERT);
     JdbcStatementBuilder<Spending> parameters =
         (statement, row) -> {
           statement.setString(1, row.card);

@@ -2,12 +2,14 @@ package dev.tidemark.sinks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table owes equal rows as often as events that differ give them, however it is written. */
 class EqualRowsIT {
@@ -15,6 +17,12 @@ class EqualRowsIT {
       "contract.outputs.copies.fields={id: ignored, card: card, cents: cents}";
   private static final String FILTER = "contract.stages.copied={filter: cents > 0}";
   private static final String FROM = "contract.outputs.copies.from=copied";
+  private static final String INSERT =
+      "INSERT INTO spending VALUES (?, ?, ?, ?) ON CONFLICT (card, window_start, cents) DO ";
+  private static final String NEW =
+      "(VALUES (?, CAST(? AS timestamptz), ?, ?)) n(card, opened, payments, cents)";
+  private static final String SAME =
+      "s.card = n.card AND s.window_start = n.opened AND s.cents = n.cents";
 
   private static List<String> contract(String name) {
     return switch (name) {
@@ -80,13 +88,26 @@ class EqualRowsIT {
 
   /** An update, or the replay after a restart, often has other events and the same sum. */
   @ParameterizedTest
-  @CsvSource({"NOTHING", "UPDATE SET payments = EXCLUDED.payments"})
-  void soMayTheEqualTotalsOfOneWindow(String action) {
+  @ValueSource(
+      strings = {
+        INSERT + "NOTHING",
+        INSERT + "UPDATE SET payments = EXCLUDED.payments",
+        "INSERT INTO spending SELECT * FROM "
+            + NEW
+            + " WHERE NOT EXISTS (SELECT 1 FROM spending s WHERE "
+            + SAME
+            + ")",
+        "MERGE INTO spending s USING "
+            + NEW
+            + " ON "
+            + SAME
+            + " WHEN NOT MATCHED THEN INSERT VALUES (n.card, n.opened, n.payments, n.cents)"
+      })
+  void soMayTheEqualTotalsOfOneWindow(String statement) {
     try (Job job =
         Job.open(
             "jdbc",
-            "pipeline.options={sink: jdbc, to: 'jdbc:postgresql://db/cards', or: 'ON CONFLICT (card, window_start, cents) DO %s'}"
-                .formatted(action),
+            "statement=" + statement,
             "pipeline.tables.spending=CREATE TABLE spending (card text, window_start timestamptz, payments bigint, cents bigint, PRIMARY KEY (card, window_start, cents))",
             "workload.events=400",
             "workload.keys=3",
@@ -95,6 +116,34 @@ class EqualRowsIT {
             "contract.outputs.spending.fields.payments=ignored")) {
       assertThat(job.verdicts(4)).allSatisfy(Job::assertPass);
     }
+  }
+
+  /** Few rows are equal, and a restart from the beginning writes nearly all of them twice. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aRowThatWasRolledBackHidesNoLoss(int batch) {
+    List<List<Long>> losses = new ArrayList<>();
+    for (String faults :
+        List.of("[]", "[{kind: kill, point: between-barriers, role: sink, checkpoint: 1}]")) {
+      try (Job job =
+          open(
+              "stages",
+              "id=amount",
+              "batch=" + batch,
+              "workload.events=60",
+              "workload.edges=never",
+              "contract.inputs.payments.fields.cents=long 1..100",
+              "faults.checkpoints=1",
+              "faults.search=none",
+              "faults.pinned=" + faults)) {
+        losses.add(
+            job.verdicts(3)
+                .map(each -> each.findings().stream().mapToLong(Finding::count).sum())
+                .toList());
+      }
+    }
+
+    assertThat(losses.get(1)).isEqualTo(losses.get(0)).anyMatch(count -> count > 0);
   }
 
   @Test

@@ -1,7 +1,9 @@
 package dev.tidemark.taps;
 
+import java.util.HashSet;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** What one task did between two snapshots. It survives or is rolled back as a whole. */
 public final class Stretch {
@@ -16,6 +18,7 @@ public final class Stretch {
 
   private final String task;
   private final int checkpointsBefore;
+  private final Set<Long> takenOver = new HashSet<>();
   private Fate fate = Fate.UNDECIDED;
   private OptionalInt undoneBy = OptionalInt.empty();
   private OptionalLong endedBy = OptionalLong.empty();
@@ -56,6 +59,15 @@ public final class Stretch {
   public void rollBack(int restart) {
     decide(Fate.ROLLED_BACK);
     undoneBy = OptionalInt.of(restart);
+  }
+
+  /** Says that a later write stands for one of its own, in the same row and with equal values. */
+  public void markTakenOver(long sequence) {
+    takenOver.add(sequence);
+  }
+
+  public boolean isTakenOver(long sequence) {
+    return takenOver.contains(sequence);
   }
 
   public void rewind() {

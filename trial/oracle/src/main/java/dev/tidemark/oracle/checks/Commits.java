@@ -6,6 +6,7 @@ import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.RowSpill;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
+import dev.tidemark.workload.Envelope;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +29,7 @@ public final class Commits {
   private final RowSpill spill;
   private final Queue<Rows> undecided = new ArrayDeque<>();
   private final List<Suspect> suspects = new ArrayList<>();
+  private final List<Suspect> postponed = new ArrayList<>();
   private final UnmatchedRows unmatched;
   private boolean anyResult;
 
@@ -62,7 +64,11 @@ public final class Commits {
     long all = -1L >>> (Long.SIZE - (to - from));
     for (long left = all & ~check.prepare(rows, from, to); left != 0; left &= left - 1) {
       int row = from + Long.numberOfTrailingZeros(left);
-      if (check.match(rows, row)) {
+      if (mayYetBeTakenOver(rows, row)) {
+        postponed.add(new Suspect(rows, row));
+        continue;
+      }
+      if (isTakenOver(rows, row) || check.match(rows, row)) {
         continue;
       }
       if (rows.stretch().fate() == Stretch.Fate.SURVIVED) {
@@ -71,6 +77,23 @@ public final class Commits {
         suspects.add(new Suspect(rows, row));
       }
     }
+  }
+
+  /** The write that has taken its place is judged, or else one row of a table would count twice. */
+  private static boolean isTakenOver(Rows rows, int row) {
+    return rows.stretch().fate() == Stretch.Fate.ROLLED_BACK
+        && rows.stretch().isTakenOver(rows.sequence(row));
+  }
+
+  /** Other sinks have written the replay's row by the time that the model has a place for it. */
+  private boolean mayYetBeTakenOver(Rows rows, int row) {
+    if (!context.hindsight.rowsHeld() || rows.stretch().fate() != Stretch.Fate.ROLLED_BACK) {
+      return false;
+    }
+    Envelope record = rows.envelope(row);
+    return record != null
+        && record.isTableRow()
+        && context.outputs.get(rows.output()).guarantee() == Contract.Guarantee.AT_LEAST_ONCE;
   }
 
   /** Looks again at the rows that were waiting, after the model has moved on. */
@@ -89,7 +112,9 @@ public final class Commits {
 
   private boolean settle(Suspect suspect) {
     RowCheck check = checkOf(suspect.rows);
-    return check.match(suspect.rows, suspect.row) || check.refute(suspect.rows, suspect.row);
+    return isTakenOver(suspect.rows, suspect.row)
+        || check.match(suspect.rows, suspect.row)
+        || check.refute(suspect.rows, suspect.row);
   }
 
   public void neverCommitted(Rows rows) {
@@ -111,6 +136,9 @@ public final class Commits {
   public void finish() {
     Invariant.check(undecided.isEmpty(), "every committed row is judged", undecided.size());
     rejectWaiting();
+    suspects.removeIf(suspect -> isTakenOver(suspect.rows, suspect.row));
+    postponed.removeIf(this::settle);
+    suspects.addAll(postponed);
     suspects.forEach(suspect -> checkOf(suspect.rows).rejectRolledBack(suspect.rows, suspect.row));
   }
 

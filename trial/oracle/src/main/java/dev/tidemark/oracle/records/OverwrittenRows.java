@@ -94,11 +94,16 @@ public final class OverwrittenRows {
               rows.committedAtMillis());
       add(version);
       Version before = shown.get(version.row);
-      if (before != null && agree(before, version) && !passesOn(before)) {
-        repeats.set(index);
-      } else {
-        shown.put(version.row, version);
+      if (before != null && agree(before, version)) {
+        if (!passesOn(before)) {
+          repeats.set(index);
+          continue;
+        }
+        if (before.stretch.fate() == Stretch.Fate.ROLLED_BACK) {
+          before.stretch.markTakenOver(before.sequence);
+        }
       }
+      shown.put(version.row, version);
     }
     return repeats.isEmpty() ? rows : rows.without(repeats);
   }

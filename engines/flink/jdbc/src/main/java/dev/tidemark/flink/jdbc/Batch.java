@@ -1,5 +1,7 @@
 package dev.tidemark.flink.jdbc;
 
+import java.io.IOException;
+import java.io.InputStream;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -90,9 +92,19 @@ final class Batch {
     if (hasCalendar) {
       throw Proxies.notSimulated(PreparedStatement.class, method + " with a Calendar");
     }
-    Object value = method.equals("setNull") ? null : arguments[1];
-    Object target = method.equals("setObject") && arguments.length > 2 ? arguments[2] : null;
     Dialect dialect = session.database.dialect;
+    if (method.equals("setNull")
+        && arguments.length > 2
+        && arguments[2] instanceof String type
+        && dialect == Dialect.POSTGRESQL) {
+      parameters.put(index, new Parameter(null, session.database.engine.typeNamed(type)));
+      return;
+    }
+    Object value = method.equals("setNull") ? null : arguments[1];
+    if (method.equals("setBinaryStream") && value instanceof InputStream stream) {
+      value = read(stream, arguments.length > 2 ? arguments[2] : null);
+    }
+    Object target = method.equals("setObject") && arguments.length > 2 ? arguments[2] : null;
     Parameter parameter =
         value == null
             ? Parameter.ofNull(dialect, typeOfNull(method, arguments))
@@ -101,18 +113,25 @@ final class Batch {
     parameters.put(index, untyped ? new Parameter(parameter.value(), null) : parameter);
   }
 
-  /** As one of {@link Types}. A type that is given by its name is taken to fit. */
+  private static byte[] read(InputStream stream, @Nullable Object length) throws SQLException {
+    try {
+      return length instanceof Number most
+          ? stream.readNBytes(most.intValue())
+          : stream.readAllBytes();
+    } catch (IOException e) {
+      throw new SQLException("Provided InputStream failed.", e);
+    }
+  }
+
+  /** As one of {@link Types}. */
   private static int typeOfNull(String method, @Nullable Object[] arguments) {
     return switch (method) {
-      case "setNull" ->
-          arguments[1] instanceof Integer type && (arguments.length < 3 || arguments[2] == null)
-              ? type
-              : Types.OTHER;
+      case "setNull" -> arguments[1] instanceof Integer type ? type : Types.OTHER;
       case "setObject" ->
           arguments.length > 2 && arguments[2] instanceof Integer type ? type : Types.OTHER;
       case "setString" -> Types.VARCHAR;
       case "setBigDecimal" -> Types.DECIMAL;
-      case "setBytes" -> Types.VARBINARY;
+      case "setBytes", "setBinaryStream" -> Types.VARBINARY;
       case "setDate" -> Types.DATE;
       default -> Types.OTHER;
     };

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,13 @@ final class Database {
   /** The outputs whose judge knows what a deleted row means. */
   Predicate<String> mayDeleteFrom = output -> false;
 
-  private final SqlEngine engine;
+  final SqlEngine engine;
+
+  private final Supplier<SqlEngine> makeBlank;
+
+  /** Has the same tables, to which nothing is written. */
+  private @Nullable SqlEngine blank;
+
   private final List<Transaction> open = new ArrayList<>();
   private final Locks locks = new Locks();
   private final Set<Integer> stagesThatCommit = new HashSet<>();
@@ -61,7 +68,8 @@ final class Database {
   Database(
       Dialect dialect, Map<String, String> tables, Function<String, Set<String>> fieldsOfOutput) {
     this.dialect = dialect;
-    engine = new SqlEngine(dialect, tables, fieldsOfOutput);
+    makeBlank = () -> new SqlEngine(dialect, tables, fieldsOfOutput);
+    engine = makeBlank.get();
   }
 
   Transaction begin(TaskHost host) {
@@ -95,7 +103,10 @@ final class Database {
             : host.localStore().begin(transaction.name);
     for (int i = 0; i < batch.size(); i++) {
       for (SqlEngine.Effect effect : effects.get(i)) {
-        apply(effect, batch.get(i).lineage, host, transaction, writer);
+        Row row = batch.get(i);
+        apply(effect, row.lineage, host, transaction, writer);
+        rows.repeats(withProposals(effect, sql, row), host)
+            .forEach(repeat -> write(repeat, row.lineage, writer));
       }
     }
     return effects.stream()
@@ -122,7 +133,17 @@ final class Database {
         write(change, lineage, writer);
       }
     }
-    rows.repeats(effect, host).forEach(repeat -> write(repeat, lineage, writer));
+  }
+
+  /** A statement that looks for its row first, and finds it, shows it only to an empty table. */
+  private SqlEngine.Effect withProposals(SqlEngine.Effect effect, String sql, Row row)
+      throws SQLException {
+    if (!effect.rows().isEmpty() || !rows.mayRepeat(effect.table())) {
+      return effect;
+    }
+    blank = blank == null ? makeBlank.get() : blank;
+    return new SqlEngine.Effect(
+        effect.table(), blank.proposals(sql, row.parameters), List.of(), false);
   }
 
   private void write(SqlEngine.Change change, long lineage, BackingStore.RecordWriter writer) {

@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 record Parameter(@Nullable Object value, @Nullable String type) {
   static final String TEXT = "CHARACTER VARYING";
   static final String BOOLEAN = "BOOLEAN";
-  static final String DATE = "DATE";
+  private static final String DATE = "DATE";
   static final String BYTES = "BINARY VARYING";
 
   private static final int DIGITS = 60;
@@ -80,8 +80,8 @@ record Parameter(@Nullable Object value, @Nullable String type) {
     if (value.getClass().getName().equals("org.postgresql.util.PGobject")) {
       return new Parameter(value.toString(), null);
     }
-    if (value instanceof Boolean) {
-      return new Parameter(value, BOOLEAN);
+    if (value instanceof Boolean || value instanceof byte[]) {
+      return new Parameter(sent(value), value instanceof Boolean ? BOOLEAN : BYTES);
     }
     return new Parameter(sent(value), value instanceof String ? TEXT : numberType(value));
   }

@@ -1,5 +1,8 @@
 package dev.tidemark.flink.jdbc;
 
+import dev.tidemark.sim.spi.EngineFailure;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
@@ -26,6 +29,10 @@ final class PostgresRules {
   /** A bare {@code timestamptz} is a domain of H2's, which takes no precision. */
   private static final Pattern ROUNDED_TIME =
       Pattern.compile("\\btimestamptz\\s*(\\(\\s*\\d\\s*\\))", FLAGS);
+
+  /** The standard's names for types, which the driver does not find in the server's catalog. */
+  private static final Pattern NOT_IN_CATALOG =
+      Pattern.compile("(big|small)?int|integer|boolean|decimal|real|float|.* .*", FLAGS);
 
   private static final Pattern ASSIGNMENTS = Pattern.compile("'[^']*'|\\bSET\\s(.*)", FLAGS);
   private static final Pattern QUALIFIED =
@@ -61,6 +68,22 @@ final class PostgresRules {
         .matcher(FROM_EPOCH.matcher(timed).replaceAll("from_epoch("))
         .replaceAll(
             token -> token.group(1) == null ? Matcher.quoteReplacement(token.group()) : ANY_NUMBER);
+  }
+
+  /**
+   * H2's name for a type that a job names, which may be one that its tables have defined. Null if
+   * the driver leaves it open.
+   */
+  static @Nullable String typeNamed(Connection engine, String name) {
+    if (NOT_IN_CATALOG.matcher(name).matches()) {
+      return null;
+    }
+    try (PreparedStatement cast =
+        engine.prepareStatement("SELECT CAST(NULL AS " + respell(name) + ")")) {
+      return cast.getMetaData().getColumnTypeName(1);
+    } catch (SQLException unknown) {
+      throw new EngineFailure("The simulated database has no type " + name + ".", unknown);
+    }
   }
 
   /** PostgreSQL takes a table's name before an assigned column for a column's. */

@@ -252,6 +252,25 @@ public final class SqlEngine {
     }
   }
 
+  /** The rows that a statement would try to write. Nothing comes of it. */
+  List<@Nullable Object[]> proposals(String sql, Map<Integer, Parameter> parameters)
+      throws SQLException {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    try {
+      run(compile(sql, parameters), parameters, effect -> rows.addAll(effect.proposed));
+    } catch (SQLException rejected) {
+      rows.clear();
+    } finally {
+      RUNNING.remove();
+      h2.rollback();
+    }
+    return rows;
+  }
+
+  @Nullable String typeNamed(String name) {
+    return PostgresRules.typeNamed(h2, name);
+  }
+
   private List<Effect> run(Compiled statement, Map<Integer, Parameter> parameters, Guard guard)
       throws SQLException {
     Table table = statement.table;

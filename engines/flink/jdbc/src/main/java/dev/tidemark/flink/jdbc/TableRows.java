@@ -78,10 +78,14 @@ final class TableRows {
     return repeats;
   }
 
-  private List<Key> keys(Table table, @Nullable Object[] row) {
+  boolean mayRepeat(Table table) {
     Contract.Output terms = outputs.get(table.output);
+    return terms != null && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE;
+  }
+
+  private List<Key> keys(Table table, @Nullable Object[] row) {
     List<Key> keys = new ArrayList<>();
-    if (terms != null && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE) {
+    if (mayRepeat(table)) {
       for (Set<String> columns : table.uniqueKeys()) {
         List<@Nullable Object> values = table.keyOf(columns, row);
         if (values != null) {

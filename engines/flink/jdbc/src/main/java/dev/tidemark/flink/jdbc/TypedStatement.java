@@ -34,6 +34,8 @@ final class TypedStatement {
   /** A string, a quoted name, or a numbered parameter. */
   static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|\\?(\\d+)");
 
+  private static final Pattern DAY = Pattern.compile("DATE|TIMESTAMP.*");
+  private static final Pattern TIME_OF_DAY = Pattern.compile("TIME\\b.*");
   private static final Pattern WHOLE = Pattern.compile("(BIG|SMALL|TINY)INT|INTEGER");
   private static final Pattern NUMBER =
       Pattern.compile(WHOLE + "|NUMERIC.*|DEC.*|REAL|DOUBLE.*|FLOAT");
@@ -86,6 +88,9 @@ final class TypedStatement {
     if (Parameter.BOOLEAN.equals(type) && isText(columnTypes.getOrDefault(number, ""))) {
       return "LOWER(CAST(?%d AS BOOLEAN))".formatted(number);
     }
+    if (Parameter.BYTES.equals(type) && isText(columnTypes.getOrDefault(number, ""))) {
+      return "('\\x' || RAWTOHEX(CAST(?%d AS %s)))".formatted(number, type);
+    }
     return type == null ? "?" + number : "CAST(?%d AS %s)".formatted(number, type);
   }
 
@@ -116,12 +121,13 @@ final class TypedStatement {
     return column.startsWith("CHARACTER") || column.startsWith("VARCHAR");
   }
 
-  /** PostgreSQL turns any value into text, a number into another, and a date into a timestamp. */
+  /** PostgreSQL turns any value into text, a number into another, and most times into others. */
   private static void requireFit(String type, @Nullable String column) throws SQLException {
     if (column != null
         && !isText(column)
         && !column.equals(type)
-        && !(type.equals(Parameter.DATE) && column.startsWith("TIMESTAMP"))
+        && !(DAY.matcher(type).matches() && DAY.matcher(column).matches())
+        && !(type.startsWith("TIME") && TIME_OF_DAY.matcher(column).matches())
         && !(NUMBER.matcher(type).matches() && NUMBER.matcher(column).matches())) {
       throw new SQLException(
           "a column is of type %s but expression is of type %s"

@@ -1,8 +1,10 @@
 package dev.tidemark.flink.jdbc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import java.io.ByteArrayInputStream;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -30,6 +32,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Which values a column takes, and which row an upsert meets, here and on PostgreSQL. */
 class PostgresBindingFidelityTest {
   private static final Timestamp ODD = Timestamp.from(Instant.parse("2026-01-31T12:00:00.789Z"));
+
+  /** H2 by itself takes them for a number or for JSON. */
+  private static final byte[] BYTES = "12345678".getBytes(UTF_8);
+
   private static RealPostgres postgres;
 
   private interface Binder {
@@ -61,6 +67,13 @@ class PostgresBindingFidelityTest {
         all.put("null as " + field.getName(), to -> to.setObject(1, null, type));
       }
     }
+    for (String name :
+        "int8,INT8,int4,int,integer,bigint,smallint,boolean,decimal,real,double precision,character varying,timestamp with time zone,numeric,float8,text,varchar,bool,date,timestamp,timestamptz,bytea,uuid,jsonb"
+            .split(",", -1)) {
+      all.put("null of " + name, to -> to.setNull(1, Types.OTHER, name));
+    }
+    all.put("bytes", to -> to.setBytes(1, BYTES));
+    all.put("stream", to -> to.setBinaryStream(1, new ByteArrayInputStream(BYTES), BYTES.length));
     all.put("no string", to -> to.setString(1, null));
     all.put("no decimal", to -> to.setBigDecimal(1, null));
     all.put("no bytes", to -> to.setBytes(1, null));

@@ -78,6 +78,7 @@ class PostgresDriverFidelityTest {
         arguments("int", "?", List.of(1L << 40)),
         arguments("text", "?", List.of(12L)),
         arguments("text", "?", List.of(true)),
+        arguments("text", "?", List.of(new byte[] {'a', 'J'})),
         arguments("boolean", "?", List.of(1)),
         arguments("boolean", "?", List.of(true)),
         arguments("uuid", "?", List.of(ID)),
