@@ -25,10 +25,12 @@ So under `window` and `stages` the first write that meets a rolled-back row is s
 That let one row of the table count twice: a job that lacked 6 equal rows passed after one restart. Now the rolled-back write no longer counts once another has taken its row over.
 An insert that looks for its row first, by `WHERE NOT EXISTS` or `MERGE`, proposes none, and still failed. It is now run on an empty copy of the table, to learn its row.
 
+Leaving the equal events out also hid their loss in a job's other outputs. So where there are others, one more execution has the whole input, with each write to the table shown as a new row, and what they lack stands.
+
 **Not decided.** Under `compare` with no query, a key that is too short for equal rows passes, as any mistake does that is the same without faults.
 The same job is right if its table is meant to be a set, and that contract does not say.
 
-**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; a window's equal totals under four statements; the loss after a restart; and a job that drops equal events.
+**Test.** `EqualRowsIT` has the short key under a query, in batches, with no formulas and after a join; the right sink with both statements; a window's equal totals under four statements; the loss after a restart; and a job that drops equal events, before that table or another.
 `OverwrittenRowsIT.andUnderAQuery` was the test that was expected to fail. All were seen to fail without their fix, but for the right join. The insert that breaks the key has no test.
 
-**Cost.** Three executions for a trial in which equal events share a row, and two for one that fails `lost` with repeats in its table. The verdict of the former is that of an input without the equal events, in all its outputs.
+**Cost.** Three or four executions for a trial in which equal events share a row, and two for one that fails `lost` with repeats in its table. The digests of the former are those of the input without the equal events.

@@ -27,7 +27,7 @@ import org.apache.flink.util.Collector;
 /**
  * Copies each payment's card and amount into a table, or with {@code --join} once for each refund
  * of about its time. A row's id is made of all that it stems from, or with {@code --id amount} only
- * of its columns.
+ * of its columns. {@code --spare} adds a table with no key.
  */
 public final class CopiesJob {
   /** A row, and all the fields of the events that it stems from. */
@@ -55,7 +55,15 @@ public final class CopiesJob {
                 .filter(new Passes(options.has("distinct")))
                 .uid("copied")
                 .map(CopiesJob::copy);
-    copies.addSink(new Inserts(options)).uid("copies");
+    copies.addSink(new Inserts(options, "copies")).uid("copies");
+    if (options.has("spare")) {
+      payments
+          .filter(new Passes(options.get("spare").equals("distinct")))
+          .uid("again")
+          .map(CopiesJob::copy)
+          .addSink(new Inserts(options, "spare"))
+          .uid("spare");
+    }
     flink.execute("copies");
   }
 
@@ -126,10 +134,12 @@ public final class CopiesJob {
     private static final long serialVersionUID = 1;
 
     private final ParameterTool options;
+    private final String table;
     private transient List<Copy> waiting;
     private transient Connection connection;
 
-    Inserts(ParameterTool options) {
+    Inserts(ParameterTool options, String table) {
+      this.table = table;
       this.options = options;
     }
 
@@ -157,8 +167,10 @@ public final class CopiesJob {
       boolean byAmount = options.get("id", "origin").equals("amount");
       try (PreparedStatement insert =
           connection.prepareStatement(
-              "INSERT INTO copies (id, card, cents) VALUES (?, ?, ?) ON CONFLICT (id) DO "
-                  + action)) {
+              "INSERT INTO "
+                  + table
+                  + " (id, card, cents) VALUES (?, ?, ?)"
+                  + (table.equals("copies") ? " ON CONFLICT (id) DO " + action : ""))) {
         for (Copy copy : waiting) {
           insert.setString(1, byAmount ? copy.card + " " + copy.cents : copy.origin);
           insert.setString(2, copy.card);

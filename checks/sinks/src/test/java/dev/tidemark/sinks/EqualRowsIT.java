@@ -3,6 +3,7 @@ package dev.tidemark.sinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -151,6 +152,24 @@ class EqualRowsIT {
     try (Job job =
         open("query", "distinct=yes", "faults.pinned=[{kind: kill, point: any-time, at: 30m}]")) {
       job.assertFailsWith("lost");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"all, update, PASS", "distinct, update, FAIL", "distinct, nothing, FAIL"})
+  void norOnTheWayToAnotherOutput(String spare, String conflict, Outcome outcome) {
+    try (Job job =
+        open(
+            "query",
+            "spare=" + spare,
+            "conflict=" + conflict,
+            "faults.search=none",
+            "pipeline.tables.spare=CREATE TABLE spare (id text, card text, cents bigint)",
+            "contract.outputs.spare={guarantee: at-least-once, query: 'SELECT card, cents FROM payments', fields: {id: ignored}}")) {
+      Verdict verdict = job.run(1);
+
+      assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(outcome);
+      assertThat(verdict.findings()).allMatch(each -> "spare".equals(each.output()));
     }
   }
 }

@@ -70,12 +70,32 @@ record SharedKeys(Spec spec, long seed, Scenarios scenarios, Sandbox sandbox, Pr
     Verdict verdict = first;
     Optional<List<Long>> distinct = oneOfEachKind();
     if (distinct.isPresent()) {
+      List<Finding> elsewhere = missingElsewhere(shared, hosts, trials);
       progress.failure = null;
+      if (!elsewhere.isEmpty() && first.outcome() == Outcome.FAIL) {
+        return first.withFindings(elsewhere);
+      }
       recording.forget();
       verdict = marked(trials.run(spec, inputOf(scenarios.only(distinct.get())), hosts, recording));
     }
     return verdict.withFindings(
         verdict.findings().stream().map(finding -> hinted(finding, shared)).toList());
+  }
+
+  /**
+   * What the other outputs lack of the whole input. A verdict has only the first finding of each
+   * kind, so the tables that share rows are made to lack none.
+   */
+  private List<Finding> missingElsewhere(Set<String> shared, EngineProvider hosts, Trials trials) {
+    if (shared.containsAll(spec.contract().outputs().keySet())) {
+      return List.of();
+    }
+    progress.failure = null;
+    EngineProvider generous = new PreparedEngines(hosts, engine -> engine.showEveryRowOf(shared));
+    return trials.run(spec, inputOf(scenarios), generous, Recording.NOTHING).findings().stream()
+        .filter(finding -> OF_MISSING_ROWS.contains(finding.kind()))
+        .filter(finding -> finding.output() != null && !shared.contains(finding.output()))
+        .toList();
   }
 
   private Function<ClassLoader, Scenario> inputOf(Scenarios events) {

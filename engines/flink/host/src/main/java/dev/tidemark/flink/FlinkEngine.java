@@ -210,6 +210,11 @@ final class FlinkEngine implements Engine, FollowsSums {
   }
 
   @Override
+  public void showEveryRowOf(Set<String> outputs) {
+    bindings().forEach(binding -> binding.showEveryRowOf(outputs));
+  }
+
+  @Override
   public void onNoRowAdded(Consumer<String> listener) {
     bindings().forEach(binding -> binding.onNoRowAdded(listener));
   }

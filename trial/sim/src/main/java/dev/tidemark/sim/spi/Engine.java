@@ -115,6 +115,9 @@ public interface Engine extends AutoCloseable {
   /** Names an output whenever a statement adds no row to its table. Call it before the start. */
   default void onNoRowAdded(Consumer<String> listener) {}
 
+  /** From the start, shows each row that meets another in these outputs' tables as a new one. */
+  default void showEveryRowOf(Set<String> outputs) {}
+
   /** The times from which the sources of a job that is only built would start to read. */
   default List<StartingTime> startingTimes() {
     return List.of();

@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.StartingTime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
@@ -65,6 +66,9 @@ public interface Binding {
 
   /** As {@link dev.tidemark.sim.spi.Engine#onNoRowAdded}. */
   default void onNoRowAdded(Consumer<String> listener) {}
+
+  /** As {@link dev.tidemark.sim.spi.Engine#showEveryRowOf}. */
+  default void showEveryRowOf(Set<String> outputs) {}
 
   /** Says what bears on the results of the connectors bound so far. */
   default void report(Hazards hazards) {}

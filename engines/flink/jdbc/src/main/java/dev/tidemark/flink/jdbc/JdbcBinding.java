@@ -53,6 +53,7 @@ public final class JdbcBinding implements Binding {
   private final Set<String> sinks = new TreeSet<>();
   private @Nullable Database database;
   private boolean mayHaveCommitters;
+  private Set<String> shownInFull = Set.of();
   private Consumer<String> onNoRowAdded = output -> {};
 
   private JdbcBinding(Spec spec, long seed) {
@@ -106,6 +107,7 @@ public final class JdbcBinding implements Binding {
       database.onNoRowAdded = onNoRowAdded;
       database.mayDeleteFrom = this::mayDeleteFrom;
       database.rows = new TableRows(spec.contract().outputs());
+      database.rows.shownInFull = shownInFull;
     }
     if (database.dialect != dialect) {
       throw new EngineFailure(
@@ -136,6 +138,11 @@ public final class JdbcBinding implements Binding {
     FlushTimers.replace(sink, flushesEachRecord);
     sinks.add(site.name());
     return true;
+  }
+
+  @Override
+  public void showEveryRowOf(Set<String> outputs) {
+    shownInFull = outputs;
   }
 
   @Override

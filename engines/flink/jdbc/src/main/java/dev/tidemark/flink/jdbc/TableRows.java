@@ -38,6 +38,9 @@ final class TableRows {
 
   private long inserts;
 
+  /** The outputs in which a row that meets another is shown as a new one. */
+  Set<String> shownInFull = Set.of();
+
   TableRows(Map<String, Contract.Output> outputs) {
     this.outputs = outputs;
   }
@@ -70,7 +73,11 @@ final class TableRows {
       for (@Nullable Object[] row : effect.proposed()) {
         keys(table, row).stream()
             .map(byKey::get)
-            .filter(met -> met != null && !table.differs(row, met, terms.fields()))
+            .filter(
+                met ->
+                    met != null
+                        && (shownInFull.contains(table.output)
+                            || !table.differs(row, met, terms.fields())))
             .findFirst()
             .ifPresent(met -> repeats.add(new SqlEngine.Change(table, met, met)));
       }
@@ -80,7 +87,8 @@ final class TableRows {
 
   boolean mayRepeat(Table table) {
     Contract.Output terms = outputs.get(table.output);
-    return terms != null && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE;
+    return shownInFull.contains(table.output)
+        || (terms != null && terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE);
   }
 
   private List<Key> keys(Table table, @Nullable Object[] row) {
@@ -101,7 +109,7 @@ final class TableRows {
     Table table = change.table();
     @Nullable Object[] before = change.before();
     Long old = before == null ? null : take(table, before);
-    long number = old == null ? ++inserts : old;
+    long number = old == null || shownInFull.contains(table.output) ? ++inserts : old;
     if (change.deletes()) {
       deleted.put(change, number);
     } else {
