@@ -13,7 +13,7 @@ under `window` was `malformed-output`, and `DELETE` was inconclusive. A `MERGE` 
 
 **Fix.** Flink's window operator retracts nothing when it merges, so the job must. An upsert of sessions may now delete rows, by a tombstone,
 an equality delete, `DELETE` or `MERGE`. In the end `StandingSessions` looks at what a reader by key is left with. A part beside the session
-that merged it is `duplicate`, and a session that is gone though none merged it is `lost`. A delete from any other checked table is inconclusive,
+that merged it is `duplicate`, and a session that is gone though none merged it is `lost`. A delete from any other checked table, but for a model's upserts, is inconclusive,
 now also by `MERGE`.
 
 **Tests.** `MergedSessionsTest` and `DeletedRowsTest`. By hand, on Flink: the job above fails with 105 duplicates, and one that writes to Kafka with a key of
@@ -29,6 +29,6 @@ the start fails with 48. A twin that sends tombstones through an exactly-once `K
 - The job needs no lateness to be wrong. With none, the plain upsert fails 20 of 60 trials with faults: an event is in time in one history and too late in the other,
   and the table keeps the sessions of both. In the seed that we took apart, rows of 3,363 and 368 cents stood beside one of 3,731, which was all the input.
 
-This holds under `contract.window`. Under `stages` the bug [is still open](bug-merged-sessions-stay-under-stages.md).
+This holds under `contract.window`. `stages` and `model` have [a page of their own](bug-merged-sessions-stay-under-stages.md).
 
 **Cost.** Two entries in memory for each row of such an output. No format changed.

@@ -212,6 +212,14 @@ public final class ScriptedJob {
     commit(rows);
   }
 
+  void deleteFromTable(int output, String key) {
+    Rows rows = new Rows(output, "transaction", stretch);
+    rows.add(new byte[0], 0, 0, sequence++);
+    rows.markUnordered();
+    rows.wrapLast(new Envelope(0, key.getBytes(UTF_8), List.of(), true));
+    commit(rows);
+  }
+
   /** A task that the last restart has replaced writes on. */
   public void commitAsZombie(int output, Map<String, ?> row, long lineage) {
     commit(rows(output, row, lineage, Objects.requireNonNull(undone)));

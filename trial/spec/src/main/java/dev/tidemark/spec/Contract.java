@@ -89,11 +89,16 @@ public record Contract(
   }
 
   /** Whether an output is the upserts of a session window, which deletes the parts it merges. */
-  public boolean upsertsSessions(Output output) {
-    return basis() == Basis.WINDOW
-        && window().kind() == WindowKind.SESSION
-        && output.holds() == Holds.RESULTS
-        && output.guarantee() == Guarantee.UPSERT;
+  public boolean upsertsSessions(String name) {
+    Output output = outputs.get(name);
+    if (output == null
+        || output.holds() != Holds.RESULTS
+        || output.guarantee() != Guarantee.UPSERT) {
+      return false;
+    }
+    return graph != null
+        ? graph.holdsSessions(graph.outputs().getOrDefault(name, ""))
+        : basis() == Basis.WINDOW && window().kind() == WindowKind.SESSION;
   }
 
   /** The same, but that these inputs' records have their event time as their timestamp. */

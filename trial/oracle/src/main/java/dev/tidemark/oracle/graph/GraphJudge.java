@@ -133,7 +133,9 @@ public final class GraphJudge implements Judge {
     OutputRow row = new OutputRow(scenario.rows().get(place), unchecked, hindsight.byValues());
     OutputFindings findings =
         new OutputFindings(name, output.holds(), stream, row, wiring, hindsight.secondExecution());
-    StreamCheck check = new StreamCheck(name, output, stream, wiring, row, findings, topics);
+    StreamCheck check =
+        new StreamCheck(
+            name, output, stream, wiring, row, findings, topics, contract.upsertsSessions(name));
     outputs.put(name, check);
     run.addOutput(name, check);
   }

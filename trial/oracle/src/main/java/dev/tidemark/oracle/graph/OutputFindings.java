@@ -230,6 +230,11 @@ final class OutputFindings {
     return in(rows, new Evidence(message)).actual(actual).stage(name);
   }
 
+  /** Of what a reader is left with, and so of no one commit. */
+  void ofTheTable(FindingKind kind, Supplier<Evidence> evidence) {
+    reports.add(kind, name, () -> evidence.get().output(name));
+  }
+
   void cannotTell(String key, String why) {
     reports.undecided(
         "the key %s of '%s' ends with a row from a history that was rolled back, and %s it is unknown whether that is the older one"

@@ -49,14 +49,14 @@ final class StreamCheck implements RowCheck, Reader {
       Wiring wiring,
       OutputRow row,
       OutputFindings findings,
-      Supplier<UpsertTopic> topic) {
+      Supplier<UpsertTopic> topic,
+      boolean ofSessions) {
     this.name = name;
     overdue = wiring.overdue;
     this.row = row;
     this.findings = findings;
     takesAnything = stream != null && wiring.graph.unchecked(stream);
     guarantee = output.guarantee();
-    undone = new UndoneRecords(row, findings);
     boolean updated =
         stream != null
             && output.holds() == Contract.Holds.RESULTS
@@ -67,7 +67,13 @@ final class StreamCheck implements RowCheck, Reader {
         output.key() == null || stream == null
             ? null
             : new UpsertOrder(
-                output.key(), wiring.variesWithOrder(stream), row, findings, topic.get());
+                output.key(),
+                wiring.variesWithOrder(stream),
+                row,
+                findings,
+                topic.get(),
+                ofSessions);
+    undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
   }
 
   @Override
@@ -81,12 +87,15 @@ final class StreamCheck implements RowCheck, Reader {
 
   @Override
   public long prepare(Rows rows, int from, int to) {
+    long deletes = 0;
     for (int index = from; upserts != null && index < to; index++) {
-      if (row.read(rows, index)) {
+      if (upserts.deletes(rows, index)) {
+        deletes |= 1L << (index - from);
+      } else if (row.read(rows, index)) {
         upserts.written(rows, index);
       }
     }
-    return 0;
+    return deletes;
   }
 
   @Override

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /**
  * The rolled-back rows of one output that no surviving record explains. Each must be that of a
@@ -18,9 +19,14 @@ final class UndoneRecords {
 
   private final OutputRow row;
   private final OutputFindings findings;
+
+  /** Is told the record of the row in hand. */
+  private final Consumer<TrueRecord> onExplained;
+
   private final List<Written> unexplained = new ArrayList<>();
 
-  UndoneRecords(OutputRow row, OutputFindings findings) {
+  UndoneRecords(OutputRow row, OutputFindings findings, Consumer<TrueRecord> onExplained) {
+    this.onExplained = onExplained;
     this.row = row;
     this.findings = findings;
   }
@@ -77,14 +83,21 @@ final class UndoneRecords {
       if (row.fields != null && values != null) {
         List<Written> alike = byValues.get(row.fields.hashOf(values));
         if (alike != null) {
-          alike.removeIf(
-              each -> row.read(each.rows, each.index) && row.agrees(record) && open.remove(each));
+          alike.removeIf(each -> explains(record, each));
         }
       } else if (row.hasLineage()) {
         byLineage.getOrDefault(record.lineage(), List.of()).forEach(open::remove);
       } else {
         open.clear();
       }
+    }
+
+    private boolean explains(TrueRecord record, Written each) {
+      boolean fits = row.read(each.rows, each.index) && row.agrees(record) && open.remove(each);
+      if (fits) {
+        onExplained.accept(record);
+      }
+      return fits;
     }
 
     void giveUp() {

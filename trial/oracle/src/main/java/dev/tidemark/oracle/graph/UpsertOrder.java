@@ -54,19 +54,23 @@ final class UpsertOrder {
   private final UpsertTopic topic;
   private final OutputFindings findings;
   private final boolean variesWithOrder;
+  private final @Nullable StageSessions sessions;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
   private final Long2ObjectOpenHashMap<Expected> owedByKey = new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet offered = new LongOpenHashSet();
 
   /**
    * @param variesWithOrder whether the same events may rightly give other values in another history
+   * @param ofSessions whether its records are sessions, whose parts the job must remove
    */
   UpsertOrder(
       List<String> key,
       boolean variesWithOrder,
       OutputRow row,
       OutputFindings findings,
-      UpsertTopic topic) {
+      UpsertTopic topic,
+      boolean ofSessions) {
+    sessions = ofSessions ? new StageSessions(findings) : null;
     this.topic = topic;
     this.key = key;
     this.variesWithOrder = variesWithOrder;
@@ -76,6 +80,9 @@ final class UpsertOrder {
   }
 
   void offered(Expected entry) {
+    if (sessions != null) {
+      sessions.offered(entry.record, entry.need);
+    }
     if (entry.need.allowed()) {
       offered.add(entry.address);
     }
@@ -88,6 +95,29 @@ final class UpsertOrder {
   private static void excuse(@Nullable Expected replaced) {
     if (replaced != null) {
       replaced.need = Need.OPTIONAL;
+    }
+  }
+
+  /** Takes a committed record if it deletes a session's row. */
+  boolean deletes(Rows rows, int index) {
+    Envelope record = rows.envelope(index);
+    if (sessions == null
+        || record == null
+        || !record.tombstone()
+        || !topic.isReadByKey(rows, record)) {
+      return false;
+    }
+    topic.free(
+        record,
+        message -> findings.ofRecord(rows, message, UpsertTopic.describe("a tombstone", record)));
+    sessions.deleted(record, rows.sequence(index));
+    return true;
+  }
+
+  /** The row in hand is that of a record, of any history. */
+  void explained(TrueRecord record) {
+    if (sessions != null) {
+      sessions.explained(fields.actual().toString(), record);
     }
   }
 
@@ -105,6 +135,9 @@ final class UpsertOrder {
           actual.hashCode(),
           record,
           message -> findings.ofRecord(rows, message, UpsertTopic.describe(actual, record)));
+      if (sessions != null && topic.isReadByKey(rows, record)) {
+        sessions.written(actual.toString(), record, rows.sequence(index));
+      }
     }
     if (slot.last == null || rows.sequence(index) > slot.last.sequence) {
       slot.last = writeOf(rows, index, actual, -1);
@@ -124,6 +157,7 @@ final class UpsertOrder {
 
   /** It is that of a record. Records are numbered in the order in which they were made. */
   void matched(Rows rows, int index, Expected entry) {
+    explained(entry.record);
     Map<String, Object> actual = fields.actual();
     Slot slot = slotOf(actual);
     if (slot.last != null && rows.sequence(index) == slot.last.sequence) {
@@ -151,6 +185,9 @@ final class UpsertOrder {
    */
   void finish(boolean leftOut) {
     slots.forEach((name, slot) -> finish(name, slot, Objects.requireNonNull(slot.last), leftOut));
+    if (sessions != null) {
+      sessions.finish();
+    }
   }
 
   private void finish(String name, Slot slot, Write last, boolean leftOut) {

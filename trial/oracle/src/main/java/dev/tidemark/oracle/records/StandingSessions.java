@@ -4,12 +4,9 @@ import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.findings.Words;
-import dev.tidemark.oracle.model.Pane;
-import dev.tidemark.oracle.model.Total;
-import dev.tidemark.oracle.model.Windows;
 import dev.tidemark.oracle.records.UpsertTopic.Identity;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2LongLinkedOpenHashMap;
@@ -18,8 +15,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The sessions that a reader by key is left with. A merged session has other bounds than its parts,
@@ -28,55 +27,60 @@ import org.jspecify.annotations.Nullable;
  * <p>Bounds alone do not tell a part: a session may grow around one that was purged, and then both
  * are owed. So the model is asked, in the end.
  */
-final class StandingSessions {
+public final class StandingSessions {
+  /** What has become of a session in the history that survived. */
+  public enum Fate {
+    /** It is of a rolled-back history, which had other late events. */
+    UNKNOWN,
+    MERGED,
+    /** A filter may have dropped its complete total. */
+    OPTIONAL,
+    OWED
+  }
+
   private record Row(long recordKey, Identity session) {}
 
-  private final Windows windows;
-  private final Findings findings;
-  private final boolean filtered;
+  private final Function<Identity, Fate> fates;
 
   /** The place of each row's last write, and of each record key's, in the order of all writes. */
   private final Object2LongLinkedOpenHashMap<Row> written = new Object2LongLinkedOpenHashMap<>();
 
   private final Long2LongOpenHashMap lastByRecordKey = new Long2LongOpenHashMap();
 
-  /**
-   * @param filtered whether a session's complete total may have no row
-   */
-  StandingSessions(Windows windows, Findings findings, boolean filtered) {
-    this.windows = windows;
-    this.findings = findings;
-    this.filtered = filtered;
+  public StandingSessions(Function<Identity, Fate> fates) {
+    this.fates = fates;
   }
 
-  void write(Identity session, Envelope record, long sequence) {
+  public void write(Identity session, Envelope record, long sequence) {
     written.mergeLong(new Row(UpsertTopic.hash(record), session), sequence, Math::max);
     clear(record, sequence);
   }
 
   /** Whatever the record key held before is gone. */
-  void clear(Envelope record, long sequence) {
+  public void clear(Envelope record, long sequence) {
     lastByRecordKey.mergeLong(UpsertTopic.hash(record), sequence, Math::max);
   }
 
   /**
    * @param about makes the evidence for a session and a message
    */
-  void finish(BiFunction<Identity, String, Evidence> about) {
+  public void finish(
+      BiConsumer<FindingKind, Supplier<Evidence>> findings,
+      BiFunction<Identity, String, Evidence> about) {
     Map<Long, List<Identity>> standing = new TreeMap<>();
     List<Identity> gone = new ArrayList<>();
     for (Row row : written.keySet()) {
       if (written.getLong(row) == lastByRecordKey.get(row.recordKey)) {
         standing.computeIfAbsent(row.session.key(), first -> new ArrayList<>()).add(row.session);
-      } else if (isOwed(row.session)) {
+      } else if (fates.apply(row.session) == Fate.OWED) {
         gone.add(row.session);
       }
     }
-    standing.values().forEach(ofOneKey -> findParts(ofOneKey, about));
+    standing.values().forEach(ofOneKey -> findParts(ofOneKey, findings, about));
     for (Identity session : gone) {
       if (standing.getOrDefault(session.key(), List.of()).stream()
           .noneMatch(other -> contains(other, session) && hasMerged(other, session))) {
-        findings.add(
+        findings.accept(
             LOST,
             () ->
                 about
@@ -88,7 +92,10 @@ final class StandingSessions {
     }
   }
 
-  private void findParts(List<Identity> sessions, BiFunction<Identity, String, Evidence> about) {
+  private void findParts(
+      List<Identity> sessions,
+      BiConsumer<FindingKind, Supplier<Evidence>> findings,
+      BiFunction<Identity, String, Evidence> about) {
     sessions.sort(Comparator.comparingLong(Identity::start).thenComparingLong(each -> -each.end()));
     List<Identity> open = new ArrayList<>();
     for (Identity part : sessions) {
@@ -96,7 +103,7 @@ final class StandingSessions {
       open.stream()
           .filter(whole -> contains(whole, part) && hasMerged(whole, part))
           .findFirst()
-          .ifPresent(whole -> findings.add(DUPLICATE, () -> beside(part, whole, about)));
+          .ifPresent(whole -> findings.accept(DUPLICATE, () -> beside(part, whole, about)));
       open.add(part);
     }
   }
@@ -104,7 +111,7 @@ final class StandingSessions {
   private Evidence beside(
       Identity part, Identity whole, BiFunction<Identity, String, Evidence> about) {
     String cure =
-        paneOf(part) == null || paneOf(whole) == null
+        fates.apply(part) == Fate.UNKNOWN || fates.apply(whole) == Fate.UNKNOWN
             ? "One of the two may stem from a history that was rolled back, whose rows a transactional sink does not show."
             : "Delete a merged session's parts, or write over them.";
     return about
@@ -122,20 +129,8 @@ final class StandingSessions {
     return !whole.equals(part) && whole.start() <= part.start() && part.end() <= whole.end();
   }
 
-  /** A session that the model lacks is of a rolled-back history, which had other late events. */
   private boolean hasMerged(Identity whole, Identity part) {
-    Pane pane = paneOf(part);
-    return pane == null || pane.excused() || paneOf(whole) == null;
-  }
-
-  private boolean isOwed(Identity session) {
-    Pane pane = paneOf(session);
-    return pane != null
-        && !pane.excused()
-        && (!filtered || pane.total(pane.totals() - 1).sequence(Total.SOLE) >= 0);
-  }
-
-  private @Nullable Pane paneOf(Identity session) {
-    return windows.find(session.key(), session.start(), session.end());
+    Fate fate = fates.apply(part);
+    return fate == Fate.UNKNOWN || fate == Fate.MERGED || fates.apply(whole) == Fate.UNKNOWN;
   }
 }

@@ -11,6 +11,7 @@ import dev.tidemark.oracle.model.RowsByHash;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Envelope;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.function.Function;
@@ -88,8 +89,8 @@ public final class UpsertTopic {
   }
 
   /** Whether a reader keeps only the last record with this one's key. */
-  boolean isReadByKey(Envelope record) {
-    return record.isTableRow() || keysCount;
+  public boolean isReadByKey(Rows rows, Envelope record) {
+    return record.key() != null && (rows.isUnordered() || record.isTableRow() || keysCount);
   }
 
   /**
@@ -99,7 +100,7 @@ public final class UpsertTopic {
   public void add(Identity row, int values, Envelope record, Function<String, Evidence> about) {
     long recordKey = hash(record);
     boolean inTable = record.isTableRow();
-    boolean readByKey = isReadByKey(record);
+    boolean readByKey = inTable || keysCount;
     if (readByKey && record.key() == null) {
       findings.add(
           MALFORMED_OUTPUT,
@@ -121,7 +122,7 @@ public final class UpsertTopic {
                           ? "a key of the table that only this row has"
                           : "a record key that only this row has"));
     }
-    if (owner != null && !owner.equals(row)) {
+    if (identities == Identities.MERGING && owner != null && !owner.equals(row)) {
       unplace(owner);
     }
     long slot = row.hash() + (identities == Identities.SHARED ? recordKey : 0);
@@ -172,17 +173,15 @@ public final class UpsertTopic {
                       "A row and its tombstone went to different partitions, so a reader may keep the row.")
                   .expected("all records of a row in one partition"));
     }
-    if (owner[IS_OWNED] != 0) {
+    if (owner[IS_OWNED] != 0 && (tombstone.isTableRow() || identities == Identities.MERGING)) {
       unplace(new Identity(owner[0], owner[1], owner[2]));
     }
     ownersByRecordKey.write(hash(tombstone), new long[WIDTH]);
   }
 
-  /** A replay may write a part again that is gone, and a table then gives it a new row. */
-  private void unplace(Identity part) {
-    if (identities == Identities.MERGING) {
-      placements.write(part.hash(), new long[] {0, 0, 0, GONE});
-    }
+  /** A row that is gone may be written again, and a table then gives it a new number. */
+  private void unplace(Identity row) {
+    placements.write(row.hash(), new long[] {0, 0, 0, GONE});
   }
 
   /** Stands for the record's partition, and is never 0. */
@@ -206,7 +205,7 @@ public final class UpsertTopic {
             && owner.start < row.end);
   }
 
-  static long hash(Envelope record) {
+  public static long hash(Envelope record) {
     return record.key() == null ? 0 : hash(record.key());
   }
 

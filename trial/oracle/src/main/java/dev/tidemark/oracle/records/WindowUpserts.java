@@ -3,8 +3,11 @@ package dev.tidemark.oracle.records;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.model.Lookups;
+import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Spill;
+import dev.tidemark.oracle.model.Total;
 import dev.tidemark.oracle.model.Windows;
+import dev.tidemark.oracle.records.StandingSessions.Fate;
 import dev.tidemark.oracle.records.UpsertTopic.Identities;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
@@ -14,6 +17,7 @@ import dev.tidemark.workload.RowShape;
 import dev.tidemark.workload.Scenario;
 import java.util.BitSet;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a window's upserts to the rules of an {@link UpsertTopic}, and of {@link StandingSessions}.
@@ -22,6 +26,7 @@ public final class WindowUpserts {
   private final Scenario scenario;
   private final List<String> names;
   private final List<Contract.Output> outputs;
+  private final Findings findings;
   private final UpsertTopic topic;
   private final StandingSessions sessions;
 
@@ -34,9 +39,25 @@ public final class WindowUpserts {
     names = List.copyOf(spec.contract().outputs().keySet());
     outputs = List.copyOf(spec.contract().outputs().values());
     topic = new UpsertTopic(spec.assume(), identities(spec.contract()), findings, spill);
-    ofSessions = outputs.stream().map(spec.contract()::upsertsSessions).toList().indexOf(true);
+    ofSessions = names.stream().map(spec.contract()::upsertsSessions).toList().indexOf(true);
     boolean filtered = ofSessions >= 0 && outputs.get(ofSessions).filter() != null;
-    sessions = new StandingSessions(windows, findings, filtered);
+    sessions =
+        new StandingSessions(
+            session ->
+                fateOf(windows.find(session.key(), session.start(), session.end()), filtered));
+    this.findings = findings;
+  }
+
+  private static Fate fateOf(@Nullable Pane pane, boolean filtered) {
+    if (pane == null) {
+      return Fate.UNKNOWN;
+    }
+    if (pane.excused()) {
+      return Fate.MERGED;
+    }
+    return filtered && pane.total(pane.totals() - 1).sequence(Total.SOLE) < 0
+        ? Fate.OPTIONAL
+        : Fate.OWED;
   }
 
   private static Identities identities(Contract contract) {
@@ -62,9 +83,7 @@ public final class WindowUpserts {
   }
 
   private boolean isKeyedSession(Rows rows, Envelope record) {
-    return rows.output() == ofSessions
-        && record.key() != null
-        && (rows.isUnordered() || topic.isReadByKey(record));
+    return rows.output() == ofSessions && topic.isReadByKey(rows, record);
   }
 
   public void committed(Rows rows) {
@@ -108,6 +127,7 @@ public final class WindowUpserts {
 
   public void finish() {
     sessions.finish(
+        findings::add,
         (session, message) -> of(session, new Evidence(message).output(names.get(ofSessions))));
   }
 

@@ -36,7 +36,7 @@ final class RecordRows {
   private final FieldNames naming;
   private final Findings findings;
   private final UpsertTopic topic;
-  private final Map<String, Map<String, Object>> identitiesByRecordKey = new HashMap<>();
+  private final Map<Long, Map<String, Object>> identitiesByRecordKey = new HashMap<>();
 
   RecordRows(Spec spec, Contract.Output output, FieldNames naming, Findings findings) {
     this.naming = naming;
@@ -72,7 +72,7 @@ final class RecordRows {
           }
         });
     if (record.tombstone()) {
-      row.putAll(identitiesByRecordKey.getOrDefault(inRecord.get(RecordFields.KEY), Map.of()));
+      row.putAll(identitiesByRecordKey.getOrDefault(UpsertTopic.hash(record), Map.of()));
     }
     return row;
   }
@@ -99,7 +99,7 @@ final class RecordRows {
           .removeIf(
               name -> keyFields.stream().noneMatch(key -> RowTable.holds(key, naming.of(name))));
       if (record.key() != null) {
-        identitiesByRecordKey.put(inRecord.get(RecordFields.KEY), identity);
+        identitiesByRecordKey.put(UpsertTopic.hash(record), identity);
       }
       long hash = UpsertTopic.hash(identity.toString().getBytes(UTF_8));
       topic.add(new UpsertTopic.Identity(hash, 0, 0), row.hashCode(), record, about);

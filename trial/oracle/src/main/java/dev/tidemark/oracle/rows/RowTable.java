@@ -275,6 +275,21 @@ public final class RowTable {
     return Arrays.stream(sorted, first, sorted.length).takeWhile(row -> identity(row) == identity);
   }
 
+  /** The tombstones that delete what another history, which was rolled back, has left behind. */
+  public BitSet cleanUps() {
+    BitSet found = new BitSet();
+    int[] rows = IntStream.range(0, tombstones.isEmpty() ? 0 : size()).toArray();
+    IntArrays.quickSort(rows, (a, b) -> Long.compare(sequences.getLong(a), sequences.getLong(b)));
+    Long2IntOpenHashMap last = new Long2IntOpenHashMap();
+    for (int row : rows) {
+      int before = last.getOrDefault(keys.getLong(row), row);
+      found.set(
+          row, tombstones.get(row) && rolledBack(before) && undoneBy(before) != undoneBy(row));
+      last.put(keys.getLong(row), row);
+    }
+    return found;
+  }
+
   private int[] lastOfEachKey() {
     Long2IntOpenHashMap last = new Long2IntOpenHashMap();
     for (int row = 0; row < size(); row++) {

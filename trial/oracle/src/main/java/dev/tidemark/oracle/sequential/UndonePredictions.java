@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.ints.IntLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -90,7 +91,11 @@ final class UndonePredictions {
   }
 
   private static IntSet strangeOf(Difference difference, RowTable committed, IntPredicate which) {
-    IntSet rows = IntOpenHashSet.toSet(IntStream.range(0, committed.size()).filter(which));
+    BitSet cleanUps = committed.cleanUps();
+    IntSet rows =
+        IntOpenHashSet.toSet(
+            IntStream.range(0, committed.size())
+                .filter(row -> which.test(row) && !cleanUps.get(row)));
     return rows.isEmpty() ? rows : Difference.strangeTo(difference.expected, committed, rows);
   }
 }

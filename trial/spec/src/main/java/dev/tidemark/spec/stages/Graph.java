@@ -152,6 +152,22 @@ public record Graph(Map<String, Stage> stages, Map<String, String> outputs) {
         .toList();
   }
 
+  /** Whether each record of a stream is the whole of a session so far, all of one keyed stage. */
+  public boolean holdsSessions(String stream) {
+    Stage stage = stages.get(stream);
+    if (stage == null) {
+      return false;
+    }
+    Stage.Window window = stage.window();
+    if (window != null) {
+      return window.shape() == Stage.Shape.SESSION && !window.purges() && stage.key() != null;
+    }
+    Stage.Join join = stage.join();
+    boolean oneForEach =
+        join == null ? stage.kind() == Stage.Kind.PLAIN : join.kind() != Stage.JoinKind.INTERVAL;
+    return oneForEach && stage.from().size() == 1 && holdsSessions(stage.from().get(0));
+  }
+
   /** Whether a stream may hold several totals of one window, each of which replaces the last. */
   public boolean hasUpdates(String stream) {
     return producerOf(stream)

@@ -149,7 +149,7 @@ final class Database {
   private void write(SqlEngine.Change change, long lineage, BackingStore.RecordWriter writer) {
     if (change.deletes() && !mayDeleteFrom.test(change.table().output)) {
       throw new EngineFailure(
-          "A statement deletes a row of %s. That is simulated only for the upserts of a session window."
+          "A statement deletes a row of %s. That is simulated only for the upserts of a session window or of a model."
               .formatted(change.table().output));
     }
     byte[] row = change.deletes() ? new byte[0] : change.table().json(change.after());

@@ -172,6 +172,9 @@ public final class JdbcBinding implements Binding {
 
   private boolean mayDeleteFrom(String output) {
     Contract.Output terms = Objects.requireNonNull(spec.contract().outputs().get(output));
-    return terms.holds() == Contract.Holds.UNCHECKED || spec.contract().upsertsSessions(terms);
+    return terms.holds() == Contract.Holds.UNCHECKED
+        || spec.contract().upsertsSessions(output)
+        || (spec.contract().basis() == Contract.Basis.MODEL
+            && terms.guarantee() == Contract.Guarantee.UPSERT);
   }
 }
