@@ -8,4 +8,4 @@ Found by a model, testing the operator's tools, once. The leader finishes a chan
 
 **Fix.** Only the command checks it.
 
-**Test.** `MayStopTest.aRemovalOrReplacementThatHasJustTakenEffectCanBeRepeated`.
+**Test.** `MayStopTest.aRemovalOrReplacementThatHasJustTakenEffectCanBeRepeated`. `ReplicatedClusterTest` had demanded the client's refusal of a typing error, so `ClusterIT` now demands the command's.

@@ -213,6 +213,11 @@ class ClusterIT {
       Path folder = Files.createDirectory(tidemark.folder.resolve("d"));
       tidemark.run("cluster", "up", "--dir=d", "--workers=0", "--restore=monday").expect(0);
       String before = Files.readString(folder.resolve("client.yaml"));
+      for (List<String> change :
+          List.of(List.of("remove", "typo"), List.of("replace", "typo", "successor"))) {
+        assertThat(tidemark.run("cluster", change, "--dir=d").expect(3).err())
+            .contains("'typo' is not a coordinator");
+      }
       tidemark.run("cluster", "replace", "--dir=d", "coordinator-1", "successor").expect(0);
       for (String node : List.of("coordinator-2", "successor")) {
         assertThat(Files.getPosixFilePermissions(folder.resolve(node).resolve("data")))

@@ -137,7 +137,8 @@ class ReplicatedClusterTest {
           Policy.of(cluster.config(cluster.members.get(0).id())));
       Administration admin = cluster.client(ClusterSetup.ADMIN).administration();
       assertThatThrownBy(() -> admin.add(joiner)).hasMessageContaining("start it first");
-      assertThatThrownBy(() -> admin.remove("typo")).hasMessageContaining("not a member");
+      admin.remove("typo");
+      assertThat(admin.members()).containsExactlyInAnyOrderElementsOf(cluster.members);
       cluster.start("fresh");
       String old = cluster.leader();
       admin.replace(old, joiner);

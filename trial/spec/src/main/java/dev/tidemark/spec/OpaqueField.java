@@ -104,4 +104,20 @@ public record OpaqueField(String name, NavigableMap<Integer, String> columns) {
         .orElseThrow()
         .getKey();
   }
+
+  /**
+   * The copies in an output of a model: those that are named like an input's. Without a schema, a
+   * list that needs the tolerance is the model's own, and is compared item by item.
+   */
+  public static Set<String> copiedUnderModel(Contract contract, Contract.Output output) {
+    boolean ownLists = output.wire().schema() == null && output.tolerance() > 0;
+    if (contract.basis() != Contract.Basis.MODEL || ownLists) {
+      return Set.of();
+    }
+    Set<String> names = namesIn(contract);
+    if (output.wire().schema() != null) {
+      names.retainAll(namesIn(output.wire()));
+    }
+    return names;
+  }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.RowFormula;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.StreamRowFormula;
@@ -67,7 +68,9 @@ public final class Scenarios {
       return new UnreadRows();
     }
     Collection<String> copies =
-        copied.containsKey(name) ? copied.get(name) : Copies.underModel(contract, output);
+        copied.containsKey(name)
+            ? copied.get(name)
+            : OpaqueField.copiedUnderModel(contract, output);
     return new WholeRows(formats.wholeReader(name, output, new Copies(contract, output, copies)));
   }
 

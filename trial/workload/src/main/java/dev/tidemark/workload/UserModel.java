@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.format.Copies;
@@ -75,7 +76,7 @@ public final class UserModel {
 
   private ExpectedRows expectedRowsOf(Contract.Output output) {
     return new ExpectedRows(
-        output, new Copies(contract, output, Copies.underModel(contract, output)));
+        output, new Copies(contract, output, OpaqueField.copiedUnderModel(contract, output)));
   }
 
   /** One pass over the arrivals. */

@@ -5,10 +5,10 @@ import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FloatDigits;
 import dev.tidemark.spec.Mapping;
+import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.taps.Stretch;
-import dev.tidemark.workload.format.Copies;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntComparator;
@@ -79,7 +79,7 @@ public final class RowTable {
             .flatMap(version -> version.mappings().stream())
             .anyMatch(Mapping::single));
     if (output.wire().schema() != null) {
-      Copies.underModel(spec.contract(), output).stream()
+      OpaqueField.copiedUnderModel(spec.contract(), output).stream()
           .filter(
               field -> output.fields().keySet().stream().noneMatch(own -> Cell.covers(own, field)))
           .forEach(field -> optional.put(field, new Int2LongOpenHashMap()));

@@ -35,22 +35,6 @@ public final class Copies {
     text = fields.isEmpty() ? ContentText.EXACT : ContentText.of(contract, output);
   }
 
-  /**
-   * Under a model, those that are named like an input's. Without a schema, a list that needs the
-   * tolerance is the model's own, and is compared item by item.
-   */
-  public static Set<String> underModel(Contract contract, Contract.Output output) {
-    boolean ownLists = output.wire().schema() == null && output.tolerance() > 0;
-    if (contract.basis() != Contract.Basis.MODEL || ownLists) {
-      return Set.of();
-    }
-    Set<String> names = OpaqueField.namesIn(contract);
-    if (output.wire().schema() != null) {
-      names.retainAll(OpaqueField.namesIn(output.wire()));
-    }
-    return names;
-  }
-
   /** A table's column has a field's name in any case, and with any underscores. */
   private static String loose(String name) {
     return name.toLowerCase(Locale.ROOT).replace("_", "");
