@@ -87,22 +87,6 @@ public record OpaqueField(String name, NavigableMap<Integer, String> columns) {
     return names;
   }
 
-  /**
-   * An output's fields that a model may copy: those named like an input's opaque ones. Without a
-   * schema, a list that needs the tolerance is the model's own, and is compared item by item.
-   */
-  public static Set<String> copiedUnderModel(Contract contract, Contract.Output output) {
-    boolean ownLists = output.wire().schema() == null && output.tolerance() > 0;
-    if (contract.basis() != Contract.Basis.MODEL || ownLists) {
-      return Set.of();
-    }
-    Set<String> names = namesIn(contract);
-    if (output.wire().schema() != null) {
-      names.retainAll(namesIn(output.wire()));
-    }
-    return names;
-  }
-
   /** Those of a schema's opaque columns. */
   public static List<String> namesIn(Wire wire) {
     return wire.columns().values().stream()
