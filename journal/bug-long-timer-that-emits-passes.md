@@ -16,6 +16,6 @@ and the other passes. The run names that cure, or `assume.harmless-expiry`, as i
 
 **Test.** `LateRowsIT.aRowFromATimerOfADayDoesNotShowWhatItLeavesBehind` and `aTrialThatCrossesMidnightTestsATimerForTheEndOfTheDay`.
 
-**What else.** One line that sets both short and long timers counts as tested by its short ones.
+**What is not fixed.** One line that sets both short and long timers [counts as tested by its short ones](bug-short-timer-hides-long-one.md), so such a wrong job still passes. And a right timer for a local midnight is now [tested only by luck](bug-local-midnight-timer-passes-by-luck.md).
 
 **Cost.** A right job with such a timer needs one of the cures. The stack walks' cost is [noted with the wider rule](bug-short-cleanup-timer-passes.md).

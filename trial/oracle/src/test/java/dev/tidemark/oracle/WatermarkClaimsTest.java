@@ -22,11 +22,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class WatermarkClaimsTest {
+public class WatermarkClaimsTest {
   private static final long MINUTE = 60_000;
   private static final Spec SPEC = spec();
 
-  static Spec spec(String... sets) {
+  public static Spec spec(String... sets) {
     return SpecFile.parse(
         """
           pipeline: {name: claims, jars: none.jar, entry-point: none.None}

@@ -129,7 +129,7 @@ final class OwnTimers {
     setters.forEach(
         (place, setter) -> {
           String detail =
-              "The %s sets event-time timers at %s. A run passes only if one of those fires in some trial, with records still to come. Raise workload.span, or workload.keys if they wait for a quiet key."
+              "The %s sets event-time timers at %s. A run passes only if one of those fires in some trial, with records still to come. Raise workload.span, or workload.keys if they wait for a quiet key. A time of day may be crossed only by chance, so for that raise the span or run more trials."
                   .formatted(inWords, place);
           if (setter.tested()) {
             hazards.met(Assumption.HARMLESS_EXPIRY, operator, detail);
