@@ -69,7 +69,8 @@ broke no rule. The one on 5 left four runs unended after its drain: three got on
 
 The simulated cluster ran seeds 0 to 99,999 with no breach, before the last change to how it counts machines.
 
-A model read the changed tests again. It refused `OldCaseIT`, whose right job had gone from a pass to a refusal, so [that bug](bug-rare-old-case-passes.md) stays open.
+A model read the changed tests again. It refused `OldCaseIT`, whose right job had gone from a pass to a refusal, so [that bug](bug-rare-old-case-passes.md) stays open. It also named three pages that said "fixed" while a wrong job still passed. Two of those gaps are now bugs of their own.
+The third is only suspected: under `compare` or a query, the loss in an unaligned rescale if watermarks are made after a shuffle.
 
 ## Not run on 0.6.0
 

@@ -113,15 +113,18 @@ class DamageTest {
     }
   }
 
-  @Test
-  void aLoneNodeThatLostItsWholeLogBeforeItFlushedDoesNotStart() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLoneNodeThatLostItsWholeLogBeforeItFlushedDoesNotStart(boolean onANewVolume)
+      throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
       StoredRun.in(cluster, 1);
       String id = cluster.members.get(0).id();
       cluster.stop(id);
       Folders.delete(cluster.data(id).resolve("log"));
-      // As on a new volume.
-      Files.createDirectories(cluster.data(id).resolve("log/lost+found"));
+      if (onANewVolume) {
+        Files.createDirectories(cluster.data(id).resolve("log/lost+found"));
+      }
       // A kill before the first flush leaves no more than this.
       Folders.delete(cluster.data(id).resolve("state"));
 
