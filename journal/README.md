@@ -150,9 +150,13 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 ## Bugs that are open
 
 - [A job that drops the microseconds of a time passes](bug-dropped-microseconds-pass.md)
-- [Under `stages`, a table keeps each session beside the one that merged it, and passes](bug-merged-sessions-stay-under-stages.md)
+- [A watermark that waits whole half hours too long passes under a query and `compare`](bug-half-hour-lag-passes.md)
+- [A right job whose day ends at a local midnight passes only by luck](bug-local-midnight-timer-passes-by-luck.md)
 - [A leader of 0.4.0 passed a run that tested too little](bug-old-leader-passes-untested-run.md)
+- [Under formulas, a job that swaps two lists of a join's partner passes](bug-partner-lists-unchecked.md)
 - [An old case passed with a bug that was too rare for the search near it](bug-rare-old-case-passes.md)
+- [An assigner that rightly shifts time back by some minutes is taken for a lagging watermark](bug-shifted-time-fails-as-lag.md)
+- [A long timer passes untested if the same line also sets short ones](bug-short-timer-hides-long-one.md)
 - [Replicas differed on a run's `--set` flags](bug-upgrade-drops-set-flags.md)
 
 ## Bugs that were fixed in 0.6.0
@@ -314,6 +318,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Under RocksDB, a walk over a map saw changes that the real one does not](bug-map-walk-sees-changes.md)
 - [`may-stop` forgot its yes for a node that was slow](bug-may-stop-forgets-slow-node.md)
 - [A table kept each session beside the one that merged it, and passed](bug-merged-sessions-stay-in-table.md)
+- [Under `stages`, a table kept each session beside the one that merged it, and passed](bug-merged-sessions-stay-under-stages.md)
 - [`explain` sent people to look at subtasks](bug-misleading-hint.md)
 - [A missing idleness timeout above two minutes was never found](bug-missing-idleness-passes.md)
 - [Founders from two backups with one index listed different runs](bug-mixed-backups-with-one-index-diverge.md)
