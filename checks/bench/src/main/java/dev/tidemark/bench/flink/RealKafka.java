@@ -52,7 +52,10 @@ final class RealKafka implements AutoCloseable {
   private final Admin admin;
   private final List<TopicPartition> partitions = new ArrayList<>();
 
-  RealKafka(Path folder) throws IOException, InterruptedException {
+  /**
+   * @param features those that are not to have their newest level, as {@code name=level}
+   */
+  RealKafka(Path folder, String... features) throws IOException, InterruptedException {
     Path settings = folder.resolve("kafka.properties");
     InetAddress loopback = InetAddress.getLoopbackAddress();
     FreePorts ports = new FreePorts();
@@ -66,7 +69,12 @@ final class RealKafka implements AutoCloseable {
     }
     String id = Uuid.randomUuid().toString();
     String file = settings.toString();
-    if (start(folder, "kafka.tools.StorageTool", "format", "-t", id, "-c", file).waitFor() != 0) {
+    List<String> format =
+        new ArrayList<>(List.of("kafka.tools.StorageTool", "format", "-t", id, "-c", file));
+    for (String feature : features) {
+      format.addAll(List.of("--feature", feature));
+    }
+    if (start(folder, format.toArray(String[]::new)).waitFor() != 0) {
       throw new IOException(Files.readString(folder.resolve("kafka.log")));
     }
     process = start(folder, "kafka.Kafka", file);

@@ -26,20 +26,23 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 class BrokerFidelityIT {
   @Test
-  void theSameCallsGetTheSameAnswersAndRowsFromTheSimulatedAndARealBroker() throws Exception {
+  void theSameCallsGetTheSameAnswersAndRowsFromTheSimulatedAndARealBroker(@TempDir Path folder)
+      throws Exception {
     FakeWorld world = new FakeWorld();
     LongConsumer outlast = millis -> world.nowMillis += millis + 1;
     Object simulated = runOnOverlay(world, TransactionScript.class, LongConsumer.class, outlast);
 
-    RealKafka kafka = Shared.kafka();
-    kafka.create("results", 1);
-    List<String> real =
-        TransactionScript.run(
-            kafka.address(), millis -> Polling.until(() -> kafka.hasAborted("slow")));
-    Polling.until(() -> rows(kafka).contains("last"));
+    // Under version 2, a resumed producer raises its epoch only if it has met the broker in time.
+    try (RealKafka kafka = new RealKafka(folder, "transaction.version=1")) {
+      kafka.create("results", 1);
+      List<String> real =
+          TransactionScript.run(
+              kafka.address(), millis -> Polling.until(() -> kafka.hasAborted("slow")));
+      Polling.until(() -> rows(kafka).contains("last"));
 
-    assertThat(simulated).isEqualTo(real);
-    assertThat(world.committed).isEqualTo(rows(kafka)).containsExactly("normal", "own", "last");
+      assertThat(simulated).isEqualTo(real);
+      assertThat(world.committed).isEqualTo(rows(kafka)).containsExactly("normal", "own", "last");
+    }
   }
 
   @Test
