@@ -43,7 +43,7 @@ import java.util.stream.Stream;
 /** One commit, loaded and ready for trials. A JVM runs one trial at a time. */
 public final class Harness implements AutoCloseable {
   /** Raise the number after the plus whenever a seed's trace or verdict changes. */
-  private static final String VERSION = "0.6.0+44";
+  private static final String VERSION = "0.7.0+45";
 
   private final MemoryBudgets budgets = MemoryBudgets.OF_THIS_JVM;
   private final Spec spec;
