@@ -61,6 +61,7 @@ record Conclusion(
     coverage.addAll(scope.cells());
     RareCases rare = new RareCases(spec);
     rare.hazards(hazards);
+    rare.add(oracle.targets());
     if (standstills != null) {
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);

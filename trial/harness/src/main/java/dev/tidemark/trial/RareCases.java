@@ -6,6 +6,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.Target;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -23,6 +24,10 @@ final class RareCases {
 
   List<String> cells() {
     return cells;
+  }
+
+  void add(List<Target> targets) {
+    targets.forEach(target -> note(target.what(), target.why(), target.met()));
   }
 
   void hazards(Hazards hazards) {

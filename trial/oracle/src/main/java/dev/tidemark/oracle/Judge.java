@@ -3,6 +3,7 @@ package dev.tidemark.oracle;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.Witness;
+import dev.tidemark.verdict.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -26,6 +27,11 @@ public interface Judge extends Witness {
 
   /** What the job wrote, and the contract turned out to say nothing of. */
   default List<String> leftOut() {
+    return List.of();
+  }
+
+  /** The cases of the contract that a run must meet, and whether this execution has. */
+  default List<Target> targets() {
     return List.of();
   }
 
