@@ -66,6 +66,7 @@
     <module>dist</module>
 
     <module>checks/end-to-end</module>
+    <module>checks/corpus</module>
     <module>checks/libraries</module>
     <module>checks/replay-matrix</module>
     <module>checks/bench</module>

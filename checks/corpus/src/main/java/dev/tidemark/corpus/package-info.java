@@ -1,0 +1,5 @@
+/** A corpus of frozen verdicts, which shows what a change to the harness changed. */
+@NullMarked
+package dev.tidemark.corpus;
+
+import org.jspecify.annotations.NullMarked;
