@@ -41,6 +41,7 @@ import org.jspecify.annotations.Nullable;
  * @param harness the version that made it
  * @param finding what it showed then
  * @param events what the spec's ids stood for then, for people and for {@link #onThisHarness}
+ * @param eventsChecksum of those lines, since an edit of one would change no event
  * @param jars relative to the file's folder
  * @param specChecksum of the spec's keys in their order, and its values. Cases of 0.3.0 have none.
  */
@@ -50,6 +51,7 @@ public record CaseFile(
     @JsonFormat(shape = JsonFormat.Shape.STRING) long seed,
     Finding finding,
     List<String> events,
+    @Nullable String eventsChecksum,
     List<String> jars,
     @Nullable String specChecksum,
     JsonNode spec) {
@@ -58,6 +60,10 @@ public record CaseFile(
 
   /** Commands tell a case from a spec by this ending. */
   public static final String SUFFIX = ".case.json";
+
+  private static final String NO_EDITS =
+      "Its 'events' only describe what its seed draws, so an edit there would change nothing."
+          + " Undo the edit. To try other values, change the fields' ranges in the spec.";
 
   private static final long MAX_BYTES = 64 << 20;
 
@@ -70,13 +76,15 @@ public record CaseFile(
       throws IOException {
     Path folder = Files.createDirectories(folderOf(file)).toRealPath();
     JsonNode spec = Json.MAPPER.readTree(SpecJson.write(shrunk.spec()));
+    List<String> events = SavedEvents.of(history);
     CaseFile saved =
         new CaseFile(
             FORMAT,
             Harness.version(),
             history.verdict().seed(),
             shrunk.finding(),
-            SavedEvents.of(history),
+            events,
+            checksum(Json.MAPPER.valueToTree(events)),
             jars.stream()
                 .map(jar -> folder.relativize(jar.toAbsolutePath().normalize()).toString())
                 .toList(),
@@ -110,6 +118,11 @@ public record CaseFile(
                     + " A formatter must not sort its keys or round its numbers. If you changed it"
                     + " on purpose, delete 'specChecksum'.")
                 .formatted(file));
+      }
+      // The events of another version's case are held to those that its seed draws.
+      if (saved.harness.equals(Harness.version())
+          && !checksum(tree.path("events")).equals(saved.eventsChecksum)) {
+        throw new BadInputException("The case %s has been edited. %s".formatted(file, NO_EDITS));
       }
       return saved;
     } catch (JacksonException e) {
@@ -253,7 +266,8 @@ public record CaseFile(
       throw new BadInputException(
           "This case was made by harness %s, and harness %s draws other events from its seed."
                   .formatted(harness, Harness.version())
-              + " Shrink a failure of the old code again.");
+              + " Shrink a failure of the old code again, unless the case was edited. "
+              + NO_EDITS);
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.explain.shrink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
 import java.io.IOException;
@@ -29,6 +30,27 @@ class CaseFileTest {
       assertThatThrownBy(() -> CaseFile.read(file))
           .isInstanceOf(BadInputException.class)
           .hasMessageContaining(cause.getValue());
+    }
+  }
+
+  @Test
+  void anEditOfTheEventsIsRefusedSinceItWouldChangeNothing(@TempDir Path folder)
+      throws IOException {
+    String events = "[\"trades/0@3 {notional=7.00}\"]";
+    String saved =
+        """
+        {"format": 1, "harness": "%s", "seed": "1", "finding": {"kind": "lost"}, "events": %s,
+         "eventsChecksum": "%s", "jars": [], "spec": {}}
+        """
+            .formatted(Harness.version(), events, CaseFile.checksum(Json.MAPPER.readTree(events)));
+    Path file = Files.writeString(folder.resolve("a.case.json"), saved);
+    assertThat(CaseFile.read(file).events()).hasSize(1);
+
+    String edited = saved.replace("7.00", "8.00");
+    for (String changed :
+        List.of(edited, saved.replace(events, "[]"), edited.replace("eventsChecksum", "x"))) {
+      Files.writeString(file, changed);
+      assertThatThrownBy(() -> CaseFile.read(file)).hasMessageContaining("has been edited");
     }
   }
 
