@@ -16,6 +16,7 @@ import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.FormulaScope;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -35,6 +36,7 @@ record Conclusion(
     Simulation simulation,
     Engine engine,
     Judge oracle,
+    FormulaScope formulas,
     Trace trace,
     OutputLog outputs,
     List<Fault> plan,
@@ -62,6 +64,8 @@ record Conclusion(
     RareCases rare = new RareCases(spec);
     rare.hazards(hazards);
     rare.add(oracle.targets());
+    rare.add(formulas.targets());
+    coverage.addAll(new Scope(List.of(), formulas.gaps(), null).cells());
     if (standstills != null) {
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);

@@ -36,7 +36,11 @@ final class ContractTerms {
                   .forEach(
                       (field, formula) -> {
                         if (formula.equals(Cell.IGNORED)) {
-                          cells.add("contract/" + name + "/ignores " + field);
+                          cells.add(
+                              "contract/"
+                                  + name
+                                  + "/ignores "
+                                  + (field.equals(Cell.OTHERS) ? "other fields" : field));
                         }
                       });
             });

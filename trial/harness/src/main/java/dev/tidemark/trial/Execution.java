@@ -61,7 +61,7 @@ final class Execution {
       Judge oracle,
       Trace trace,
       OutputLog outputs,
-      long epochMillis) {}
+      Scenario scenario) {}
 
   private static final Ending UNFINISHED =
       new Ending(Ending.Kind.STOPPED, "the trial did not run to its end");
@@ -191,8 +191,7 @@ final class Execution {
     Simulation simulation =
         new Simulation(
             spec, seed, scenario, outputs, trace, MemoryBudgets.OF_THIS_JVM.forRows(scratch));
-    parts =
-        new Parts(simulation, engine, oracle, trace, outputs, scenario.workload().epochMillis());
+    parts = new Parts(simulation, engine, oracle, trace, outputs, scenario);
 
     simulation.countSleeps(Clocks::sleptMillis);
     simulation.afterEachStep(
@@ -309,6 +308,7 @@ final class Execution {
             now.simulation,
             now.engine,
             now.oracle,
+            now.scenario.formulas(),
             now.trace,
             now.outputs,
             plan,
@@ -342,7 +342,9 @@ final class Execution {
 
   private long epochNowMillis() {
     Parts now = parts;
-    return now == null ? beforeStartMillis : now.epochMillis + now.simulation.nowMillis();
+    return now == null
+        ? beforeStartMillis
+        : now.scenario.workload().epochMillis() + now.simulation.nowMillis();
   }
 
   private Parts parts() {

@@ -194,7 +194,11 @@ final class TrialScope {
     formulas.putAll(RecordFields.formulas(output));
     formulas.forEach(
         (field, formula) -> {
-          if (formula.equals(Cell.IGNORED)) {
+          if (field.equals(Cell.OTHERS)) {
+            add(
+                "other fields of " + name,
+                "it names none, so only what stages compute is compared");
+          } else if (formula.equals(Cell.IGNORED)) {
             add(Scope.field(field, name), "the contract ignores it");
           }
         });

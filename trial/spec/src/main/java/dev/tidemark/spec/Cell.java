@@ -7,6 +7,12 @@ public record Cell(String name, Value value, Style style, Use use) {
   /** In place of a formula: the field may hold anything. */
   public static final String IGNORED = "ignored";
 
+  /** In place of a name, for an ignored field: all that have no formula. */
+  public static final String OTHERS = "*";
+
+  /** After a formula: a row may lack the field. */
+  static final String IF_WRITTEN = " if written";
+
   /** What a field tells of the row that it is in. */
   public enum Use {
     KEY,

@@ -404,6 +404,10 @@ public record Contract(
     public Output ignoring(List<String> more) {
       Map<String, String> all = new LinkedHashMap<>(fields);
       more.forEach(field -> all.put(field, Cell.IGNORED));
+      return withFields(all);
+    }
+
+    Output withFields(Map<String, String> all) {
       return new Output(
           holds, guarantee, wire, all, let, tolerance, key, filter, recordKey, headers, query);
     }

@@ -83,8 +83,9 @@ final class ContractReader {
             compared ? node.at("compare").as(Contract.Compare.class) : null,
             node.at("model").given() ? node.at("model").at("class").text() : null,
             graph);
-    node.attempt(() -> Formulas.of(contract));
-    return contract;
+    Contract whole = node.attempt(() -> ImpliedFields.addTo(contract, node.at("stages")));
+    node.attempt(() -> Formulas.of(whole));
+    return whole;
   }
 
   /** Stands in for the window of a contract that has none. */

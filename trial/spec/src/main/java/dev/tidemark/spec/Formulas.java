@@ -6,12 +6,15 @@ import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.expression.Value;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Layout;
+import dev.tidemark.spec.stages.UncomparedFormulas;
 import dev.tidemark.spec.text.Mistake;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +89,22 @@ public record Formulas(
               }
             });
     return new Formulas(texts, filters, totals, rows, graph, streamRows);
+  }
+
+  /** The formulas of stages that no job is held to. */
+  public List<UncomparedFormulas.Formula> uncompared() {
+    return graph == null ? List.of() : UncomparedFormulas.of(graph, readByOutput());
+  }
+
+  /** For each output of a stream, the fields of that which it accounts for, in a new set. */
+  Map<String, Set<String>> readByOutput() {
+    Map<String, Set<String>> read = new LinkedHashMap<>();
+    if (graph != null) {
+      graph.graph().outputs().keySet().forEach(name -> read.put(name, new HashSet<>()));
+    }
+    streamRows.forEach(
+        (name, row) -> row.accountedFor().forEach(Objects.requireNonNull(read.get(name))::add));
+    return read;
   }
 
   private static Map<String, Layout> layouts(Contract contract) {

@@ -146,16 +146,14 @@ final class GraphReader {
           .forEach(name -> fields.put(name, "`" + name + "`"));
     } else if (stage != null && stage.at("window").given() && stage.at("fields").given()) {
       stage.at("key").items().forEach(key -> fields.put(key.text(), "`" + key.text() + "`"));
-      stage
-          .at("fields")
-          .entries()
-          .forEach(
-              (name, field) -> {
-                String text = field.text().strip();
-                String spelling = text.substring(Style.split(text).formula().length());
-                fields.put(name, "`" + name + "`" + spelling);
-              });
+      stage.at("fields").entries().forEach((name, field) -> fields.put(name, copyOf(name, field)));
     }
     return fields;
+  }
+
+  /** The formula by which an output shows a stage's field, in the spelling that the stage gives. */
+  static String copyOf(String name, Node formula) {
+    String text = formula.text().strip();
+    return "`" + name + "`" + text.substring(Style.split(text).formula().length());
   }
 }

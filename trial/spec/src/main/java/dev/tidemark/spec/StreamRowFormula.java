@@ -7,12 +7,14 @@ import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.text.Mistake;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,7 @@ public final class StreamRowFormula {
   private final List<Cell> cells = new ArrayList<>();
   private final List<List<Integer>> reads = new ArrayList<>();
   private final List<@Nullable String> copies = new ArrayList<>();
+  private final BitSet optional = new BitSet();
   private final List<String> ignored = new ArrayList<>();
   private final Map<String, String> opaque = new LinkedHashMap<>();
   private final List<Integer> eventPlaces = new ArrayList<>();
@@ -51,7 +54,9 @@ public final class StreamRowFormula {
 
   private void add(String name, String text, boolean alwaysText, List<String> path) {
     try {
-      Style.Styled styled = Style.split(text);
+      boolean mayLack = text.endsWith(Cell.IF_WRITTEN);
+      Style.Styled styled =
+          Style.split(mayLack ? text.substring(0, text.lastIndexOf(Cell.IF_WRITTEN)) : text);
       if (styled.formula().equals(Cell.IGNORED)) {
         ignored.add(name);
         return;
@@ -63,12 +68,13 @@ public final class StreamRowFormula {
       Value value = formulas.translate(formula);
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
+      optional.set(cells.size(), mayLack);
       cells.add(new Cell(name, value, style, Cell.Use.OTHER));
       copies.add(
           formula instanceof Expression.Name bare && style.resolutionMillis() == 1
               ? bare.name()
               : null);
-      reads.add(namesIn(formula).map(stream::indexOf).filter(place -> place >= 0).toList());
+      reads.add(formula.names().map(stream::indexOf).filter(place -> place >= 0).toList());
     } catch (Mistake mistake) {
       throw mistake.at(path.toArray(String[]::new));
     }
@@ -86,11 +92,20 @@ public final class StreamRowFormula {
     return true;
   }
 
-  private static Stream<String> namesIn(Expression expression) {
-    if (expression instanceof Expression.Call call) {
-      return call.arguments().stream().flatMap(StreamRowFormula::namesIn);
-    }
-    return expression instanceof Expression.Name name ? Stream.of(name.name()) : Stream.of();
+  /** The stream's fields that a row is held to, or that the output ignores by name. */
+  Stream<String> accountedFor() {
+    return Stream.concat(
+        IntStream.range(0, cells.size())
+            .filter(cell -> !mayLack(cell))
+            .boxed()
+            .flatMap(cell -> reads.get(cell).stream())
+            .map(stream.names()::get),
+        ignored.stream());
+  }
+
+  /** Whether a row need not have a cell's field. */
+  public boolean mayLack(int cell) {
+    return optional.get(cell);
   }
 
   public Projection formulas() {

@@ -19,11 +19,12 @@ public record Scenario(
     List<RowShape> rows,
     @Nullable UserModel model,
     @Nullable StageValues stages,
+    FormulaScope formulas,
     Runnable onRestart) {
 
   public Scenario withWorkload(Workload other) {
     return new Scenario(
-        other, upstream, lineage, encoder, aggregates, rows, model, stages, onRestart);
+        other, upstream, lineage, encoder, aggregates, rows, model, stages, formulas, onRestart);
   }
 
   public Scenario hidingAborted() {
@@ -36,6 +37,7 @@ public record Scenario(
         rows,
         model,
         stages,
+        formulas,
         onRestart);
   }
 }

@@ -141,6 +141,7 @@ public final class Scenarios {
         List.copyOf(rows),
         user.model(whole, texts),
         user.stages(model.formulas().graph(), texts),
+        new FormulaScope(model.formulas()),
         user::restarted);
   }
 

@@ -85,7 +85,7 @@ public final class StreamRows extends UnreadRows {
   public int firstDifference(long[] record) {
     long[] expected = formulas.over(record);
     for (int cell = 0; cell < registers.length; cell++) {
-      if (!row.agrees(cell, expected[registers[cell]])) {
+      if (differs(cell, expected)) {
         return cell;
       }
     }
@@ -99,9 +99,12 @@ public final class StreamRows extends UnreadRows {
     int copies = opaque.firstDifference(eventsIn(record)) >= 0 ? 1 : 0;
     return copies
         + (int)
-            IntStream.range(0, registers.length)
-                .filter(cell -> !row.agrees(cell, expected[registers[cell]]))
-                .count();
+            IntStream.range(0, registers.length).filter(cell -> differs(cell, expected)).count();
+  }
+
+  private boolean differs(int cell, long[] expected) {
+    return !row.agrees(cell, expected[registers[cell]])
+        && !(formula.mayLack(cell) && row.lacks(cell));
   }
 
   /** The same for a record and for each row that agrees with it. */
@@ -136,7 +139,7 @@ public final class StreamRows extends UnreadRows {
     for (int cell = 0; cell < registers.length; cell++) {
       Type type = cells.get(cell).value().type();
       // A row may hold a decimal as a double, whose value is only near it.
-      if (type.kind() != Type.Kind.FLOATING && type.scale() == 0) {
+      if (type.kind() != Type.Kind.FLOATING && type.scale() == 0 && !formula.mayLack(cell)) {
         long value = valueOf.applyAsLong(cell);
         hash = Dice.mix(hash + Math.floorDiv(value, resolutions[cell]));
       }

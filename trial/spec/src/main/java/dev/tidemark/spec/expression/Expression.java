@@ -2,9 +2,18 @@ package dev.tidemark.spec.expression;
 
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** A parsed expression. Operators are calls of functions named by their signs. */
 public sealed interface Expression {
+  /** The names in it, from left to right. */
+  default Stream<String> names() {
+    if (this instanceof Call call) {
+      return call.arguments().stream().flatMap(Expression::names);
+    }
+    return this instanceof Name name ? Stream.of(name.name()) : Stream.of();
+  }
+
   /** A number, which is exact. */
   record Numeral(BigDecimal value) implements Expression {}
 
@@ -18,6 +27,11 @@ public sealed interface Expression {
   record Call(String function, List<Expression> arguments) implements Expression {
     static Call of(String function, Expression... arguments) {
       return new Call(function, List.of(arguments));
+    }
+
+    /** Whether it folds its argument over a window's records. */
+    public boolean isTotal() {
+      return List.of("count", "sum", "min", "max", "avg", "first", "last").contains(function);
     }
   }
 }

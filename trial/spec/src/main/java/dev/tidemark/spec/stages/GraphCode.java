@@ -169,7 +169,7 @@ public final class GraphCode {
   }
 
   /** After a second join, the first one's partner goes by its stage's name. */
-  private static Slot ofEarlierJoin(Slot slot) {
+  static Slot ofEarlierJoin(Slot slot) {
     return slot.name().startsWith(PARTNER)
         ? new Slot(slot.maker() + "." + slot.name(), slot.type(), slot.maker(), slot.divides())
         : slot;

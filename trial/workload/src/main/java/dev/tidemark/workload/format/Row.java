@@ -138,6 +138,10 @@ public final class Row {
     return problem;
   }
 
+  public boolean lacks(int cell) {
+    return forms[first + cell] == ABSENT;
+  }
+
   public boolean agrees(int cell, long expected) {
     return (forms[first + cell] == expectedForms[cell]
             && values[first + cell] == expected
@@ -195,7 +199,12 @@ public final class Row {
     if (cell != null) {
       return cell;
     }
-    return ignored.stream().anyMatch(field -> Cell.covers(field, name)) ? IGNORED : UNKNOWN;
+    boolean other =
+        ignored.contains(Cell.OTHERS)
+            && cellsByName.keySet().stream().noneMatch(inner -> Cell.covers(name, inner));
+    return other || ignored.stream().anyMatch(field -> Cell.covers(field, name))
+        ? IGNORED
+        : UNKNOWN;
   }
 
   /** Says that its numbers are written in digits. */

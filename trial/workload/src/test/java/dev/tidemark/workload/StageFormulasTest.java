@@ -1,0 +1,125 @@
+package dev.tidemark.workload;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.verdict.Target;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each formula of a stage is compared with the job's rows, or keeps the run from passing. */
+class StageFormulasTest {
+  private static final String SPEC =
+      """
+      pipeline: {name: job, engine: flink, jars: job.jar, entry-point: a.Job}
+      workload: {events: 100, keys: 5, edges: never}
+      contract:
+        inputs:
+          trades: {key: account, time: t, fields: {x: long}, watermarks: 5s}
+          rates: {key: account, time: t, fields: {rate: long}, watermarks: 5s}
+        stages:
+          doubled: {from: rates, fields: {twice: 2 * rate}}
+          priced: {from: trades, key: account, join: doubled, fields: {usd: x * partner.twice}}
+          minute:
+            key: account
+            window: {tumbling: 1m, late: dropped}
+            fields: {start: window.start as iso, usd: sum(usd)}
+          check: {fields: {large: usd > 100}, filter: usd != 7}
+        outputs:
+          out: {from: check}
+      """;
+
+  @TempDir Path folder;
+
+  private Spec spec(String... sets) {
+    return SpecFile.parse(SPEC, folder, List.of(sets));
+  }
+
+  private Scenario scenario(String... sets) {
+    return Fixtures.scenario(Scenarios.of(spec(sets)), 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"id": 9, "start": "1970-01-01T00:01:00Z", "usd": 200, "large": true} | true
+          {"start": "1970-01-01T00:01:00Z", "large": true}                      | true
+          {"start": "1970-01-01T00:01:00Z", "usd": -200, "large": true}         | false
+          {"start": "1970-01-01T00:01:00Z", "usd": 200, "large": false}         | false
+          {"start": "1970-01-01T00:02:00Z", "usd": 200, "large": true}          | false
+          {"start": "1970-01-01T00:01:00Z", "usd": 200}                         | false
+          """)
+  void anOutputWithNoFieldsIsHeldToWhatItsStagesCompute(String row, boolean right) {
+    Scenario scenario = scenario();
+    long[] record =
+        Objects.requireNonNull(scenario.stages()).code().layoutOf("check").names().stream()
+            .mapToLong(name -> name.equals("usd") ? 200 : name.equals("start") ? 60_000 : 1)
+            .toArray();
+    StreamRows rows = (StreamRows) scenario.rows().get(0);
+    byte[] bytes = row.getBytes(UTF_8);
+
+    assertThat(rows.read(bytes, 0, bytes.length)).isTrue();
+    assertThat(rows.firstDifference(record) < 0).isEqualTo(right);
+    assertThat(scenario.formulas().targets()).isEmpty();
+  }
+
+  @Test
+  void aSchemasColumnsAreHeldToTheFieldsOfTheirNames() throws IOException {
+    Files.writeString(
+        folder.resolve("out.avsc"),
+        """
+        {"type": "record", "name": "Out", "fields": [{"name": "usd", "type": ["null", "long"]},
+          {"name": "account", "type": "string"}, {"name": "host", "type": "string"}]}
+        """);
+    String set = "contract.outputs.out.schema=out.avsc";
+
+    assertThat(Objects.requireNonNull(spec(set).contract().outputs().get("out")).fields())
+        .hasToString("{usd=`usd`, account=`account`, host=ignored}");
+    assertThat(scenario(set).formulas().targets())
+        .extracting(Target::what)
+        .containsExactly("the formula of large in check", "the formula of start in minute");
+    assertThatThrownBy(() -> spec("contract.outputs.out.format=avro"))
+        .hasMessageContaining("without a 'schema'");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          contract.outputs.out.fields={start: start}                 | formula of large in check
+          contract.outputs.out.fields={start: start, large: ignored} |
+          contract.stages.priced.fields.fee=x + 1                    | formula of fee in priced
+          contract.stages.priced.fields.usd=x                        | formula of twice in doubled
+          contract.stages.minute.fields.usd=sum(x) + sum(usd)        |
+          contract.stages.minute.fields.usd=count()                  | formula of usd in priced,formula of twice in doubled
+          """)
+  void aFormulaThatNoRowDependsOnIsNeverMet(String set, String formulas) {
+    assertThat(scenario(set).formulas().targets())
+        .noneMatch(Target::met)
+        .extracting(target -> target.what().substring("the ".length()))
+        .containsExactly(formulas == null ? new String[0] : formulas.split(","));
+  }
+
+  @Test
+  void soIsAllThatOnlyAnUncheckedStageGets() {
+    assertThat(
+            scenario("contract.stages.rest.unchecked=true", "contract.outputs.out.from=rest")
+                .formulas()
+                .targets())
+        .extracting(Target::what)
+        .contains("the filter of check", "the formula of usd in minute");
+  }
+}
