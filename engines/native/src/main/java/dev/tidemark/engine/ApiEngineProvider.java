@@ -2,6 +2,7 @@ package dev.tidemark.engine;
 
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.spec.Spec;
 
 /** Hosts pipelines that are written on the Tidemark API. */
@@ -19,7 +20,7 @@ public final class ApiEngineProvider implements EngineProvider {
   }
 
   @Override
-  public Engine create(Spec spec, ClassLoader userCode, long seed) {
+  public Engine create(Spec spec, ClassLoader userCode, long seed, Instructions instructions) {
     return new ApiEngine(spec, userCode);
   }
 }

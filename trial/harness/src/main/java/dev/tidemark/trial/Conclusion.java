@@ -70,7 +70,6 @@ record Conclusion(
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);
     }
-    coverage.addAll(rare.cells());
     Ending ending =
         findings.isEmpty()
             ? judged.or(Ending.Kind.UNASSUMED, Unassumed.reason(hazards, spec.assume()))
@@ -79,16 +78,17 @@ record Conclusion(
     boolean passed = findings.isEmpty() && reason == null;
     List<Happening> faults = passed ? List.of() : Answers.faultsIn(simulation.timeline());
     return new Verdict(
-        seed,
-        Answers.outcome(findings, reason),
-        trace.sha256(),
-        outputs.sha256(),
-        Answers.checks(scope, findings, ranToEnd),
-        findings,
-        reason,
-        faults,
-        List.copyOf(coverage),
-        ending.kind());
+            seed,
+            Answers.outcome(findings, reason),
+            trace.sha256(),
+            outputs.sha256(),
+            Answers.checks(scope, findings, ranToEnd),
+            findings,
+            reason,
+            faults,
+            List.copyOf(coverage),
+            ending.kind())
+        .withTargets(rare.targets());
   }
 
   private TrialScope.Seen seen() {

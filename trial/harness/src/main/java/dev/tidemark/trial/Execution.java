@@ -7,51 +7,45 @@ import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.claims.Standstills;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.fine.FineTimeJudge;
 import dev.tidemark.oracle.records.OverwrittenRows;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.EngineProvider;
-import dev.tidemark.sim.spi.FollowsSums;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.LineageGap;
+import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.sim.trace.Trace;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.taps.Scratch;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenario;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of one seed: workload → simulator ⇄ engine → store → oracle → verdict. */
 final class Execution {
   /**
-   * What earlier executions of the seed have taught.
+   * A plan, spelled out.
    *
-   * @param retraced the operators whose lineage is traced anew
-   * @param addedUp the operators whose sums are followed
+   * @param pace the seed of all but the input. Only a comparison's further runs have their own.
    */
-  record Lessons(Hindsight hindsight, Set<String> retraced, Set<String> addedUp) {
-    static final Lessons NONE = new Lessons(Hindsight.NONE, Set.of(), Set.of());
-  }
+  record Setup(Plan plan, Spec spec, long pace, Function<ClassLoader, Scenario> input) {}
 
-  /**
-   * What this execution asks of another.
-   *
-   * @param sumsMislead its findings may come only of following sums
-   */
-  record Wishes(
-      Set<String> toAddUp, Set<String> toRetrace, boolean sumsMislead, @Nullable Hindsight gained) {
-    static final Wishes NONE = new Wishes(Set.of(), Set.of(), false, null);
+  /** Makes the judge of an execution. */
+  interface Judges {
+    Judge of(Scenario scenario, Findings findings, Scratch scratch, Hindsight hindsight);
   }
 
   /** What exists while the trial runs. */
@@ -66,44 +60,55 @@ final class Execution {
   private static final Ending UNFINISHED =
       new Ending(Ending.Kind.STOPPED, "the trial did not run to its end");
 
+  private final Executor executor;
+  private final Setup setup;
   private final Spec spec;
   private final long seed;
   private final Progress progress;
+  private final Sandbox sandbox;
   private final Recording recording;
-  private final Trial.Judges judges;
+  private final Judges judges;
   private final Hindsight hindsight;
-  private final Set<String> retraced;
-  private final Set<String> addedUp;
-  private Wishes wishes = Wishes.NONE;
   private @Nullable Parts parts;
   private long beforeStartMillis;
-  private List<Fault> plan = List.of();
-  private @Nullable String waiting;
+  private List<Fault> planned = List.of();
   private @Nullable Standstills standstills;
-
   private @Nullable String wholeTrace;
 
-  Execution(
-      Spec spec,
-      long seed,
-      Progress progress,
-      Recording recording,
-      Trial.Judges judges,
-      Lessons lessons) {
-    this.spec = spec;
-    this.seed = seed;
-    this.progress = progress;
+  /** The verdict as of the first finding, while that stands. */
+  private @Nullable Verdict failure;
+
+  private Sightings sightings = Sightings.NONE;
+  private List<Finding> found = List.of();
+  private boolean mayBeMisnamed;
+
+  Execution(Executor executor, Setup setup, Recording recording, Judges judges) {
+    this.executor = executor;
+    this.setup = setup;
     this.recording = recording;
     this.judges = judges;
-    this.hindsight = lessons.hindsight;
-    this.retraced = lessons.retraced;
-    this.addedUp = lessons.addedUp;
+    spec = setup.spec;
+    seed = setup.pace;
+    progress = executor.progress;
+    sandbox = executor.commit.sandbox();
+    hindsight = setup.plan.lessons().hindsight();
   }
 
-  /**
-   * @throws CutShort if the heap or the stack ran out
-   */
-  Verdict run(Sandbox sandbox, Function<ClassLoader, Scenario> scenarios, EngineProvider engines) {
+  Observations run() {
+    Verdict verdict = judge();
+    Parts end = parts;
+    return new Observations(
+        verdict,
+        sightings,
+        found,
+        mayBeMisnamed,
+        wholeTrace,
+        planned,
+        end == null ? List.of() : Answers.faultsIn(end.simulation.timeline()),
+        end != null && end.oracle instanceof FineTimeJudge copies ? copies : null);
+  }
+
+  private Verdict judge() {
     MachineWatch machine = new MachineWatch();
     Verdict verdict;
     try {
@@ -113,16 +118,15 @@ final class Execution {
               this::epochNowMillis,
               userCode -> {
                 progress.thread = Thread.currentThread();
-                Scenario scenario = scenarios.apply(userCode);
+                Scenario scenario = setup.input.apply(userCode);
                 beforeStartMillis = EngineProvider.SUBMITTED_AT_EPOCH_MILLIS;
-                try (Engine engine = engines.create(spec, userCode, seed);
+                try (Engine engine = engine(userCode);
                     ScratchFile scratch = new ScratchFile()) {
                   return simulate(
                       scenario,
                       engine,
                       scratch,
-                      () -> sandbox.refusal().isEmpty() && machine.isSound(),
-                      sandbox);
+                      () -> sandbox.refusal().isEmpty() && machine.isSound());
                 }
               });
     } catch (MachineFailure | Progress.Cancelled notTheTrials) {
@@ -135,13 +139,30 @@ final class Execution {
     Optional<Ending> refused =
         sandbox.refusal().map(refusal -> new Ending(Ending.Kind.REFUSED, refusal.reason()));
     // More heap may cure it, even if the pipeline caught the error.
-    return CutShort.unlessRepeatable(
-        machine
-            .exhaustion()
-            .filter(ending -> refused.isEmpty() || ending.kind() == Ending.Kind.EXHAUSTED)
-            .or(() -> refused)
-            .map(this::cutShort)
-            .orElse(verdict));
+    return machine
+        .exhaustion()
+        .filter(ending -> refused.isEmpty() || ending.kind() == Ending.Kind.EXHAUSTED)
+        .or(() -> refused)
+        .map(this::cutShort)
+        .orElse(verdict);
+  }
+
+  private Engine engine(ClassLoader userCode) {
+    Plan plan = setup.plan;
+    boolean byLineage = spec.contract().window().lineage() == Contract.LineageCheck.CHECKED;
+    Instructions told =
+        new Instructions(
+            plan.lessons().retraced(),
+            plan.lessons().addedUp(),
+            hindsight.byValues() && byLineage,
+            plan.has(Plan.Twist.LASTING_STATE),
+            plan.everyRowOf(),
+            plan.copiesBeside() != null,
+            executor.lookBackMillis);
+    return executor
+        .commit
+        .engines()
+        .create(TrustedSinks.doubting(spec, plan.ownSinks()), userCode, seed, told);
   }
 
   /**
@@ -149,40 +170,24 @@ final class Execution {
    * machine would have gone on, only what nothing could have withdrawn does.
    */
   private Verdict cutShort(Ending ending) {
-    return (ending.kind().repeatable()
-            ? Optional.ofNullable(progress.failure)
-            : progress.failureSoFar())
-        .map(failure -> failure.endedBy(ending))
+    return (ending.kind().repeatable() ? Optional.ofNullable(failure) : progress.failureSoFar())
+        .map(first -> first.endedBy(ending))
         .orElse(Verdict.inconclusive(seed, ending));
   }
 
   private Verdict simulate(
-      Scenario scenario,
-      Engine engine,
-      ScratchFile scratch,
-      BooleanSupplier undisturbed,
-      Sandbox sandbox) {
+      Scenario scenario, Engine engine, ScratchFile scratch, BooleanSupplier undisturbed) {
     Findings findings =
         new Findings(
             () -> parts().simulation.nowMillis(),
             first -> {
               // After a refusal or a machine's failure, nothing counts against the pipeline.
-              if (undisturbed.getAsBoolean()
-                  && addedUp.isEmpty()
-                  && Withdrawal.stands(first, engine.lineageGap(false), hindsight)) {
-                progress.failed(
-                    verdict(List.of(first), false, UNFINISHED),
-                    Withdrawal.isCertain(first, engine.mayAddUp()));
+              if (undisturbed.getAsBoolean() && setup.plan.lessons().addedUp().isEmpty()) {
+                noteFirst(first, engine.sightings(false));
               }
             });
-    if (!retraced.isEmpty()) {
-      engine.retrace(retraced);
-    }
-    if (engine instanceof FollowsSums sums) {
-      sums.addUp(addedUp);
-    }
     recording.began(scenario);
-    Judge oracle = judges.of(scenario, findings, scratch, withFirings(engine));
+    Judge oracle = judges.of(scenario, findings, scratch, hindsight.withFirings(engine.firings()));
     oracle.watch(engine.timers());
     recording.judgedBy(oracle);
     OverwrittenRows tables = new OverwrittenRows(spec, scenario, findings, !hindsight.byValues());
@@ -203,13 +208,13 @@ final class Execution {
     Unassumed.reportDraft(spec, simulation.hazards());
     engine.report(simulation.hazards());
     recording.hazards(simulation.hazards());
-    plan = Simulation.plan(spec, seed, engine.dataflow(), scenario.workload());
+    planned = Simulation.plan(spec, seed, engine.dataflow(), scenario.workload());
     Ending ending;
     try {
       ending =
           simulation.run(
               engine,
-              plan,
+              planned,
               restarts -> {
                 sandbox.restarted(restarts);
                 scenario.onRestart().run();
@@ -217,7 +222,7 @@ final class Execution {
               progress.steps);
     } catch (EngineFailure e) {
       oracle.stopped();
-      review(findings, engine.lineageGap(true));
+      review(findings, engine.sightings(true));
       throw e;
     }
     outputs.checkIntact();
@@ -244,11 +249,11 @@ final class Execution {
       findings.add(FindingKind.DEADLOCK, () -> new Evidence(ending.reason()));
     }
     recording.ended(simulation.timeline());
-    LineageGap gap = engine.lineageGap(ranToEnd);
-    List<Finding> standing = review(findings, gap);
-    waiting = ranToEnd ? engine.whyRowsMayWait() : null;
-    if (waiting != null && Withdrawal.onlyMissingRows(findings.list())) {
-      progress.failure = null;
+    List<Finding> standing = review(findings, engine.sightings(ranToEnd));
+    LineageGap gap = sightings.gap();
+    String waiting = sightings.whyRowsMayWait();
+    if (ranToEnd && waiting != null && Withdrawal.onlyMissingRows(found)) {
+      withdrawFailure();
       return verdict(List.of(), false, new Ending(Ending.Kind.UNDECIDED, waiting));
     }
     if (gap != null && standing.size() < findings.list().size()) {
@@ -263,41 +268,34 @@ final class Execution {
         ending.or(Ending.Kind.UNDECIDED, oracle.doubt()));
   }
 
-  private Hindsight withFirings(Engine engine) {
-    boolean checked = spec.contract().window().lineage() == Contract.LineageCheck.CHECKED;
-    return hindsight.byValues() && checked
-        ? hindsight.withFirings(engine.keepFirings())
-        : hindsight;
+  private void noteFirst(Finding first, Sightings soFar) {
+    if (Withdrawal.stands(first, soFar.gap(), hindsight)) {
+      failure = verdict(List.of(first), false, UNFINISHED);
+      show(Optional.of(failure).filter(any -> Withdrawal.isCertain(first, soFar.mayAddUp())));
+    }
   }
 
-  /** Returns the findings that stand, and notes whether a second execution would say more. */
-  private List<Finding> review(Findings findings, @Nullable LineageGap gap) {
-    Engine engine = parts().engine;
-    Set<String> toAddUp = Set.of();
-    Set<String> toRetrace = Set.of();
-    boolean sumsMislead = false;
-    if (addedUp.isEmpty()) {
-      toRetrace = Withdrawal.toRetrace(findings, gap, engine.mayAddUp(), retraced);
-      if (!toRetrace.isEmpty() && retraced.isEmpty() && engine instanceof FollowsSums sums) {
-        toAddUp = sums.mayFlushSums();
-      }
-    } else if (engine instanceof FollowsSums sums) {
-      sumsMislead =
-          !findings.list().isEmpty()
-              && !Withdrawal.standWithSums(findings.list(), gap, sums.sumsSeen());
+  private void withdrawFailure() {
+    failure = null;
+    show(Optional.empty());
+  }
+
+  private void show(Optional<Verdict> certainFailure) {
+    if (!setup.plan.has(Plan.Twist.ASIDE)) {
+      progress.show(certainFailure);
     }
-    wishes =
-        new Wishes(
-            toAddUp,
-            toRetrace,
-            sumsMislead,
-            sumsMislead ? null : Withdrawal.forSecondExecution(findings, gap));
-    if (findings.list().stream()
-        .limit(1)
-        .noneMatch(first -> Withdrawal.stands(first, gap, hindsight))) {
-      progress.failure = null;
+  }
+
+  /** Notes all that was found, and returns what stands. */
+  private List<Finding> review(Findings findings, Sightings atTheEnd) {
+    sightings = atTheEnd;
+    found = findings.list();
+    mayBeMisnamed = findings.mayBeMisnamed();
+    Predicate<Finding> stands = finding -> Withdrawal.stands(finding, atTheEnd.gap(), hindsight);
+    if (found.stream().limit(1).noneMatch(stands)) {
+      withdrawFailure();
     }
-    return findings.list().stream().filter(any -> Withdrawal.stands(any, gap, hindsight)).toList();
+    return found.stream().filter(stands).toList();
   }
 
   private Verdict verdict(List<Finding> findings, boolean ranToEnd, Ending judged) {
@@ -311,33 +309,10 @@ final class Execution {
             now.scenario.formulas(),
             now.trace,
             now.outputs,
-            plan,
+            planned,
             hindsight.byValues(),
             standstills)
         .verdict(findings, ranToEnd, judged);
-  }
-
-  Wishes wishes() {
-    return wishes;
-  }
-
-  /** Whether both simulations came to an ending of their own, undisturbed, by different traces. */
-  boolean divergesFrom(Execution other) {
-    return wholeTrace != null && other.wholeTrace != null && !wholeTrace.equals(other.wholeTrace);
-  }
-
-  /** As the engine has said at the end, or null. */
-  @Nullable String whyRowsMayWait() {
-    return waiting;
-  }
-
-  List<Fault> plan() {
-    return plan;
-  }
-
-  /** The faults, exceptions and restores so far. */
-  List<Happening> faults() {
-    return parts == null ? List.of() : Answers.faultsIn(parts.simulation.timeline());
   }
 
   private long epochNowMillis() {

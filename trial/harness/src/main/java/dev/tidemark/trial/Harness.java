@@ -3,20 +3,14 @@ package dev.tidemark.trial;
 import dev.tidemark.determinism.Refusal;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.Surroundings;
-import dev.tidemark.oracle.Oracle;
-import dev.tidemark.oracle.RouteListener;
-import dev.tidemark.oracle.graph.GraphJudge;
-import dev.tidemark.oracle.model.Spill;
-import dev.tidemark.oracle.rows.RowTexts;
-import dev.tidemark.oracle.sequential.ModelJudge;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.Throwables;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.JobSketch;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
@@ -25,7 +19,6 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.StampFiles;
 import dev.tidemark.verdict.Verdict;
-import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
 import java.io.IOException;
@@ -37,7 +30,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** One commit, loaded and ready for trials. A JVM runs one trial at a time. */
@@ -45,24 +37,13 @@ public final class Harness implements AutoCloseable {
   /** Raise the number after the plus whenever a seed's trace or verdict changes. */
   private static final String VERSION = "0.7.0+45";
 
-  private final MemoryBudgets budgets = MemoryBudgets.OF_THIS_JVM;
-  private final Spec spec;
-  private final Scenarios scenarios;
-  private final Queries queries;
-  private final FineTimes fineTimes;
-  private final EngineProvider engines;
-  private final Sandbox sandbox;
+  private final Commit commit;
   private final List<String> description;
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
 
   private Harness(Spec spec, EngineProvider engines, Sandbox sandbox, List<String> description) {
-    this.queries = new Queries(spec.contract());
-    this.spec = queries.settle(spec);
-    this.scenarios = Scenarios.of(this.spec, queries.copied());
-    this.fineTimes = new FineTimes(this.spec, scenarios, queries, sandbox);
-    this.engines = engines;
-    this.sandbox = sandbox;
+    commit = Commit.of(spec, engines, sandbox);
     this.description = description;
   }
 
@@ -92,7 +73,7 @@ public final class Harness implements AutoCloseable {
       List<String> description = new ArrayList<>();
       Harness harness = new Harness(spec, engines, sandbox, description);
       description.addAll(harness.check());
-      description.addAll(ContractTerms.describe(harness.spec.contract()));
+      description.addAll(ContractTerms.describe(harness.spec().contract()));
       description.add(sandbox.describe());
       return harness;
     } catch (RuntimeException | Error e) {
@@ -152,15 +133,18 @@ public final class Harness implements AutoCloseable {
   }
 
   private List<String> check() {
+    Spec spec = commit.spec();
+    Sandbox sandbox = commit.sandbox();
+    EngineProvider engines = commit.engines();
     sandbox.use(Machines.plain(spec));
     return sandbox.runTrial(
         0,
         () -> EngineProvider.SUBMITTED_AT_EPOCH_MILLIS,
         userCode -> {
           // The ids in workload.only are another seed's, and this one need not have them.
-          scenarios.only(List.of()).create(0, userCode);
-          scenarios.requireRepeatableEvents(userCode);
-          try (Engine engine = engines.create(spec, userCode, 0)) {
+          commit.scenarios().only(List.of()).create(0, userCode);
+          commit.scenarios().requireRepeatableEvents(userCode);
+          try (Engine engine = engines.create(spec, userCode, 0, Instructions.NONE)) {
             lookBacks = LookBacks.of(engine.startingTimes());
           }
           // A main method need not be fit to run twice in one process.
@@ -179,12 +163,12 @@ public final class Harness implements AutoCloseable {
   }
 
   public Spec spec() {
-    return spec;
+    return commit.spec();
   }
 
   /** The same code under another spec, as when a failing trial is cut down. Close only one. */
   public Harness withSpec(Spec other) {
-    Harness harness = new Harness(other, engines, sandbox, description);
+    Harness harness = new Harness(other, commit.engines(), commit.sandbox(), description);
     harness.trusted = trusted;
     harness.lookBacks = lookBacks;
     return harness;
@@ -201,109 +185,48 @@ public final class Harness implements AutoCloseable {
 
   /** Runs one trial, and shows all of it to a recording. */
   public Verdict run(long seed, Progress progress, Recording recording) {
-    LongerSpans.Trials trials =
-        (used, hosts, shown) ->
-            (used.equals(spec) ? this : withSpec(used))
-                .runOverItsSpan(seed, progress, hosts, shown);
-    return new LongerSpans(
-            spec, seed, lookBacks.tell(engines, spec, seed, sandbox, progress), progress, trials)
-        .run(recording);
-  }
-
-  private Verdict runOverItsSpan(
-      long seed, Progress progress, EngineProvider told, Recording recording) {
-    sandbox.takeOpenedResources();
-    Verdict verdict;
-    try {
-      verdict =
-          trusted.run(
-              told,
-              recording,
-              hosts -> unlessEventsVary(run(seed, progress, recording, hosts), progress));
-    } catch (CutShort byTheMachine) {
-      verdict = byTheMachine.verdict(seed);
-    }
-    List<String> stamps = StampFiles.cells(sandbox.takeOpenedResources());
-    return stamps.isEmpty()
-        ? verdict
-        : verdict.withCoverage(
-            Stream.concat(verdict.coverage().stream(), stamps.stream())
-                .distinct()
-                .sorted()
-                .toList());
+    Executor executor =
+        new Executor(commit, seed, progress, lookBacks.millis(commit, seed, progress));
+    Decision.Terms terms =
+        new Decision.Terms(
+            spec(),
+            seed,
+            trusted,
+            commit.fineTimes().any(),
+            plan -> executor.oneOfEachKind(plan).isPresent());
+    commit.sandbox().takeOpenedResources();
+    Verdict verdict = unlessEventsVary(Trial.run(terms, executor, recording), progress);
+    List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());
+    return stamps.isEmpty() ? verdict : verdict.withCells(stamps);
   }
 
   /** The job is not to blame if the oracle was shown other events than it was. */
-  private Verdict unlessEventsVary(Verdict verdict, Progress progress) {
+  private Verdict unlessEventsVary(Step.End end, Progress progress) {
+    Verdict verdict = end.verdict();
     if (verdict.outcome() != Outcome.FAIL
         || !verdict.ending().ranToEnd()
-        || !scenarios.hasOwnEvents()
-        || spec.workload().cutDown()) {
+        || !commit.scenarios().hasOwnEvents()
+        || spec().workload().cutDown()) {
       return verdict;
     }
+    Scenarios events = commit.scenariosOf(end.source());
     String why =
-        sandbox.runTrial(
-            verdict.seed(),
-            progress.steps::incrementAndGet,
-            userCode ->
-                scenarios.whyEventsVary(
-                    verdict.seed(), userCode, Integer.MAX_VALUE, progress.steps::incrementAndGet));
-    if (why == null) {
-      return verdict;
-    }
-    progress.failure = null;
-    return Verdict.inconclusive(verdict.seed(), new Ending(Ending.Kind.UNDECIDED, why));
-  }
-
-  private Verdict run(long seed, Progress progress, Recording recording, EngineProvider hosts) {
-    Verdict verdict =
-        new SharedKeys(spec, seed, scenarios, sandbox, progress)
-            .run(
-                hosts,
-                recording,
-                (used, input, engine, shown) -> run(used, seed, progress, input, engine, shown));
-    return progress.aside(() -> fineTimes.after(verdict, hosts, progress));
-  }
-
-  private Verdict run(
-      Spec spec,
-      long seed,
-      Progress progress,
-      Function<ClassLoader, Scenario> scenario,
-      EngineProvider hosts,
-      Recording recording) {
-    sandbox.use(Machines.of(spec, seed));
-    if (spec.contract().basis() == Contract.Basis.FAULT_FREE) {
-      return new FaultFreeComparison(spec, seed, progress, sandbox, scenario, hosts, queries)
-          .run(recording);
-    }
-    Trial.Judges oracle =
-        (made, findings, scratch, hindsight) -> {
-          RouteListener routes =
-              hindsight.secondExecution() ? RouteListener.NOBODY : recording.routes();
-          Spill spill = budgets.forOracle(scratch);
-          if (spec.contract().basis() == Contract.Basis.STAGES) {
-            return new GraphJudge(spec, made, findings, spill, routes, hindsight);
-          }
-          return spec.contract().basis() == Contract.Basis.MODEL
-              ? new ModelJudge(
-                  spec,
-                  made,
-                  findings,
-                  new RowTexts(scratch.another()),
-                  spill,
-                  routes,
-                  progress.steps::incrementAndGet,
-                  hindsight)
-              : new Oracle(spec, made, findings, spill, routes, hindsight);
-        };
-    return CutShort.unlessRepeatable(
-        new Trial(spec, seed, progress, recording, oracle).run(sandbox, scenario, hosts));
+        commit
+            .sandbox()
+            .runTrial(
+                verdict.seed(),
+                progress.steps::incrementAndGet,
+                userCode ->
+                    events.whyEventsVary(
+                        verdict.seed(), userCode, Integer.MAX_VALUE, progress::step));
+    return why == null
+        ? verdict
+        : Verdict.inconclusive(verdict.seed(), new Ending(Ending.Kind.UNDECIDED, why));
   }
 
   /** Runs one trial, and writes its verdict, trace, inputs and outputs into a folder. */
   public Verdict record(long seed, Path folder, Progress progress) {
-    try (FolderRecording recording = new FolderRecording(spec, folder)) {
+    try (FolderRecording recording = new FolderRecording(spec(), folder)) {
       Verdict verdict = run(seed, progress, recording);
       recording.writeVerdict(verdict);
       return verdict;
@@ -329,16 +252,21 @@ public final class Harness implements AutoCloseable {
 
   /** The faults that a seed plans. Pinned in a spec whose search is off, they strike the same. */
   public List<Fault> plan(long seed) {
-    sandbox.use(Machines.of(spec, seed));
-    return sandbox.runTrial(
-        seed,
-        () -> EngineProvider.SUBMITTED_AT_EPOCH_MILLIS,
-        userCode -> {
-          Workload workload = scenarios.create(seed, userCode).workload();
-          try (Engine engine = trusted.first(engines).create(spec, userCode, seed)) {
-            return Simulation.plan(spec, seed, engine.dataflow(), workload);
-          }
-        });
+    Spec spec = commit.spec();
+    Spec built = TrustedSinks.doubting(spec, trusted.runnable());
+    commit.sandbox().use(Machines.of(spec, seed));
+    return commit
+        .sandbox()
+        .runTrial(
+            seed,
+            () -> EngineProvider.SUBMITTED_AT_EPOCH_MILLIS,
+            userCode -> {
+              Workload workload = commit.scenarios().create(seed, userCode).workload();
+              try (Engine engine =
+                  commit.engines().create(built, userCode, seed, Instructions.NONE)) {
+                return Simulation.plan(spec, seed, engine.dataflow(), workload);
+              }
+            });
   }
 
   /** Which parts are real, which are replaced, and what the pipeline is held to. */
@@ -348,6 +276,6 @@ public final class Harness implements AutoCloseable {
 
   @Override
   public void close() {
-    sandbox.close();
+    commit.sandbox().close();
   }
 }

@@ -1,24 +1,29 @@
 package dev.tidemark.trial;
 
-import dev.tidemark.sim.spi.Engine;
-import dev.tidemark.sim.spi.EngineProvider;
+import static dev.tidemark.trial.Plan.Twist.ASIDE;
+import static dev.tidemark.trial.Plan.Twist.CLOCK_SET_BACK;
+import static dev.tidemark.trial.Plan.Twist.CLOSE_CHECKPOINTS;
+import static dev.tidemark.trial.Plan.Twist.LASTING_STATE;
+import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
+import static dev.tidemark.trial.Plan.Twist.SHORT_WAITS;
+
 import dev.tidemark.sim.spi.TimersLeft;
-import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.spec.text.Quantities;
+import dev.tidemark.trial.Step.End;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.SpanCells;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tests the timers that a trial was too short for. One that fires only as the input ends leaves a
@@ -27,14 +32,11 @@ import java.util.TreeSet;
  *
  * <p>If that execution does not pass, it takes the first's place. Otherwise the first stands, and
  * gains what the other has put to the test.
+ *
+ * @param overOneSpan the rest of a {@link Decision}
  */
-final class LongerSpans {
-  /** Runs and judges the seed. */
-  interface Trials {
-    Verdict run(Spec spec, EngineProvider hosts, Recording shown);
-  }
-
-  private static final int MOST_EXECUTIONS = 3;
+record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) {
+  private static final int MOST_SPANS = 3;
 
   /** A timer that waits for a quiet key needs sparser events, however short it is. */
   private static final int LEAST_STEP = 8;
@@ -53,59 +55,46 @@ final class LongerSpans {
 
   private static final long REPEATS_PER_EVENT = 25;
 
-  private static final String EXPIRY = "hazard " + Assumption.HARMLESS_EXPIRY;
-
-  private final Spec spec;
-  private final long seed;
-  private final EngineProvider engines;
-  private final Progress progress;
-  private final Trials trials;
-
-  /** Of the seed's last execution. */
-  private Optional<TimersLeft> left = Optional.empty();
-
-  LongerSpans(Spec spec, long seed, EngineProvider engines, Progress progress, Trials trials) {
-    this.spec = spec;
-    this.seed = seed;
-    this.engines = new Listening(engines);
-    this.progress = progress;
-    this.trials = trials;
-  }
-
-  Verdict run(Recording recording) {
-    Verdict first = trials.run(spec, engines, recording);
-    if (first.outcome() != Outcome.PASS || spec.workload().cutDown() || left.isEmpty()) {
+  End judge() {
+    End first = overOneSpan.apply(Plan.FIRST);
+    TimersLeft left = leftBy(first);
+    if (first.verdict().outcome() != Outcome.PASS || spec.workload().cutDown() || left == null) {
       return first;
     }
-    boolean daily = left.get().rowsAwaitATimeOfDay();
-    Set<String> cells = new TreeSet<>(first.coverage());
+    boolean daily = left.rowsAwaitATimeOfDay();
+    List<Target> targets = new ArrayList<>(first.verdict().targets());
     long passed = 1;
-    for (int count = 0; count < MOST_EXECUTIONS && left.isPresent(); count++) {
-      long factor = factorAfter(passed, left.get());
+    for (int count = 0; count < MOST_SPANS && left != null; count++) {
+      long factor = factorAfter(passed, left);
       if (factor == passed) {
         break;
       }
-      Verdict longer = execute(factor, recording);
-      if (longer.outcome() != Outcome.PASS) {
-        return marked(unlessStarved(longer, factor), factor);
+      End longer = over(factor);
+      if (longer.verdict().outcome() != Outcome.PASS) {
+        return longer.with(unlessStarved(longer.verdict(), factor));
       }
       passed = factor;
-      longer.coverage().stream().filter(cell -> counts(cell, daily)).forEach(cells::add);
+      left = leftBy(longer);
+      longer.verdict().targets().stream().filter(each -> counts(each, daily)).forEach(targets::add);
     }
-    if (passed > 1) {
-      cells.add(SpanCells.cell(passed));
-    }
-    return first.withCoverage(cells.stream().filter(cell -> !Scope.isMetIn(cells, cell)).toList());
+    Verdict gained = first.verdict().withTargets(Target.together(targets));
+    return first.with(passed == 1 ? gained : gained.withCells(List.of(SpanCells.cell(passed))));
+  }
+
+  private @Nullable TimersLeft leftBy(End end) {
+    return history.of(end.source()).sightings().timersLeft();
   }
 
   /**
    * Rows that wait longer than the spec's span may do so by mistake, as with a time in the wrong
    * unit. But some trial of any span could have crossed a time of day.
    */
-  private static boolean counts(String cell, boolean daily) {
-    return Scope.meets(cell, EXPIRY)
-        || Scope.misses(cell, EXPIRY)
-        || (daily && Scope.meets(cell, Scope.OUTPUT));
+  private static boolean counts(Target target, boolean daily) {
+    return switch (target.subject().kind()) {
+      case EXPIRY -> true;
+      case OUTPUT -> daily && target.met();
+      default -> false;
+    };
   }
 
   /** A power of two, or the last factor if no span that holds the timers can be afforded. */
@@ -139,11 +128,9 @@ final class LongerSpans {
   }
 
   private Verdict unlessStarved(Verdict verdict, long factor) {
-    if (!verdict.ending().ranToEnd() || !makesEventsLate(factor)) {
-      return verdict;
-    }
-    progress.failure = null;
-    return Verdict.inconclusive(seed, new Ending(Ending.Kind.UNDECIDED, STARVED));
+    return verdict.ending().ranToEnd() && makesEventsLate(factor)
+        ? Verdict.inconclusive(verdict.seed(), new Ending(Ending.Kind.UNDECIDED, STARVED))
+        : verdict;
   }
 
   /**
@@ -151,111 +138,59 @@ final class LongerSpans {
    * to live that runs out because of that, nor for the age of the events that a restore replays or
    * that wait at a producer.
    */
-  private Verdict execute(long factor, Recording recording) {
-    Spec longer = Stretching.of(spec, factor);
-    EngineProvider hosts = new PreparedEngines(engines, Engine::keepStateForEver);
-    Attempt attempt = attempt(longer, factor, hosts);
-    boolean shortWaits = needsItsClock(attempt, hosts);
-    if (shortWaits) {
-      attempt = attempt(Stretching.withShortWaits(longer, factor), factor, hosts);
+  private End over(long factor) {
+    Plan longer = Plan.FIRST.overSpanTimes(factor);
+    Plan plan = fairToRestores(longer);
+    if (needsItsClock(plan)) {
+      plan = fairToRestores(longer.with(SHORT_WAITS));
     }
-    Spec used = attempt.used();
-    Verdict verdict = attempt.verdict();
-    if (verdict.outcome() == Outcome.FAIL) {
-      // A replay and a case have no such switch.
-      hosts = engines;
-      verdict = trials.run(used, hosts, Recording.NOTHING);
-    }
-    if (isAgainstTheJob(verdict) && recording != Recording.NOTHING) {
-      progress.failure = null;
-      recording.forget();
-      verdict = trials.run(used, hosts, recording);
-    }
-    return shortWaits ? withCell(verdict, SpanCells.SHORT_WAITS) : verdict;
+    End control = control(plan);
+    // A case cannot make state last, so a failure must show without that too.
+    return control.verdict().outcome() == Outcome.FAIL ? overOneSpan.apply(plan) : control;
   }
 
-  private Attempt attempt(Spec longer, long factor, EngineProvider hosts) {
-    Attempt attempt = new Attempt(longer, aside(longer, hosts));
-    if (!needsItsFaults(attempt.verdict(), longer, hosts)) {
-      return attempt;
-    }
-    Spec close = Stretching.withCloseCheckpoints(longer, factor);
-    Verdict other = aside(close, hosts);
-    return other.outcome() == Outcome.FAIL ? attempt : new Attempt(close, other);
+  private Plan fairToRestores(Plan plan) {
+    Verdict verdict = control(plan).verdict();
+    Plan close = plan.with(CLOSE_CHECKPOINTS);
+    return verdict.outcome() != Outcome.PASS
+            && !verdict.faults().isEmpty()
+            && control(plan.with(NO_FAULTS)).verdict().outcome() == Outcome.PASS
+            && control(close).verdict().outcome() != Outcome.FAIL
+        ? close
+        : plan;
   }
 
   /** Some mistakes show only in long batches, so short waits must not excuse just any job. */
-  private boolean needsItsClock(Attempt attempt, EngineProvider hosts) {
-    Verdict verdict = attempt.verdict();
-    if (!isAgainstTheJob(verdict)) {
+  private boolean needsItsClock(Plan plan) {
+    Verdict verdict = control(plan).verdict();
+    if (verdict.outcome() == Outcome.PASS) {
       return false;
     }
-    Verdict other = aside(Stretching.withClockSetBack(attempt.used()), hosts);
+    Verdict other = control(plan.with(CLOCK_SET_BACK)).verdict();
     return !other.findings().equals(verdict.findings())
         || !Objects.equals(other.reason(), verdict.reason());
   }
 
-  private boolean needsItsFaults(Verdict verdict, Spec used, EngineProvider hosts) {
-    Spec calm = used.withFaults(used.faults().only(List.of(), used.faults().exclude()));
-    return isAgainstTheJob(verdict)
-        && !verdict.faults().isEmpty()
-        && aside(calm, hosts).outcome() == Outcome.PASS;
+  private End control(Plan plan) {
+    return overOneSpan.apply(plan.with(ASIDE, LASTING_STATE));
   }
 
-  private static boolean isAgainstTheJob(Verdict verdict) {
-    return verdict.outcome() != Outcome.PASS && verdict.ending().repeatable();
-  }
-
-  private Verdict aside(Spec used, EngineProvider hosts) {
-    return progress.aside(() -> trials.run(used, hosts, Recording.NOTHING));
-  }
-
-  private Verdict marked(Verdict verdict, long factor) {
-    if (verdict.findings().isEmpty() && !verdict.ending().repeatable()) {
+  /** The verdict, with the span that it was reached over if that is not the spec's. */
+  Verdict marked(End end) {
+    Verdict verdict = end.verdict();
+    long factor = end.source().spanFactor();
+    if (factor == 1 || (verdict.findings().isEmpty() && !verdict.ending().repeatable())) {
       return verdict;
     }
     WorkloadSpec longer = Stretching.of(spec, factor).workload();
-    String how =
-        "The trial was executed again with workload.span=%s and workload.events=%d, for its timers to fire with records still to come."
-            .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events());
-    return withCell(verdict, SpanCells.cell(factor)).withSentence(how);
-  }
-
-  private static Verdict withCell(Verdict verdict, String cell) {
-    Set<String> cells = new TreeSet<>(verdict.coverage());
-    if (!cells.isEmpty()) {
-      cells.add(cell);
-    }
-    return verdict.withCoverage(cells.stream().toList());
-  }
-
-  private record Attempt(Spec used, Verdict verdict) {}
-
-  /** A comparison also executes the job at other paces, whose timers do not count. */
-  private final class Listening implements EngineProvider {
-    private final EngineProvider hosts;
-
-    Listening(EngineProvider hosts) {
-      this.hosts = hosts;
-    }
-
-    @Override
-    public ClassLoader platform() {
-      return hosts.platform();
-    }
-
-    @Override
-    public Engine create(Spec used, ClassLoader userCode, long pace) {
-      Engine engine = hosts.create(used, userCode, pace);
-      if (pace == seed) {
-        engine.onTimersLeft(timers -> left = timers);
-      }
-      return engine;
-    }
-
-    @Override
-    public boolean hostsAlike(long one, long other) {
-      return hosts.hostsAlike(one, other);
-    }
+    Verdict told =
+        verdict.withSentence(
+            "The trial was executed again with workload.span=%s and workload.events=%d, for its timers to fire with records still to come."
+                .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
+    List<String> cells =
+        end.source().has(SHORT_WAITS)
+            ? List.of(SpanCells.cell(factor), SpanCells.SHORT_WAITS)
+            : List.of(SpanCells.cell(factor));
+    return told.coverage().isEmpty() ? told : told.withCells(cells);
   }
 }

@@ -5,9 +5,8 @@ import static dev.tidemark.sim.spi.EngineProvider.SUBMITTED_AT_EPOCH_MILLIS;
 import static dev.tidemark.sim.spi.EngineProvider.SUBMITTED_LATE_AT_EPOCH_MILLIS;
 
 import dev.tidemark.determinism.MachineSetup;
-import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.sim.spi.Engine;
-import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.StartingTime;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
@@ -48,22 +47,20 @@ final class LookBacks {
         .findFirst();
   }
 
-  /** The engines for one seed. It leaves the sandbox on another machine. */
-  EngineProvider tell(
-      EngineProvider engines, Spec spec, long seed, Sandbox sandbox, Progress progress) {
+  /** For one seed, by topic. It leaves the sandbox on another machine. */
+  Map<String, Long> millis(Commit commit, long seed, Progress progress) {
     if (!anyByTheClock) {
-      return engines;
+      return Map.of();
     }
+    Spec spec = commit.spec();
     MachineSetup own = Machines.of(spec, seed);
     MachineSetup plain = Machines.plain(spec);
-    Map<String, Long> millisByTopic =
-        byMachine.computeIfAbsent(
-            new MachineSetup(own.zone(), own.locale(), plain.charset(), plain.properties(), false),
-            machine -> {
-              sandbox.use(machine);
-              return new Search(engines, spec, sandbox, progress).all();
-            });
-    return new PreparedEngines(engines, engine -> engine.startsLookBack(millisByTopic));
+    return byMachine.computeIfAbsent(
+        new MachineSetup(own.zone(), own.locale(), plain.charset(), plain.properties(), false),
+        machine -> {
+          commit.sandbox().use(machine);
+          return new Search(commit, progress).all();
+        });
   }
 
   /** The least of at most so many milliseconds that a clock can be past the time, and still ask. */
@@ -84,7 +81,7 @@ final class LookBacks {
     return mostMillis - asks;
   }
 
-  private record Search(EngineProvider engines, Spec spec, Sandbox sandbox, Progress progress) {
+  private record Search(Commit commit, Progress progress) {
     Map<String, Long> all() {
       Map<String, Long> millisByTopic = new HashMap<>();
       for (StartingTime time : whenEarlierBy(0)) {
@@ -100,16 +97,19 @@ final class LookBacks {
     }
 
     private List<StartingTime> whenEarlierBy(long millis) {
-      progress.steps.incrementAndGet();
+      progress.step();
       try {
-        return sandbox.runTrial(
-            0,
-            () -> SUBMITTED_AT_EPOCH_MILLIS - millis,
-            userCode -> {
-              try (Engine engine = engines.create(spec, userCode, 0)) {
-                return engine.startingTimes();
-              }
-            });
+        return commit
+            .sandbox()
+            .runTrial(
+                0,
+                () -> SUBMITTED_AT_EPOCH_MILLIS - millis,
+                userCode -> {
+                  try (Engine engine =
+                      commit.engines().create(commit.spec(), userCode, 0, Instructions.NONE)) {
+                    return engine.startingTimes();
+                  }
+                });
       } catch (BadInputException notAtThatTime) {
         return List.of();
       }

@@ -3,24 +3,22 @@ package dev.tidemark.trial;
 import dev.tidemark.verdict.Verdict;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running trial as a supervisor on another thread sees it. Nothing here affects its verdict. */
 public final class Progress {
   final AtomicLong steps = new AtomicLong();
-
-  /** The first finding of the latest execution, which a later one may yet explain. */
-  volatile @Nullable Verdict failure;
-
-  private volatile @Nullable Verdict certainFailure;
-  private volatile boolean aside;
   volatile @Nullable Thread thread;
+  private volatile Optional<Verdict> certainFailure = Optional.empty();
   private volatile boolean cancelled;
 
   /** Rises for as long as the trial is alive. */
   public long steps() {
     return steps.get();
+  }
+
+  void step() {
+    steps.incrementAndGet();
   }
 
   /**
@@ -29,28 +27,11 @@ public final class Progress {
    * whenever the trial is stopped.
    */
   public Optional<Verdict> failureSoFar() {
-    return Optional.ofNullable(failure).filter(latest -> latest.equals(certainFailure));
+    return certainFailure;
   }
 
-  void failed(Verdict first, boolean certain) {
-    certainFailure = certain && !aside ? first : null;
-    failure = first;
-  }
-
-  /** Runs an execution that is not the seed's own, so that its findings are not yet the trial's. */
-  <T> T aside(Supplier<T> execution) {
-    Verdict before = failure;
-    boolean wasAside = aside;
-    failure = null;
-    aside = true;
-    try {
-      return execution.get();
-    } catch (CutShort byTheMachine) {
-      throw byTheMachine.withoutFindings();
-    } finally {
-      aside = wasAside;
-      failure = before;
-    }
+  void show(Optional<Verdict> failure) {
+    certainFailure = failure;
   }
 
   /** The thread that the trial runs on, once it has begun. */

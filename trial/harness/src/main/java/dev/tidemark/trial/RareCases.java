@@ -5,7 +5,6 @@ import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
-import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -16,18 +15,19 @@ import java.util.List;
  */
 final class RareCases {
   private final Spec spec;
-  private final List<String> cells = new ArrayList<>();
+  private final List<Target> targets = new ArrayList<>();
 
   RareCases(Spec spec) {
     this.spec = spec;
   }
 
-  List<String> cells() {
-    return cells;
+  /** A case has few events on purpose. */
+  List<Target> targets() {
+    return spec.workload().cutDown() ? List.of() : targets;
   }
 
-  void add(List<Target> targets) {
-    targets.forEach(target -> note(target.what(), target.why(), target.met()));
+  void add(List<Target> more) {
+    targets.addAll(more);
   }
 
   void hazards(Hazards hazards) {
@@ -77,11 +77,7 @@ final class RareCases {
                     moved));
   }
 
-  /** A case has few events on purpose. */
   private void note(String what, String why, boolean met) {
-    Scope.Gap gap = new Scope.Gap(what, why, true);
-    if (!spec.workload().cutDown()) {
-      cells.add(met ? gap.metCell() : gap.missedCell());
-    }
+    targets.add(new Target(what, why, met));
   }
 }

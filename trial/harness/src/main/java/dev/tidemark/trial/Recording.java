@@ -33,7 +33,7 @@ public interface Recording {
    */
   default void began(Scenario scenario) {}
 
-  /** The trial is about to begin again with better lineage, and what was shown so far is void. */
+  /** The verdict tells of another execution, which is about to be shown in place of the first. */
   default void forget() {}
 
   /** For a benchmark to weigh. */

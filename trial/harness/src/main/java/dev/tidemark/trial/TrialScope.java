@@ -26,6 +26,7 @@ import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Assumed;
 import dev.tidemark.verdict.Scope.Gap;
+import dev.tidemark.verdict.Subject;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -199,7 +200,7 @@ final class TrialScope {
                 "other fields of " + name,
                 "it names none, so only what stages compute is compared");
           } else if (formula.equals(Cell.IGNORED)) {
-            add(Scope.field(field, name), "the contract ignores it");
+            add(Subject.field(field, name), "the contract ignores it");
           }
         });
   }
@@ -259,7 +260,10 @@ final class TrialScope {
         anyResult |= holds == Holds.RESULTS;
       } else if (holds != Holds.UNCHECKED) {
         String cure = holds == Holds.RESULTS ? " (if none is due, say holds: unchecked)" : "";
-        add(Scope.OUTPUT + name, Scope.NO_ROW + cure, expectsRows(name, holds));
+        add(
+            new Subject(Subject.Kind.EMPTY_OUTPUT, name),
+            Scope.NO_ROW + cure,
+            expectsRows(name, holds));
       }
     }
     if (!anyResult) {
@@ -313,7 +317,7 @@ final class TrialScope {
       Fault pin = faults.pinned().get(place);
       String why =
           "%s at %s never struck a task of role %s".formatted(pin.kind(), pin.point(), pin.role());
-      add(Scope.PINNED + place, why, true);
+      add(new Subject(Subject.Kind.PINNED, String.valueOf(place)), why, true);
     }
   }
 

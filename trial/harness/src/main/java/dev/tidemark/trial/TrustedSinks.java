@@ -2,18 +2,14 @@ package dev.tidemark.trial;
 
 import static dev.tidemark.spec.Assumption.SINK_GUARANTEE;
 
-import dev.tidemark.sim.spi.Engine;
-import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
-import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Verdict;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Keeps {@code assume.sink-guarantee} from hiding a finding. The assumption lets a stand-in take a
@@ -55,51 +51,21 @@ record TrustedSinks(List<String> runnable) {
         .toList();
   }
 
-  /** Tries all the sinks that can run, then each alone, and last none. */
-  Verdict run(
-      EngineProvider engines, Recording recording, Function<EngineProvider, Verdict> trial) {
-    List<List<String>> choices = new ArrayList<>(List.of(runnable));
-    runnable.forEach(output -> choices.add(List.of(output)));
-    for (List<String> outputs :
-        choices.stream().filter(each -> !each.isEmpty()).distinct().toList()) {
-      Verdict verdict = trial.apply(new Doubting(engines, outputs));
-      if (verdict.outcome() != Outcome.INCONCLUSIVE) {
-        return verdict;
-      }
-      recording.forget();
-    }
-    return trial.apply(engines);
+  /** What to try before the stand-ins: all the sinks that can run, and then each alone. */
+  List<List<String>> choices() {
+    return Stream.concat(Stream.of(runnable), runnable.stream().map(List::of))
+        .filter(outputs -> !outputs.isEmpty())
+        .distinct()
+        .toList();
   }
 
-  /** The engines of a trial's first try. */
-  EngineProvider first(EngineProvider engines) {
-    return runnable.isEmpty() ? engines : new Doubting(engines, runnable);
-  }
-
-  private static Spec doubting(Spec spec, List<String> outputs) {
+  /** The spec by which a job is built to run these outputs' sinks. */
+  static Spec doubting(Spec spec, List<String> outputs) {
     Map<String, List<String>> taken = new HashMap<>(spec.assume().taken());
     taken.computeIfPresent(
         SINK_GUARANTEE.toString(),
         (key, trusted) -> trusted.stream().filter(output -> !outputs.contains(output)).toList());
     return spec.withAssume(
         new Assume(spec.assume().longestOutageMillis(), taken, spec.assume().drafted()));
-  }
-
-  /** Builds the job as if the spec did not trust these outputs' sinks. */
-  private record Doubting(EngineProvider engines, List<String> outputs) implements EngineProvider {
-    @Override
-    public ClassLoader platform() {
-      return engines.platform();
-    }
-
-    @Override
-    public Engine create(Spec spec, ClassLoader userCode, long seed) {
-      return engines.create(doubting(spec, outputs), userCode, seed);
-    }
-
-    @Override
-    public boolean hostsAlike(long seed, long other) {
-      return engines.hostsAlike(seed, other);
-    }
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.oracle.checks.Hindsight;
-import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.spi.SumsSeen;
 import dev.tidemark.verdict.Finding;
@@ -53,23 +52,24 @@ final class Withdrawal {
   }
 
   /** What a second execution must know, or null if it could add nothing to the first's findings. */
-  static @Nullable Hindsight forSecondExecution(Findings findings, @Nullable LineageGap gap) {
+  static @Nullable Hindsight forSecondExecution(Observations seen) {
+    LineageGap gap = seen.sightings().gap();
     if (gap == null) {
-      return findings.mayBeMisnamed() ? new Hindsight(true, false, false, null) : null;
+      return seen.mayBeMisnamed() ? new Hindsight(true, false, false, null) : null;
     }
-    return gap.atArrivals() || (findings.list().isEmpty() && !findings.mayBeMisnamed())
+    return gap.atArrivals() || (seen.found().isEmpty() && !seen.mayBeMisnamed())
         ? null
         : new Hindsight(true, true, gap.rowsHeld(), null);
   }
 
-  /** The operators to follow by values in a new trial. Empty if it could add nothing. */
-  static Set<String> toRetrace(
-      Findings findings, @Nullable LineageGap gap, Set<String> mayAddUp, Set<String> retraced) {
+  /** The operators to follow by values in a new execution. Empty if it could add nothing. */
+  static Set<String> toRetrace(Observations seen, Set<String> retraced) {
+    LineageGap gap = seen.sightings().gap();
     Set<String> doubted =
         gap != null
             ? gap.beforeStage()
-            : rowsMayHoldLostEvents(findings.list()) ? mayAddUp : Set.of();
-    if (findings.list().isEmpty() || retraced.containsAll(doubted)) {
+            : rowsMayHoldLostEvents(seen.found()) ? seen.sightings().mayAddUp() : Set.of();
+    if (seen.found().isEmpty() || retraced.containsAll(doubted)) {
       return Set.of();
     }
     Set<String> all = new HashSet<>(retraced);
@@ -89,12 +89,16 @@ final class Withdrawal {
    * record that seems left out of a wrong total may have been added out of sight, and the contract
    * has no rule for watermarks that are made of sums.
    */
-  static boolean standWithSums(List<Finding> findings, @Nullable LineageGap gap, SumsSeen sums) {
-    return (gap == null || !gap.atArrivals())
-        && sums.reachedWindow()
-        && !(sums.laterAssigner() && any(findings, FindingKind.BAD_WATERMARK))
-        && !(any(findings, FindingKind.WRONG_TOTAL)
-            && (sums.leftOut() || anyNeverArrived(findings)));
+  static boolean standWithSums(Observations seen) {
+    List<Finding> findings = seen.found();
+    LineageGap gap = seen.sightings().gap();
+    SumsSeen sums = seen.sightings().sums();
+    return findings.isEmpty()
+        || ((gap == null || !gap.atArrivals())
+            && sums.reachedWindow()
+            && !(sums.laterAssigner() && any(findings, FindingKind.BAD_WATERMARK))
+            && !(any(findings, FindingKind.WRONG_TOTAL)
+                && (sums.leftOut() || anyNeverArrived(findings))));
   }
 
   private static boolean any(List<Finding> findings, FindingKind kind) {

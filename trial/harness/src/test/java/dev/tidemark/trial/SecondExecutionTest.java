@@ -34,8 +34,6 @@ class SecondExecutionTest {
       faults: {search: none, checkpoints: 4}
       """;
 
-  private int executions;
-
   @ParameterizedTest
   @CsvSource({
     "pipeline.options.does=nothing, FAIL, FINISHED",
@@ -54,9 +52,8 @@ class SecondExecutionTest {
   }
 
   private Verdict run(Spec spec, long leak) {
-    executions = 0;
     EngineProvider engines = Engines.of(spec.pipeline(), JARS);
-    Trial.Judges judges =
+    Execution.Judges judges =
         (scenario, findings, scratch, hindsight) -> {
           findings.overtaken();
           var spill = MemoryBudgets.OF_THIS_JVM.forOracle(scratch);
@@ -65,13 +62,20 @@ class SecondExecutionTest {
     try (Sandbox sandbox =
         Sandbox.open(JARS, engines.platform(), spec.pipeline().entryPoint(), Map.of(), Map.of())) {
       sandbox.use(Machines.plain(spec));
-      Verdict verdict =
-          new Trial(spec, 1, new Progress(), Recording.NOTHING, judges)
-              .run(
-                  sandbox,
-                  code -> Scenarios.of(spec).create(1 + leak * executions++, code),
-                  engines);
-      assertThat(executions).isEqualTo(2);
+      Executor executor =
+          new Executor(Commit.of(spec, engines, sandbox), 1, new Progress(), Map.of());
+      ScriptedJob job =
+          new ScriptedJob(
+              plan -> {
+                long seed = 1 + leak * executor.count();
+                return executor.execute(
+                    new Execution.Setup(
+                        plan, spec, 1, code -> Scenarios.of(spec).create(seed, code)),
+                    Recording.NOTHING,
+                    judges);
+              });
+      Verdict verdict = Trial.run(ScriptedJob.termsOf(spec, 1), job, Recording.NOTHING).verdict();
+      assertThat(job.count()).isEqualTo(2);
       return verdict;
     }
   }

@@ -1,40 +1,31 @@
 package dev.tidemark.verdict;
 
-import java.util.ArrayList;
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a result covers: all that was assumed or not checked, and the size of the trial. It is kept
- * as cells of a verdict's coverage, of which a commit stores each name once and a verdict one bit.
+ * What a result covers: all that was assumed or not checked, and the size of the trial. A verdict
+ * stores it as {@link ScopeCells}.
  *
+ * @param notChecked has a required gap for each {@link Target} that was not met
  * @param size null if no trial was judged, or only by a release that does not record it
  */
 public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size size) {
   /** Begins the name of the gap that a pinned fault leaves if it never strikes. */
-  public static final String PINNED = "faults.pinned.";
+  public static final String PINNED = Subject.Kind.PINNED.prefix;
 
-  /** Begins the name of the gap that an output leaves if it gets no row. */
-  public static final String OUTPUT = "output ";
-
-  /** Begins that gap's reason. */
+  /** Begins the reason of an output that got no row. */
   public static final String NO_ROW = "it got no row";
 
-  private static final String ASSUMED = "assumed";
-  private static final String NOT_CHECKED = "not-checked";
-  private static final String REQUIRED = "not-checked-but-required";
-  private static final String MISSED = "missed";
-  private static final String MET = "met";
-  private static final String SIZE = "size";
-
   /** What its cells begin with. Coordinators must all know a group before it is saved. */
-  public static final Set<String> GROUPS =
-      Set.of(ASSUMED, NOT_CHECKED, REQUIRED, MISSED, MET, SIZE);
+  public static final Set<String> GROUPS = ScopeCells.GROUPS;
 
   /** A line of the spec that takes a hazard out of the world, such as a key of {@code assume}. */
   public record Assumed(String key, String value) {}
@@ -42,22 +33,31 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
   /**
    * Something that was not put to the test.
    *
-   * @param what a {@link Check}, or a part of the spec such as {@code output alerts}
    * @param required whether the spec asks for it, so that a run in which no trial tests it is
    *     inconclusive
    */
-  public record Gap(String what, String why, boolean required) {
+  public record Gap(Subject subject, String why, boolean required) {
+    record Json(String what, String why, boolean required) {}
+
     /**
-     * The cell of a required gap that a trial need not even know of, such as an expiry of state
-     * that it never made. Once one trial has this cell, the run has the gap until one has {@link
-     * #metCell}.
+     * @param what a {@link Check}, or a part of the spec such as {@code output alerts}
      */
-    public String missedCell() {
-      return cell(MISSED, what, why);
+    public Gap(String what, String why, boolean required) {
+      this(ScopeCells.subject(what, why), why, required);
     }
 
-    public String metCell() {
-      return cell(MET, what, why);
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Gap read(Json json) {
+      return new Gap(json.what, json.why, json.required);
+    }
+
+    @JsonValue
+    Json written() {
+      return new Json(what(), why, required);
+    }
+
+    public String what() {
+      return subject.toString();
     }
   }
 
@@ -66,24 +66,13 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
 
   /** Of one trial. */
   public static Scope of(Collection<String> cells) {
-    List<Assumed> assumed = new ArrayList<>();
-    List<Gap> gaps = new ArrayList<>();
-    Size size = null;
-    for (String cell : new TreeSet<>(cells)) {
-      String[] parts = cell.split("/", 3);
-      if (parts.length < 3) {
-        continue;
-      }
-      String name = parts[1].replace("%2F", "/").replace("%25", "%");
-      switch (parts[0]) {
-        case ASSUMED -> assumed.add(new Assumed(name, parts[2]));
-        case NOT_CHECKED, REQUIRED -> gaps.add(new Gap(name, parts[2], parts[0].equals(REQUIRED)));
-        case MISSED -> gaps.add(new Gap(name, parts[2], true));
-        case SIZE -> size = sizeIn(cell);
-        default -> {}
-      }
-    }
-    return new Scope(assumed, gaps, size);
+    ScopeCells stored = ScopeCells.read(cells);
+    Stream<Gap> missed =
+        Target.together(stored.targets()).stream()
+            .filter(target -> !target.met())
+            .map(target -> new Gap(target.subject(), target.why(), true));
+    return new Scope(
+        stored.assumed(), Stream.concat(missed, stored.gaps().stream()).toList(), stored.size());
   }
 
   /**
@@ -92,72 +81,48 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
   public static Scope ofRun(Map<String, ? extends Number> trialsByCell) {
     long judged =
         trialsByCell.entrySet().stream()
-            .filter(entry -> entry.getKey().startsWith(SIZE + "/"))
+            .filter(entry -> ScopeCells.isOfASize(entry.getKey()))
             .mapToLong(entry -> entry.getValue().longValue())
             .sum();
     return of(
         trialsByCell.entrySet().stream()
             .filter(
                 entry ->
-                    entry.getKey().startsWith(MISSED + "/")
-                        ? !isMetIn(trialsByCell.keySet(), entry.getKey())
-                        : entry.getKey().startsWith(ASSUMED + "/")
-                            || entry.getValue().longValue() >= judged)
+                    ScopeCells.needsOneTrial(entry.getKey())
+                        || entry.getValue().longValue() >= judged)
             .map(Map.Entry::getKey)
             .toList());
   }
 
-  /** Whether the cell is of a missed gap, which one of those others has met. */
-  public static boolean isMetIn(Set<String> cells, String cell) {
-    return cell.startsWith(MISSED + "/") && cells.contains(MET + cell.substring(MISSED.length()));
-  }
-
-  /** Whether the cell says that a gap whose name begins so was met. */
-  public static boolean meets(String cell, String what) {
-    return cell.startsWith(MET + "/" + what);
-  }
-
-  public static boolean misses(String cell, String what) {
-    return cell.startsWith(MISSED + "/" + what);
-  }
-
   /** The inverse of {@link #of}. */
   public List<String> cells() {
-    List<String> cells = new ArrayList<>();
-    assumed.forEach(each -> cells.add(cell(ASSUMED, each.key, each.value)));
-    notChecked.forEach(
-        gap -> cells.add(cell(gap.required ? REQUIRED : NOT_CHECKED, gap.what, gap.why)));
-    if (size != null) {
-      cells.add(SIZE + "/" + size.events + "/" + size.keys + "/" + size.parallelism);
-    }
-    return cells;
+    return new ScopeCells(assumed, notChecked, List.of(), size).written();
   }
 
   public static boolean isPartOfOne(String cell) {
-    return GROUPS.contains(cell.split("/", 2)[0]);
+    return GROUPS.contains(ScopeCells.groupOf(cell));
   }
 
   /** Why this answer was not put to the test; empty if it was. */
   public List<String> whyNotChecked(Check check) {
-    return notChecked.stream()
-        .filter(gap -> gap.what.equals(check.toString()))
-        .map(Gap::why)
-        .toList();
+    return about(new Subject(Subject.Kind.OTHER, check.toString())).map(Gap::why).toList();
   }
 
   /** The name of the gap that a field leaves if it is not compared. */
   public static String field(String field, String output) {
-    return "field " + field + " of " + output;
+    return Subject.field(field, output).toString();
   }
 
   public boolean leavesOut(String field, String output) {
-    String what = field(field, output);
-    return notChecked.stream().anyMatch(gap -> gap.what.equals(what));
+    return about(Subject.field(field, output)).findAny().isPresent();
   }
 
   public boolean gotNoRow(String output) {
-    return notChecked.stream()
-        .anyMatch(gap -> gap.what.equals(OUTPUT + output) && gap.why.startsWith(NO_ROW));
+    return about(new Subject(Subject.Kind.EMPTY_OUTPUT, output)).findAny().isPresent();
+  }
+
+  private Stream<Gap> about(Subject subject) {
+    return notChecked.stream().filter(gap -> gap.subject.equals(subject));
   }
 
   private List<Gap> required() {
@@ -170,7 +135,7 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
       return null;
     }
     return required().stream()
-        .map(gap -> "\n  " + gap.what + ": " + gap.why)
+        .map(gap -> "\n  " + gap.what() + ": " + gap.why)
         .collect(Collectors.joining("", "The spec asks for what no trial put to the test:", ""));
   }
 
@@ -179,18 +144,6 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
    * case by chance, but a pinned fault is asked of every seed.
    */
   public List<Gap> missedPins() {
-    return required().stream().filter(gap -> gap.what.startsWith(PINNED)).toList();
-  }
-
-  private static String cell(String group, String name, String text) {
-    return group + "/" + name.replace("%", "%25").replace("/", "%2F") + "/" + text;
-  }
-
-  private static @Nullable Size sizeIn(String cell) {
-    if (!cell.matches(SIZE + "(/\\d{1,18}){3}")) {
-      return null;
-    }
-    String[] parts = cell.split("/", -1);
-    return new Size(Long.parseLong(parts[1]), Long.parseLong(parts[2]), Long.parseLong(parts[3]));
+    return required().stream().filter(gap -> gap.subject.kind() == Subject.Kind.PINNED).toList();
   }
 }

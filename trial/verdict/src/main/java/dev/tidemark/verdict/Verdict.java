@@ -3,8 +3,10 @@ package dev.tidemark.verdict;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonProperty;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -141,6 +143,22 @@ public record Verdict(
   public Verdict withCoverage(List<String> cells) {
     return new Verdict(
         seed, outcome, traceSha256, outputSha256, checks, findings, reason, faults, cells, ending);
+  }
+
+  public List<Target> targets() {
+    return ScopeCells.read(coverage).targets();
+  }
+
+  /** With these cells too. */
+  public Verdict withCells(Collection<String> more) {
+    return withCoverage(
+        Stream.concat(coverage.stream(), more.stream()).distinct().sorted().toList());
+  }
+
+  /** With these targets in the place of its own. */
+  public Verdict withTargets(List<Target> targets) {
+    return withCoverage(coverage.stream().filter(cell -> !ScopeCells.isOfATarget(cell)).toList())
+        .withCells(new ScopeCells(List.of(), List.of(), targets, null).written());
   }
 
   /**

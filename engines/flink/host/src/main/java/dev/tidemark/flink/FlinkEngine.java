@@ -2,6 +2,7 @@ package dev.tidemark.flink;
 
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.flink.bind.Binding;
+import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.retrace.Retracing;
@@ -11,25 +12,22 @@ import dev.tidemark.flink.task.Trial;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
-import dev.tidemark.sim.spi.FollowsSums;
 import dev.tidemark.sim.spi.Hazards;
-import dev.tidemark.sim.spi.LineageGap;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.RecoverySettings;
+import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.sim.spi.SimTask;
 import dev.tidemark.sim.spi.StartingTime;
-import dev.tidemark.sim.spi.SumsSeen;
 import dev.tidemark.sim.spi.TaskHost;
-import dev.tidemark.sim.spi.TimersLeft;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -38,14 +36,15 @@ import org.jspecify.annotations.Nullable;
  * One trial of a Flink job: a plan for each consumer version. As on a cluster, all tasks run one
  * version at a time, and an upgrade or a rollback is a restart from a savepoint or a checkpoint.
  */
-final class FlinkEngine implements Engine, FollowsSums {
+final class FlinkEngine implements Engine {
   private static final String COPIED_STATE_CELL = "hosting/with-copied-state";
 
   private final Trial trial;
   private final Supplier<Versions> submission;
   private Versions versions;
   private final boolean clusterCopiesState;
-  private Consumer<Optional<TimersLeft>> onTimersLeft = left -> {};
+  private final Set<String> noRowAdded = new HashSet<>();
+  private @Nullable LongPredicate firings;
 
   /**
    * @param submission runs the main method of every version
@@ -55,6 +54,27 @@ final class FlinkEngine implements Engine, FollowsSums {
     this.trial = trial;
     this.submission = submission;
     versions = submission.get();
+  }
+
+  /** Call it before the job starts. */
+  void follow(Instructions told) {
+    for (Binding binding : bindings()) {
+      binding.onNoRowAdded(noRowAdded::add);
+      binding.showEveryRowOf(told.everyRowOf());
+      binding.startsLookBack(told.lookBackMillis());
+      if (told.fineDigits()) {
+        binding.showFineDigits();
+      }
+    }
+    if (told.lastingState()) {
+      trial.expiries().keepStateForEver();
+    }
+    if (!told.retraced().isEmpty()) {
+      Retracing retracing = trial.doubts().retracing();
+      versions().forEach(each -> retracing.follow(told.retraced(), each.graph(), each.userCode()));
+    }
+    trial.doubts().sums().follow(told.addedUp());
+    firings = told.keepsFirings() ? trial.doubts().keepFirings() : null;
   }
 
   List<JobPlan> versions() {
@@ -104,7 +124,6 @@ final class FlinkEngine implements Engine, FollowsSums {
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(hazards);
     trial.expiries().report(hazards);
-    onTimersLeft.accept(trial.expiries().timersLeft());
     Sandbox.sharedStatics()
         .forEach(
             (field, why) ->
@@ -136,34 +155,17 @@ final class FlinkEngine implements Engine, FollowsSums {
   }
 
   @Override
-  public @Nullable LineageGap lineageGap(boolean ranToEnd) {
-    return trial.doubts().find(ranToEnd);
-  }
-
-  @Override
-  public Set<String> mayAddUp() {
-    return trial.doubts().mayAddUp();
-  }
-
-  @Override
-  public Set<String> mayFlushSums() {
-    return trial.doubts().mayFlushSums();
-  }
-
-  @Override
-  public void addUp(Set<String> operators) {
-    trial.doubts().sums().follow(operators);
-  }
-
-  @Override
-  public SumsSeen sumsSeen() {
-    return trial.doubts().sums().seen();
-  }
-
-  @Override
-  public @Nullable String whyRowsMayWait() {
+  public Sightings sightings(boolean ranToEnd) {
+    Doubts doubts = trial.doubts();
     String byTheClock = trial.expiries().whyRowsMayWait();
-    return byTheClock == null ? trial.eventTimers().whyRowsMayWait() : byTheClock;
+    return new Sightings(
+        doubts.find(ranToEnd),
+        doubts.mayAddUp(),
+        doubts.mayFlushSums(),
+        doubts.sums().seen(),
+        byTheClock == null ? trial.eventTimers().whyRowsMayWait() : byTheClock,
+        trial.expiries().timersLeft().orElse(null),
+        Set.copyOf(noRowAdded));
   }
 
   @Override
@@ -192,49 +194,13 @@ final class FlinkEngine implements Engine, FollowsSums {
   }
 
   @Override
-  public void retrace(Set<String> operators) {
-    Retracing retracing = trial.doubts().retracing();
-    versions().forEach(version -> retracing.follow(operators, version.graph(), version.userCode()));
-  }
-
-  @Override
-  public LongPredicate keepFirings() {
-    return trial.doubts().keepFirings();
-  }
-
-  @Override
-  public void onTimersLeft(Consumer<Optional<TimersLeft>> listener) {
-    onTimersLeft = listener;
-  }
-
-  @Override
-  public void keepStateForEver() {
-    trial.expiries().keepStateForEver();
+  public @Nullable LongPredicate firings() {
+    return firings;
   }
 
   @Override
   public List<StartingTime> startingTimes() {
     return bindings().stream().flatMap(binding -> binding.startingTimes().stream()).toList();
-  }
-
-  @Override
-  public void showEveryRowOf(Set<String> outputs) {
-    bindings().forEach(binding -> binding.showEveryRowOf(outputs));
-  }
-
-  @Override
-  public void showFineDigits() {
-    bindings().forEach(Binding::showFineDigits);
-  }
-
-  @Override
-  public void onNoRowAdded(Consumer<String> listener) {
-    bindings().forEach(binding -> binding.onNoRowAdded(listener));
-  }
-
-  @Override
-  public void startsLookBack(Map<String, Long> millisByTopic) {
-    bindings().forEach(binding -> binding.startsLookBack(millisByTopic));
   }
 
   @Override

@@ -17,6 +17,7 @@ import dev.tidemark.flink.task.Trial;
 import dev.tidemark.flink.task.WatermarkGroups;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
@@ -71,8 +72,10 @@ public final class FlinkEngineProvider implements EngineProvider {
   }
 
   @Override
-  public Engine create(Spec spec, ClassLoader userCode, long seed) {
-    return build(spec, userCode, seed);
+  public Engine create(Spec spec, ClassLoader userCode, long seed, Instructions instructions) {
+    FlinkEngine engine = build(spec, userCode, seed);
+    engine.follow(instructions);
+    return engine;
   }
 
   private FlinkEngine build(Spec spec, ClassLoader userCode, long seed) {

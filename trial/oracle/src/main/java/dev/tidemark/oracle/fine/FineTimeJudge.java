@@ -8,6 +8,7 @@ import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.taps.WatermarkDuty;
+import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.EventRun;
@@ -51,7 +52,8 @@ public final class FineTimeJudge implements Judge {
     boolean byModel = contract.basis() == Contract.Basis.MODEL;
     withItems.forEach(output -> items.put(output, new CutItems(output, byModel)));
     this.first = first;
-    this.findings = findings;
+    // They rest on no lineage, so they are kept where no gap in it can withdraw them.
+    this.findings = findings.aside();
     this.onStep = onStep;
   }
 
@@ -101,16 +103,24 @@ public final class FineTimeJudge implements Judge {
         || items.values().stream().anyMatch(CutItems::hasStrays);
   }
 
+  /** The copies that have lost digits, once it has finished. */
+  public List<Finding> cuts() {
+    return findings.list();
+  }
+
   /**
+   * The copies that the digits have moved.
+   *
    * @param whole has finished with the same seed, but with times that had no such digits
    */
-  public void compareWith(FineTimeJudge whole) {
+  public List<Finding> movedBeside(FineTimeJudge whole) {
+    Findings moved = findings.aside();
     for (int i = 0; i < columns.size(); i++) {
-      columns.get(i).reportStrays(whole.columns.get(i), findings);
+      columns.get(i).reportStrays(whole.columns.get(i), moved);
     }
     items.forEach(
-        (output, own) ->
-            own.reportStrays(Objects.requireNonNull(whole.items.get(output)), findings));
+        (output, own) -> own.reportStrays(Objects.requireNonNull(whole.items.get(output)), moved));
+    return moved.list();
   }
 
   @Override

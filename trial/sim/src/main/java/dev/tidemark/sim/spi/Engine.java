@@ -2,10 +2,6 @@ package dev.tidemark.sim.spi;
 
 import dev.tidemark.taps.JobTimers;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -73,20 +69,9 @@ public interface Engine extends AutoCloseable {
     return List.of();
   }
 
-  /**
-   * Why the lineage that the engine gave to records may not be theirs, or null. An engine that
-   * infers lineage may learn this only from the end of the input, after findings that rest on it.
-   */
-  default @Nullable LineageGap lineageGap(boolean ranToEnd) {
-    return null;
-  }
-
-  /**
-   * The keyed functions before a stage that have left a record without a row of its own, by their
-   * ids.
-   */
-  default Set<String> mayAddUp() {
-    return Set.of();
+  /** It is asked at an execution's first finding, and at its end. */
+  default Sightings sightings(boolean ranToEnd) {
+    return Sightings.NONE;
   }
 
   /** A live view. */
@@ -94,48 +79,18 @@ public interface Engine extends AutoCloseable {
     return JobTimers.NONE;
   }
 
-  /** Why a job that has run to its end would yet have emitted rows in production, or null. */
-  default @Nullable String whyRowsMayWait() {
-    return null;
-  }
-
-  /** Asks, before the job starts, to follow records through a gap's operators by their values. */
-  default void retrace(Set<String> operators) {}
-
   /**
-   * Asks, before the job starts, to keep the lineage of every firing of a window, in any history.
-   * Returns a live view of them, or null if the engine cannot see firings.
+   * A live view of the lineage of every firing of a window, in any history. Null unless the engine
+   * can see them, and was told to keep them.
    */
-  default @Nullable LongPredicate keepFirings() {
+  default @Nullable LongPredicate firings() {
     return null;
   }
-
-  /** Asks, before the job starts, that no state runs out by its time to live. */
-  default void keepStateForEver() {}
-
-  /** Tells at each {@link #report} of the timers that only a longer span could test. */
-  default void onTimersLeft(Consumer<Optional<TimersLeft>> listener) {}
-
-  /** Names an output whenever a statement adds no row to its table. Call it before the start. */
-  default void onNoRowAdded(Consumer<String> listener) {}
-
-  /** From the start, shows each row that meets another in these outputs' tables as a new one. */
-  default void showEveryRowOf(Set<String> outputs) {}
-
-  /** From the start, shows a table's timestamps with all the digits that their columns have. */
-  default void showFineDigits() {}
 
   /** The times from which the sources of a job that is only built would start to read. */
   default List<StartingTime> startingTimes() {
     return List.of();
   }
-
-  /**
-   * Says, before the job starts, which of those move with the clock.
-   *
-   * @param millisByTopic how far back each is at its most recent
-   */
-  default void startsLookBack(Map<String, Long> millisByTopic) {}
 
   /** The cells that say how this trial hosts the job, if seeds differ in that. */
   default List<String> coverage() {

@@ -39,7 +39,7 @@ public interface EngineProvider {
    *
    * @throws dev.tidemark.verdict.BadInputException with every reason why it cannot be hosted
    */
-  Engine create(Spec spec, ClassLoader userCode, long seed);
+  Engine create(Spec spec, ClassLoader userCode, long seed, Instructions instructions);
 
   /**
    * Whether two seeds host a job in the same way. If not, their rows may differ for that alone, and

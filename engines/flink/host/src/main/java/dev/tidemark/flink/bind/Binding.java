@@ -61,16 +61,16 @@ public interface Binding {
     return List.of();
   }
 
-  /** As {@link dev.tidemark.sim.spi.Engine#startsLookBack}. */
+  /** As {@link dev.tidemark.sim.spi.Instructions#lookBackMillis}. */
   default void startsLookBack(Map<String, Long> millisByTopic) {}
 
-  /** As {@link dev.tidemark.sim.spi.Engine#onNoRowAdded}. */
+  /** For {@link dev.tidemark.sim.spi.Sightings#noRowAdded}. */
   default void onNoRowAdded(Consumer<String> listener) {}
 
-  /** As {@link dev.tidemark.sim.spi.Engine#showEveryRowOf}. */
+  /** As {@link dev.tidemark.sim.spi.Instructions#everyRowOf}. */
   default void showEveryRowOf(Set<String> outputs) {}
 
-  /** As {@link dev.tidemark.sim.spi.Engine#showFineDigits}. */
+  /** As {@link dev.tidemark.sim.spi.Instructions#fineDigits}. */
   default void showFineDigits() {}
 
   /** Says what bears on the results of the connectors bound so far. */

@@ -90,7 +90,7 @@ public final class Doubts {
     stateful.add(operator);
   }
 
-  /** As {@link dev.tidemark.sim.spi.Engine#mayAddUp}. */
+  /** As {@link dev.tidemark.sim.spi.Sightings#mayAddUp}. */
   public Set<String> mayAddUp() {
     return stateful.stream()
         .filter(beforeStage::contains)
@@ -107,7 +107,7 @@ public final class Doubts {
     flushing.add(operator);
   }
 
-  /** As {@link dev.tidemark.sim.spi.FollowsSums#mayFlushSums}. */
+  /** As {@link dev.tidemark.sim.spi.Sightings#mayFlushSums}. */
   public Set<String> mayFlushSums() {
     return flushing.stream()
         .map(TracedOperator::id)

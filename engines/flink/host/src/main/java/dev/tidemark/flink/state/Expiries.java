@@ -200,7 +200,7 @@ public final class Expiries {
         .map(longestMillis -> new TimersLeft(longestMillis, repeats, daily));
   }
 
-  /** As {@link dev.tidemark.sim.spi.Engine#keepStateForEver}. */
+  /** As {@link dev.tidemark.sim.spi.Instructions#lastingState}. */
   public void keepStateForEver() {
     statesLastForEver = true;
   }

@@ -1,0 +1,30 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.workload.Scenarios;
+
+/** What all trials of one spec and its jars share. */
+record Commit(
+    Spec spec,
+    Scenarios scenarios,
+    Queries queries,
+    FineTimes fineTimes,
+    EngineProvider engines,
+    Sandbox sandbox) {
+
+  static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
+    Queries queries = new Queries(written.contract());
+    Spec spec = queries.settle(written);
+    Scenarios scenarios = Scenarios.of(spec, queries.copied());
+    return new Commit(
+        spec, scenarios, queries, FineTimes.of(spec, scenarios, queries), engines, sandbox);
+  }
+
+  Scenarios scenariosOf(Plan plan) {
+    return plan.spanFactor() == 1
+        ? scenarios
+        : Scenarios.of(plan.appliedTo(spec), queries.copied());
+  }
+}

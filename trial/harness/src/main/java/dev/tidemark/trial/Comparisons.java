@@ -1,0 +1,213 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.oracle.compare.Comparison;
+import dev.tidemark.oracle.compare.Observed;
+import dev.tidemark.oracle.compare.Timetable;
+import dev.tidemark.oracle.rows.RowTexts;
+import dev.tidemark.query.TrueEvents;
+import dev.tidemark.spec.Fault;
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.trial.Execution.Setup;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.Scenario;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Observes a plan under {@code compare: fault-free}: the seed's execution, then as many others as
+ * the {@link Comparison} asks for, which is none if queries give all the rows. Those have the
+ * plan's input and hosting, but their own pace and chance, and each starts as in a new JVM. Their
+ * rows are too many for a {@link History}, so only the verdict comes out, with the first's digests.
+ */
+final class Comparisons implements Comparison.Runs {
+  /** A further run has ended the comparison. */
+  private static final class Unfinished extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    final transient Ending ending;
+
+    Unfinished(Ending.Kind kind, String reason) {
+      super(reason, null, false, false);
+      ending = new Ending(kind, reason);
+    }
+  }
+
+  /**
+   * @param rows null unless the job ran to its end
+   */
+  private record Run(Observations seen, @Nullable Observed rows) {}
+
+  private static final int MOST_PACES_DRAWN = 10_000;
+
+  private final Executor executor;
+  private final Setup own;
+  private final Spec spec;
+  private final RowTexts texts;
+  private final SplittableRandom paces;
+  private final Run faulty;
+
+  private Comparisons(Executor executor, Setup own, RowTexts texts, Recording shown) {
+    this.executor = executor;
+    this.own = own;
+    this.texts = texts;
+    spec = own.spec();
+    paces = new SplittableRandom(own.pace());
+    faulty = execute(own, shown);
+  }
+
+  static Observations observe(Executor executor, Setup own, Recording shown) {
+    try (ScratchFile scratch = new ScratchFile()) {
+      Comparisons runs = new Comparisons(executor, own, new RowTexts(scratch), shown);
+      Run first = runs.faulty;
+      return first.rows == null || !first.seen.verdict().findings().isEmpty()
+          ? first.seen
+          : first.seen.with(runs.compare(first.rows));
+    }
+  }
+
+  private Verdict compare(Observed rows) {
+    try {
+      Comparison.Result result = byQueries(rows);
+      if (result.findings().isEmpty() && !spec.contract().queriesAll()) {
+        Observed baseline = calm(own.plan(), spec.pipeline(), own.input());
+        result = new Comparison(spec, rows, baseline, this).judge().or(result);
+      }
+      String waiting = faulty.seen.sightings().whyRowsMayWait();
+      if (waiting != null && Withdrawal.onlyMissingRows(result.findings())) {
+        result = new Comparison.Result(List.of(), waiting);
+      }
+      return conclude(
+          result.findings(), Ending.FINISHED.or(Ending.Kind.UNDECIDED, result.reason()));
+    } catch (Unfinished unfinished) {
+      return conclude(List.of(), unfinished.ending);
+    } catch (OutOfMemoryError e) {
+      return conclude(List.of(), Breakdowns.endingBy(e));
+    }
+  }
+
+  private Comparison.Result byQueries(Observed rows) {
+    if (spec.contract().queried().isEmpty()) {
+      return new Comparison.Result(List.of(), null);
+    }
+    TrueEvents events =
+        executor
+            .commit
+            .sandbox()
+            .runTrial(
+                own.pace(),
+                () -> 0,
+                userCode ->
+                    new TrueEvents(
+                        spec.contract(),
+                        own.input().apply(userCode).workload(),
+                        executor.progress::step));
+    return executor.commit.queries().judge(spec, rows, events, texts);
+  }
+
+  private Verdict conclude(List<Finding> findings, Ending compared) {
+    Verdict first = faulty.seen.verdict();
+    if (!compared.kind().repeatable()) {
+      return Verdict.inconclusive(first.seed(), compared);
+    }
+    boolean judged = compared.kind() == Ending.Kind.FINISHED;
+    // A finding stands whatever is assumed.
+    boolean ownStands = judged && (findings.isEmpty() || first.ending() != Ending.Kind.UNASSUMED);
+    String reason = ownStands ? first.reason() : judged ? null : compared.reason();
+    Outcome outcome = Answers.outcome(findings, reason);
+    return new Verdict(
+        first.seed(),
+        outcome,
+        first.traceSha256(),
+        first.outputSha256(),
+        Answers.checks(first.scope(), findings, judged),
+        findings,
+        reason,
+        outcome == Outcome.PASS ? List.of() : faulty.seen.faults(),
+        first.coverage(),
+        ownStands ? first.ending() : compared.kind());
+  }
+
+  /**
+   * The mirror is to show what the faults' order of arrival does. It has their outages too, as
+   * silences, and state that ran out in one would excuse the very loss that the outage caused.
+   */
+  @Override
+  public Observed withoutFaults(Comparison.Probe probe, Timetable timetable) {
+    return calm(
+        probe == Comparison.Probe.MIRROR ? own.plan().with(Plan.Twist.LASTING_STATE) : own.plan(),
+        pipelineFor(probe),
+        own.input().andThen(made -> made.withWorkload(timetable.appliedTo(made.workload()))));
+  }
+
+  @Override
+  public @Nullable Observed withTheSameFaults() {
+    executor.commit.sandbox().use(Machines.of(spec, own.pace()));
+    return again(own.plan(), spec.pipeline(), faulty.seen.planned(), own.input()).rows;
+  }
+
+  private Observed calm(Plan plan, PipelineSpec pipeline, Function<ClassLoader, Scenario> input) {
+    executor.commit.sandbox().use(Machines.plain(spec));
+    // An abort upstream is a fault too.
+    Run run = again(plan, pipeline, List.of(), input.andThen(Scenario::hidingAborted));
+    if (run.rows == null) {
+      Verdict verdict = run.seen.verdict();
+      throw new Unfinished(
+          verdict.ending().ranToEnd() ? Ending.Kind.UNDECIDED : verdict.ending(),
+          "a run without faults did not end: " + verdict.reason());
+    }
+    return run.rows;
+  }
+
+  private Run again(
+      Plan plan, PipelineSpec pipeline, List<Fault> faults, Function<ClassLoader, Scenario> input) {
+    Spec other =
+        spec.withPipeline(pipeline).withFaults(spec.faults().only(faults, spec.faults().exclude()));
+    long pace =
+        LongStream.generate(paces::nextLong)
+            .limit(MOST_PACES_DRAWN)
+            .filter(drawn -> executor.commit.engines().hostsAlike(own.pace(), drawn))
+            .findFirst()
+            .orElseThrow();
+    Run run =
+        execute(new Setup(plan.with(Plan.Twist.ASIDE), other, pace, input), Recording.NOTHING);
+    Verdict verdict = run.seen.verdict();
+    if (!verdict.ending().repeatable()) {
+      throw new Unfinished(verdict.ending(), String.valueOf(verdict.reason()));
+    }
+    return run;
+  }
+
+  private Run execute(Setup setup, Recording shown) {
+    @Nullable Observed[] rows = new Observed[1];
+    Observations seen =
+        executor.execute(
+            setup,
+            shown,
+            (scenario, findings, scratch, hindsight) -> {
+              rows[0] = new Observed(setup.spec(), scenario, texts);
+              return Objects.requireNonNull(rows[0]);
+            });
+    boolean finished =
+        seen.verdict().traceSha256() != null && rows[0] != null && rows[0].finished();
+    return new Run(seen, finished ? rows[0] : null);
+  }
+
+  /** Faults also rescale a job and change its version, so the probes try the ends of both. */
+  private PipelineSpec pipelineFor(Comparison.Probe probe) {
+    PipelineSpec pipeline = spec.pipeline();
+    List<PipelineSpec.Consumer> versions = pipeline.consumers();
+    return switch (probe) {
+      case FORWARDS -> pipeline.deployedAs(versions.get(0), pipeline.parallelism());
+      case BACKWARDS -> pipeline.deployedAs(versions.get(versions.size() - 1), 1);
+      case MIRROR, TRICKLE, USUAL -> pipeline;
+    };
+  }
+}

@@ -1,0 +1,172 @@
+package dev.tidemark.trial;
+
+import static dev.tidemark.trial.Plan.Twist.ASIDE;
+import static dev.tidemark.trial.Plan.Twist.DISTINCT_EVENTS;
+import static dev.tidemark.trial.Plan.Twist.FINE_DIGITS;
+import static dev.tidemark.trial.Plan.Twist.NO_ABORTS;
+import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
+
+import dev.tidemark.oracle.checks.Hindsight;
+import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.trial.Plan.Lessons;
+import dev.tidemark.trial.Step.End;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * The pure function that picks a trial's next plan, or its verdict. The rules read as if every plan
+ * had been executed already. The first one that has not is the answer, and the rules are asked
+ * again once it has. Each rule builds on the one below it, and {@link LongerSpans} on all.
+ */
+record Decision(Terms terms, History history) {
+  /** A failure over a longer span, under a comparison, takes up to about a hundred. */
+  static final int MOST_EXECUTIONS = 128;
+
+  private static final Ending OVER_BUDGET =
+      new Ending(
+          Ending.Kind.OUT_OF_BUDGET,
+          "the trial was still undecided after " + MOST_EXECUTIONS + " executions");
+
+  private static final Ending DIVERGED =
+      new Ending(
+          Ending.Kind.DIVERGED,
+          "DETERMINISM ALARM: the trial was executed twice in one process, and the traces differ");
+
+  /**
+   * What is known of a trial before it runs.
+   *
+   * @param copiesTimes whether some output must keep a time's digits below a millisecond
+   * @param hasEqualEvents whether a plan's input has events that are equal in every field
+   */
+  record Terms(
+      Spec spec,
+      long seed,
+      TrustedSinks sinks,
+      boolean copiesTimes,
+      Predicate<Plan> hasEqualEvents) {}
+
+  Step next() {
+    LongerSpans spans = new LongerSpans(terms.spec, history, this::withSinks);
+    Step step;
+    try {
+      step = spans.judge();
+    } catch (History.Exit exit) {
+      step = exit.step;
+    }
+    if (step instanceof End end) {
+      return end.with(spans.marked(end));
+    }
+    return history.executions() < MOST_EXECUTIONS
+        ? step
+        : new End(Plan.FIRST, Verdict.inconclusive(terms.seed, OVER_BUDGET));
+  }
+
+  /** See {@link TrustedSinks}. */
+  private End withSinks(Plan plan) {
+    for (List<String> outputs : terms.sinks.choices()) {
+      End end = withFineDigits(plan.withOwnSinks(outputs));
+      if (end.verdict().outcome() != Outcome.INCONCLUSIVE) {
+        return end;
+      }
+    }
+    return withFineDigits(plan);
+  }
+
+  /** See {@link FineTimes}. A copy is the same over any span, so the spec's own will do. */
+  private End withFineDigits(Plan plan) {
+    End first = withSharedKeys(plan);
+    if (first.verdict().outcome() != Outcome.PASS || !terms.copiesTimes || plan.spanFactor() > 1) {
+      return first;
+    }
+    Plan whole = plan.with(ASIDE).judgingCopiesBeside(first.verdict().scope());
+    Observations fine = history.of(whole.with(FINE_DIGITS));
+    if (!fine.verdict().ending().ranToEnd()) {
+      return first.with(FineTimes.verdict(first.verdict(), fine, fine.verdict().findings()));
+    }
+    FineTimeJudge copies = Objects.requireNonNull(fine.copies());
+    List<Finding> cuts = copies.cuts();
+    if (cuts.isEmpty() && copies.hasStrays() && history.of(whole).verdict().ending().ranToEnd()) {
+      cuts = copies.movedBeside(Objects.requireNonNull(history.of(whole).copies()));
+    }
+    return cuts.isEmpty() ? first : first.with(FineTimes.verdict(first.verdict(), fine, cuts));
+  }
+
+  /** See {@link SharedKeys}. */
+  private End withSharedKeys(Plan plan) {
+    End first = withLineage(plan);
+    if (!sharing(first).wouldExplain(first.verdict())) {
+      return first;
+    }
+    SharedKeys shared = sharing(withLineage(plan.with(ASIDE, NO_FAULTS, NO_ABORTS)));
+    if (!shared.wouldExplain(first.verdict())) {
+      return first;
+    }
+    if (!terms.hasEqualEvents.test(plan)) {
+      return first.with(shared.hinted(first.verdict()));
+    }
+    if (first.verdict().outcome() == Outcome.FAIL && shared.leaveOtherOutputs()) {
+      // A verdict has only the first finding of each kind, so the tables are made to lack no row.
+      End generous = withLineage(plan.with(ASIDE).withEveryRowOf(shared.outputs()));
+      List<Finding> elsewhere = shared.missingElsewhere(generous.verdict());
+      if (!elsewhere.isEmpty()) {
+        return first.with(first.verdict().withFindings(elsewhere));
+      }
+    }
+    End distinct = withLineage(plan.with(DISTINCT_EVENTS));
+    return distinct.with(shared.hinted(SharedKeys.marked(distinct.verdict())));
+  }
+
+  private SharedKeys sharing(End end) {
+    return SharedKeys.of(terms.spec.contract(), history.of(end.source()).sightings().noRowAdded());
+  }
+
+  /**
+   * See {@link Withdrawal}. An execution that adds up or retraces gives records other lineages, so
+   * it takes the first's place. One with hindsight is the same as the first.
+   */
+  private End withLineage(Plan plan) {
+    Observations first = history.of(plan);
+    Lessons known = plan.lessons();
+    Set<String> toRetrace = Withdrawal.toRetrace(first, known.retraced());
+    if (toRetrace.isEmpty()) {
+      return withHindsight(plan);
+    }
+    Set<String> toAddUp = first.sightings().mayFlushSums();
+    if (known.retraced().isEmpty() && !toAddUp.isEmpty()) {
+      Plan sums = plan.taught(new Lessons(Hindsight.NONE, Set.of(), toAddUp));
+      if (Withdrawal.standWithSums(history.of(sums))) {
+        return withHindsight(sums);
+      }
+    }
+    return withLineage(plan.taught(new Lessons(Hindsight.NONE, toRetrace, Set.of())));
+  }
+
+  private End withHindsight(Plan plan) {
+    Observations first = history.of(plan);
+    Hindsight gained = Withdrawal.forSecondExecution(first);
+    if (gained == null) {
+      return new End(plan, first.verdict());
+    }
+    Lessons known = plan.lessons();
+    Observations second =
+        history.of(plan.taught(new Lessons(gained, known.retraced(), known.addedUp())));
+    if (!second.divergeFrom(first)) {
+      return new End(plan, second.verdict());
+    }
+    // What the first has shown says nothing about an execution that went another way.
+    boolean failed = first.verdict().outcome() == Outcome.FAIL && !plan.has(ASIDE);
+    throw new History.Exit(
+        new End(
+            plan,
+            failed
+                ? first.verdict().endedBy(DIVERGED)
+                : Verdict.inconclusive(terms.seed, DIVERGED)));
+  }
+}

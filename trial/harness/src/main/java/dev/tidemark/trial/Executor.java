@@ -1,0 +1,118 @@
+package dev.tidemark.trial;
+
+import static dev.tidemark.trial.Plan.Twist.DISTINCT_EVENTS;
+import static dev.tidemark.trial.Plan.Twist.FINE_DIGITS;
+import static dev.tidemark.trial.Plan.Twist.NO_ABORTS;
+
+import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.oracle.Oracle;
+import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.oracle.graph.GraphJudge;
+import dev.tidemark.oracle.model.Spill;
+import dev.tidemark.oracle.rows.RowTexts;
+import dev.tidemark.oracle.sequential.ModelJudge;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Scope;
+import dev.tidemark.workload.EqualEvents;
+import dev.tidemark.workload.Scenario;
+import dev.tidemark.workload.Scenarios;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Carries out the plans of one seed: it gives each its input, its machine and its judge. */
+final class Executor implements Trial.Executions {
+  final Commit commit;
+  final long seed;
+  final Progress progress;
+  final Map<String, Long> lookBackMillis;
+  private final Map<Long, Optional<List<Long>>> distinctBySpan = new HashMap<>();
+  private int count;
+
+  Executor(Commit commit, long seed, Progress progress, Map<String, Long> lookBackMillis) {
+    this.commit = commit;
+    this.seed = seed;
+    this.progress = progress;
+    this.lookBackMillis = lookBackMillis;
+  }
+
+  @Override
+  public int count() {
+    return count;
+  }
+
+  @Override
+  public Observations of(Plan plan, Recording shown) {
+    Spec spec = plan.appliedTo(commit.spec());
+    commit.sandbox().use(Machines.of(spec, seed));
+    Execution.Setup setup = new Execution.Setup(plan, spec, seed, inputOf(plan));
+    return spec.contract().basis() == Contract.Basis.FAULT_FREE && plan.copiesBeside() == null
+        ? Comparisons.observe(this, setup, shown)
+        : execute(setup, shown, judgeOf(plan, spec, shown));
+  }
+
+  /** Every run of the job goes through here. */
+  Observations execute(Execution.Setup setup, Recording shown, Execution.Judges judges) {
+    count++;
+    return new Execution(this, setup, shown, judges).run();
+  }
+
+  private Function<ClassLoader, Scenario> inputOf(Plan plan) {
+    Scenarios all = commit.scenariosOf(plan);
+    Scenarios kept = plan.has(DISTINCT_EVENTS) ? all.only(oneOfEachKind(plan).orElseThrow()) : all;
+    Scenarios events = plan.has(FINE_DIGITS) ? kept.withFineDigits() : kept;
+    Function<ClassLoader, Scenario> input = userCode -> events.create(seed, userCode);
+    return plan.has(NO_ABORTS) ? input.andThen(Scenario::hidingAborted) : input;
+  }
+
+  /** Empty if no two of the plan's events are equal. */
+  Optional<List<Long>> oneOfEachKind(Plan plan) {
+    Sandbox sandbox = commit.sandbox();
+    return distinctBySpan.computeIfAbsent(
+        plan.spanFactor(),
+        factor ->
+            sandbox.runTrial(
+                seed,
+                () -> 0,
+                userCode ->
+                    EqualEvents.oneOfEachKind(
+                        commit.spec().contract(),
+                        commit.scenariosOf(plan).create(seed, userCode).workload(),
+                        progress::step)));
+  }
+
+  private Execution.Judges judgeOf(Plan plan, Spec spec, Recording shown) {
+    Scope first = plan.copiesBeside();
+    FineTimes fine = commit.fineTimes();
+    return (made, findings, scratch, hindsight) -> {
+      if (first != null) {
+        return new FineTimeJudge(
+            spec.contract(),
+            made,
+            fine.columns(),
+            fine.withItems(),
+            first,
+            findings,
+            progress::step);
+      }
+      Spill spill = MemoryBudgets.OF_THIS_JVM.forOracle(scratch);
+      return switch (spec.contract().basis()) {
+        case STAGES -> new GraphJudge(spec, made, findings, spill, shown.routes(), hindsight);
+        case MODEL ->
+            new ModelJudge(
+                spec,
+                made,
+                findings,
+                new RowTexts(scratch.another()),
+                spill,
+                shown.routes(),
+                progress::step,
+                hindsight);
+        default -> new Oracle(spec, made, findings, spill, shown.routes(), hindsight);
+      };
+    };
+  }
+}

@@ -1,0 +1,41 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.sim.spi.Sightings;
+import dev.tidemark.spec.Fault;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.Happening;
+import dev.tidemark.verdict.Verdict;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What came of one {@link Plan}.
+ *
+ * @param verdict the trial's, if no other execution follows
+ * @param found every finding, also those that a gap in lineage has withdrawn
+ * @param mayBeMisnamed whether an oracle with hindsight could say more, or say it in truer words
+ * @param wholeTrace the trace's digest, if the simulation came to an ending of its own, undisturbed
+ * @param planned the faults that were to strike
+ * @param faults the faults, exceptions and restores, which the verdict of a pass leaves out
+ * @param copies the finished judge, if the plan asked only about the copies of times
+ */
+record Observations(
+    Verdict verdict,
+    Sightings sightings,
+    List<Finding> found,
+    boolean mayBeMisnamed,
+    @Nullable String wholeTrace,
+    List<Fault> planned,
+    List<Happening> faults,
+    @Nullable FineTimeJudge copies) {
+
+  Observations with(Verdict other) {
+    return new Observations(
+        other, sightings, found, mayBeMisnamed, wholeTrace, planned, faults, copies);
+  }
+
+  boolean divergeFrom(Observations other) {
+    return wholeTrace != null && other.wholeTrace != null && !wholeTrace.equals(other.wholeTrace);
+  }
+}

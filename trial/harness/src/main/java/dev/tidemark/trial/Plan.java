@@ -1,0 +1,103 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.oracle.checks.Hindsight;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Stretching;
+import dev.tidemark.verdict.Scope;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How one execution of a seed differs from what the spec says. Equal plans give equal {@link
+ * Observations}.
+ *
+ * @param spanFactor how many times the spec's span it has
+ * @param ownSinks the outputs whose sinks run as they are, though the spec lets a stand-in do
+ * @param everyRowOf the outputs whose tables are made to lack no row
+ * @param copiesBeside if only the copies of times are judged, the scope of the execution that has
+ *     judged the rest
+ */
+record Plan(
+    long spanFactor,
+    Set<Twist> twists,
+    List<String> ownSinks,
+    Set<String> everyRowOf,
+    Lessons lessons,
+    @Nullable Scope copiesBeside)
+    implements Step {
+  static final Plan FIRST = new Plan(1, Set.of(), List.of(), Set.of(), Lessons.NONE, null);
+
+  enum Twist {
+    /** It is a control, so what it finds is not yet the trial's. */
+    ASIDE,
+    NO_FAULTS,
+    /** No aborted record upstream can be read. */
+    NO_ABORTS,
+    /** Of events that are equal in every field, it has one. */
+    DISTINCT_EVENTS,
+    /** Times have digits below a millisecond. */
+    FINE_DIGITS,
+    /** No state runs out by its time to live. */
+    LASTING_STATE,
+    /** Checkpoints lie as close together as over the spec's span. */
+    CLOSE_CHECKPOINTS,
+    /** Records wait at their producers only as long as over the spec's span. */
+    SHORT_WAITS,
+    /** No event is old by the clock. */
+    CLOCK_SET_BACK
+  }
+
+  /**
+   * What earlier executions have taught about lineage.
+   *
+   * @param retraced the operators whose lineage is traced anew
+   * @param addedUp the operators whose sums are followed
+   */
+  record Lessons(Hindsight hindsight, Set<String> retraced, Set<String> addedUp) {
+    static final Lessons NONE = new Lessons(Hindsight.NONE, Set.of(), Set.of());
+  }
+
+  boolean has(Twist twist) {
+    return twists.contains(twist);
+  }
+
+  Plan with(Twist... more) {
+    Set<Twist> all =
+        Stream.concat(twists.stream(), Stream.of(more)).collect(Collectors.toUnmodifiableSet());
+    return new Plan(spanFactor, all, ownSinks, everyRowOf, lessons, copiesBeside);
+  }
+
+  Plan overSpanTimes(long factor) {
+    return new Plan(factor, twists, ownSinks, everyRowOf, lessons, copiesBeside);
+  }
+
+  Plan withOwnSinks(List<String> outputs) {
+    return new Plan(spanFactor, twists, outputs, everyRowOf, lessons, copiesBeside);
+  }
+
+  Plan withEveryRowOf(Set<String> outputs) {
+    return new Plan(spanFactor, twists, ownSinks, outputs, lessons, copiesBeside);
+  }
+
+  Plan taught(Lessons taught) {
+    return new Plan(spanFactor, twists, ownSinks, everyRowOf, taught, copiesBeside);
+  }
+
+  Plan judgingCopiesBeside(Scope first) {
+    return new Plan(spanFactor, twists, ownSinks, everyRowOf, lessons, first);
+  }
+
+  /** The spec with this plan's span, timing and faults. */
+  Spec appliedTo(Spec own) {
+    Spec spec = spanFactor == 1 ? own : Stretching.of(own, spanFactor);
+    spec = has(Twist.SHORT_WAITS) ? Stretching.withShortWaits(spec, spanFactor) : spec;
+    spec = has(Twist.CLOCK_SET_BACK) ? Stretching.withClockSetBack(spec) : spec;
+    spec = has(Twist.CLOSE_CHECKPOINTS) ? Stretching.withCloseCheckpoints(spec, spanFactor) : spec;
+    return has(Twist.NO_FAULTS)
+        ? spec.withFaults(spec.faults().only(List.of(), spec.faults().exclude()))
+        : spec;
+  }
+}
