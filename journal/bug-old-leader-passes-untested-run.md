@@ -1,6 +1,6 @@
 # A leader of 0.4.0 passed a run that tested too little
 
-Status: open.
+Status: gone in 0.7.0, beside which 0.4.0 [no longer runs](cluster-version.md).
 
 Found by a model, testing the operator's tools.
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.jar.ReleaseContents;
-import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.trial.Harness;
 import java.io.IOException;
@@ -23,13 +22,13 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A commit of another harness version, on a cluster whose nodes all run this one. */
+/** A commit of an older harness version, on a cluster whose coordinators run this one. */
 class KeptHarnessIT {
   private static final String CLUSTER = "--cluster=c/client.yaml";
-  private static final String OTHER = "9" + Harness.version().substring(1);
+  private static final String OTHER = Harness.version().replaceFirst("\\.\\d", ".1");
 
   @Test
-  void itIsFinishedReplayedAndExplainedWithTheCurrentCommandAlone(@TempDir Path folder)
+  void itsSeedsAreReplayedAndExplainedWithTheCurrentCommandAlone(@TempDir Path folder)
       throws Exception {
     Tidemark tidemark = new Tidemark(folder);
     Path other = otherRelease(tidemark.folder.resolve("other"));
@@ -42,22 +41,20 @@ class KeptHarnessIT {
       tidemark.run("cluster", "add-harness", "--cluster=c/admin.yaml", "c").expect(3);
       tidemark.run("cluster", "add-harness", "--cluster=c/admin.yaml", other).expect(0);
 
-      String endless = loseTheSideWorkersRelease(tidemark, client);
-
       String submit =
-          "other/bin/tidemark run '%s' %s %s --trials=2 --seed=1 --detach --json --set pipeline.options.bug=late-dropped";
-      String run =
+          "other/bin/tidemark run '%s' %s %s --trials=2 --seed=1 --json --set pipeline.options.bug=late-dropped";
+      // The worker ends with its input, which is the command's output.
+      String worker =
+          "other/bin/tidemark worker --cluster=c/worker.yaml --data=w --runners=2 --heap=512 --no-warm-up --stop-with-input";
+      JsonNode status =
           tidemark
-              .paste(submit.formatted(SPEC, CLUSTER, String.join(" ", SMALL)))
-              .expect(0)
-              .json()
-              .get("run")
-              .asText();
-      tidemark.run("cancel", CLUSTER, "--run", endless).expect(0);
+              .paste(
+                  "(%s | tee status.json) | %s; cat status.json"
+                      .formatted(submit.formatted(SPEC, CLUSTER, String.join(" ", SMALL)), worker))
+              .json();
       tidemark.paste("rm -r other").expect(0);
 
-      JsonNode status =
-          tidemark.run("status", CLUSTER, "--run", run, "--wait", "--json").expect(1).json();
+      String run = status.get("run").asText();
       assertThat(status.get("harness").asText()).isEqualTo(OTHER);
       assertThat(status.get("failed").asInt()).isEqualTo(2);
       List<String> seed = List.of(CLUSTER, "--run", run, "--seed=1");
@@ -68,27 +65,6 @@ class KeptHarnessIT {
       tidemark.run("cluster", "down", "--dir=c").expect(0);
     }
     Tidemark.await("nothing is left", () -> tidemark.leftovers().isEmpty());
-  }
-
-  /** Returns the run that keeps the side worker needed, once the release is unpacked again. */
-  private static String loseTheSideWorkersRelease(Tidemark tidemark, ClusterClient client)
-      throws Exception {
-    String submit = "other/bin/tidemark run '%s' %s %s --trials=1000000 --detach --json";
-    String run =
-        tidemark
-            .paste(submit.formatted(SPEC, CLUSTER, String.join(" ", SMALL)))
-            .expect(0)
-            .json()
-            .get("run")
-            .asText();
-    Tidemark.await("the side worker works", () -> client.status(run).saved() > 0);
-    String release = tidemark.paste("ls -d c/*/data/harnesses/*/release").expect(0).out().strip();
-    Files.move(tidemark.folder.resolve(release), tidemark.folder.resolve("wiped"));
-    Tidemark.await("it is unpacked again", () -> Files.exists(tidemark.folder.resolve(release)));
-    long saved = client.status(run).saved();
-    Tidemark.await("the run goes on", () -> client.status(run).saved() > saved);
-    assertThat(client.status(run).state()).isEqualTo(RunStatus.State.RUNNING);
-    return run;
   }
 
   /** This release without its Flink hosts, and with another version in the harness's class. */

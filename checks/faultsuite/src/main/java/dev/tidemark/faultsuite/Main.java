@@ -176,7 +176,7 @@ public final class Main implements Callable<Integer> {
       load.stop();
     }
     load.readEverything();
-    load.replay();
+    load.replay(home());
     return history.events();
   }
 }

@@ -12,6 +12,7 @@ import dev.tidemark.faultsuite.rig.Shell;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +51,11 @@ final class Operations implements Suite.Script {
     if (earlier != null) {
       stage.rig.members().forEach(node -> node.runFrom(Suite.launcher(earlier)));
     }
+  }
+
+  @Override
+  public Optional<Path> firstRelease() {
+    return Optional.ofNullable(earlier);
   }
 
   @Override

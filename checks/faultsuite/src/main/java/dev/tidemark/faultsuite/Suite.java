@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,6 +40,11 @@ record Suite(
   interface Script {
     /** Before the first start. */
     default void prepare(Stage stage) {}
+
+    /** What the coordinators start on, if not this release. Real workers and clients stay on it. */
+    default Optional<Path> firstRelease() {
+      return Optional.empty();
+    }
 
     void play(Stage stage) throws IOException, InterruptedException;
   }
@@ -87,7 +93,7 @@ record Suite(
         stage.release();
         stage.awaitWhole();
         if (realWorkers > 0) {
-          load.startReal(home, realWorkers);
+          load.startReal(script.firstRelease().orElse(home), realWorkers);
         }
         load.startStubs(verdictsPerSecond);
         script.play(stage);
@@ -129,7 +135,7 @@ record Suite(
     load.readEverything();
     stage.kill(List.of(leader));
     load.readEverything();
-    load.replay();
+    load.replay(home);
     if (flinkGate) {
       load.gateFlinkExample(home);
     }

@@ -3,8 +3,8 @@ package dev.tidemark.simulation;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ final class Cluster {
     log = new LogModel(events, network, size);
     log.committed.add(
         new LogModel.Entry(
-            Documents.write(new Command.Agree(Vocabulary.NEWER)), new CompletableFuture<>()));
+            Documents.write(new Command.Raise(ClusterVersion.CURRENT)), new CompletableFuture<>()));
     for (int i = 1; i <= size; i++) {
       coordinators.add(new CoordinatorNode("coordinator-" + i, this));
     }

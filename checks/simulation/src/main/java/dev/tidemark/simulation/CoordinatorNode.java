@@ -13,7 +13,6 @@ import dev.tidemark.coordinator.state.Effects;
 import dev.tidemark.coordinator.state.Ledger;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Retention;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.worker.EventLoop;
@@ -37,7 +36,7 @@ final class CoordinatorNode {
     NodeStatus status() {
       String leader = log.leader().map(member -> member.serviceAddress()).orElse(null);
       return new NodeStatus(
-          log.host.name, "", true, null, leader, List.of(), 0, 0, 0, 0, List.of(), 0, 0, null);
+          log.host.name, "", true, null, leader, List.of(), 0, 0, 0, 0, null, 0, 0, null);
     }
   }
 
@@ -82,7 +81,7 @@ final class CoordinatorNode {
             cluster.log,
             new Ledger(store, List.of(commits, leadership, watchers), () -> true));
     Executor pool = task -> process.after(cluster.events.between(0, 3), task);
-    Proposer proposer = new Proposer(log, new Vocabulary(store), pool);
+    Proposer proposer = new Proposer(log, queries, pool);
     services =
         new Services(
             log,

@@ -26,12 +26,12 @@ import dev.tidemark.coordinator.service.InquestService;
 import dev.tidemark.coordinator.service.JarIntake;
 import dev.tidemark.coordinator.service.Leadership;
 import dev.tidemark.coordinator.service.Members;
-import dev.tidemark.coordinator.service.Negotiator;
 import dev.tidemark.coordinator.service.NodeService;
 import dev.tidemark.coordinator.service.PolicyService;
 import dev.tidemark.coordinator.service.Proposer;
 import dev.tidemark.coordinator.service.RunService;
 import dev.tidemark.coordinator.service.StopService;
+import dev.tidemark.coordinator.service.VersionService;
 import dev.tidemark.coordinator.service.Watchers;
 import dev.tidemark.coordinator.service.WorkService;
 import dev.tidemark.coordinator.setup.ClusterSetup;
@@ -41,7 +41,6 @@ import dev.tidemark.coordinator.state.Accounts;
 import dev.tidemark.coordinator.state.Harnesses;
 import dev.tidemark.coordinator.state.Ledger;
 import dev.tidemark.coordinator.state.Queries;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.DiskRoom;
 import dev.tidemark.protocol.http.Threads;
@@ -203,7 +202,7 @@ public final class Coordinator implements AutoCloseable {
     ReplicatedLog log =
         own(LogNodes.start(logConfig(config, data).withLandmark(landmark), ledger, this::fail));
     peers.follow(() -> Members.of(log));
-    Proposer proposer = new Proposer(log, new Vocabulary(database), executor);
+    Proposer proposer = new Proposer(log, queries, executor);
     Future<?> unused =
         leaderThread.scheduleWithFixedDelay(
             () -> leadership.tick(proposer), 0, Leadership.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -217,8 +216,8 @@ public final class Coordinator implements AutoCloseable {
     policies.start();
     NodeService node =
         new NodeService(config.self(), log, proposer, peers, localChunks, repair, policies);
-    Negotiator negotiator = own(new Negotiator(node, proposer));
-    negotiator.start();
+    VersionService versions = own(new VersionService(node, proposer, queries));
+    versions.start();
     WorkService work = new WorkService(proposer, queries, leadership, executor);
     HarnessService harnesses =
         own(
@@ -235,13 +234,14 @@ public final class Coordinator implements AutoCloseable {
         new Api(
             proposer,
             queries,
-            new JarIntake(proposer, queries, replicator, localChunks, negotiator),
+            new JarIntake(proposer, queries, replicator, localChunks, versions),
             new RunService(proposer, queries, leadership, watchers, executor),
             work,
             new InquestService(proposer, queries, new Accounts(database), queue, leadership),
             harnesses,
             node,
-            new StopService(proposer, queries, node, negotiator),
+            versions,
+            new StopService(proposer, queries, node, versions),
             replicator,
             new BackupService(log, localChunks, queries, DataFolder.scratch(data, "backup")),
             new Metrics(node, work, leadership, database));

@@ -1,32 +1,39 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Member;
-import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
-import dev.tidemark.verdict.Scope;
-import dev.tidemark.verdict.Verdict;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster whose members have not agreed on their words, since they cannot ask each other. */
+/** Three coordinators on an older release's data, of which one is not heard to support this one. */
 @Timeout(120)
 class MidUpgradeTest {
+  private static final String NEWER_HARNESS = ClusterVersion.CURRENT + ".0+1";
+
   @TempDir Path folder;
 
   @Test
-  void whatAnOlderMemberWouldMisreadWaitsAndHoldsUpNothingElse() throws Exception {
-    try (TestCluster cluster = new TestCluster(folder, 3)) {
+  void olderHarnessesGoOnAndThisOnesRunsWaitForEveryMember() throws Exception {
+    ReleasedDataTest.unpack("0.6.0", folder);
+    try (TestCluster cluster = new TestCluster(folder.resolve("new"), 3)) {
       // Each node can reach the next one's API, which is a majority for jars, but not the third's.
       List<Member> closed = ClusterSetup.loopbackMembers(3);
+      for (Member member : cluster.members) {
+        String id = member.id();
+        Coordinator.restore(folder.resolve("backup"), cluster.config(id), cluster.data(id));
+      }
       Threads.map(
           "start",
           3,
@@ -39,48 +46,29 @@ class MidUpgradeTest {
                 cluster.config(cluster.members.get(i).id()).withNetwork(null, List.of(detour)));
           });
       ClusterClient client = cluster.client();
-      RunStatus untested =
-          submit(client, "untested", RunOptions.of(1, 0L, 0).withSets(List.of("a=1")));
-      assertThat(untested.sets()).as("expected to fail: upgrade-drops-set-flags").isEmpty();
+      ClusterClient hasty =
+          cluster.own(new ClusterClient(cluster.file(ClusterSetup.CLIENT), Duration.ofSeconds(2)));
 
-      Scope.Gap missed = new Scope.Gap(Scope.PINNED + "0", "it never struck", true);
-      Verdict pass =
-          Stubs.pass(0)
-              .withCoverage(new Scope(List.of(), List.of(missed), new Scope.Size(1, 1, 1)).cells());
-      StubWorker worker = cluster.worker("worker", 1);
-      assertThat(worker.report(untested, pass)).isEqualTo(Receipt.Fate.UNCONFIRMED);
-      assertThat(client.status(untested.run()).waitingFor()).contains("up and upgraded");
-
-      RunStatus byChance = submit(client, "by-chance", RunOptions.of(2, 0L, 0));
-      Verdict whole =
-          Stubs.pass(1)
-              .withCoverage(new Scope(List.of(), List.of(), new Scope.Size(1, 1, 1)).cells());
-      assertThat(worker.report(byChance, pass)).isEqualTo(Receipt.Fate.UNCONFIRMED);
-      assertThat(worker.report(byChance, whole)).isEqualTo(Receipt.Fate.SAVED);
-      assertThat(worker.report(byChance, pass)).isEqualTo(Receipt.Fate.SAVED);
-      assertThat(client.status(byChance.run()).outcome()).isEqualTo(RunStatus.Result.PASS);
-
-      assertThat(submit(client, "by-chance", RunOptions.of(1, 0L, 0)))
-          .as("expected to fail: old-leader-passes-untested-run, since 0.4.0 passes such a run")
-          .extracting(RunStatus::state, RunStatus::passed, RunStatus::outcome)
-          .containsExactly(RunStatus.State.COMPLETE, 1, RunStatus.Result.INCONCLUSIVE);
-
-      RunStatus other = submit(client, "other", RunOptions.of(5, 1L, 0));
-      worker.start(seed -> seed == 0 ? pass : Stubs.pass(seed));
-      assertThat(TestCluster.awaitEnd(client, other).outcome()).isEqualTo(RunStatus.Result.PASS);
-      assertThat(client.status(untested.run()).saved()).isZero();
+      RunStatus older = submit(client, "older", TestCluster.HARNESS);
+      cluster.worker("worker", 1).start(Stubs::pass);
+      assertThat(TestCluster.awaitEnd(client, older).outcome()).isEqualTo(RunStatus.Result.PASS);
+      assertThatThrownBy(() -> submit(hasty, "newer", NEWER_HARNESS))
+          .hasMessageContaining("The upgrade to cluster version 0.7 waits for");
+      assertThatThrownBy(() -> submit(client, "later", "0.100.0+1"))
+          .hasMessageContaining("Upgrade every coordinator first");
 
       for (int i = 0; i < 3; i++) {
         cluster.own(
             new Firewall(closed.get(i).apiPort(), cluster.members.get((i + 2) % 3).apiPort()));
       }
-      RunStatus ended = TestCluster.awaitEnd(client, untested);
-      assertThat(ended.passed()).isEqualTo(1);
-      assertThat(ended.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+      client.requireUpgraded();
+      cluster.stop(cluster.leader());
+
+      assertThat(submit(client, "newer", NEWER_HARNESS).harness()).isEqualTo(NEWER_HARNESS);
     }
   }
 
-  private static RunStatus submit(ClusterClient client, String label, RunOptions options) {
-    return client.submit("risk", label, TestCluster.HARNESS, "{}", List.of(), options);
+  private static RunStatus submit(ClusterClient client, String label, String harness) {
+    return client.submit("risk", label, harness, "{}", List.of(), RunOptions.of(5, 0L, 0));
   }
 }

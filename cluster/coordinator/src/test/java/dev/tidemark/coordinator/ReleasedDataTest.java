@@ -48,10 +48,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * passes, failures with their accounts, default and reused seeds, a label that a refused commit
  * gave up, and a cancelled run. That of 0.5.0 holds flags, scopes, an untested run and a superseded
  * one, with real verdicts that were reported by hand. Its folder ends with a reason that stopped
- * that release, and that every list of runs reads.
+ * that release, and that every list of runs reads. That of 0.6.0, made in the same way, holds
+ * rechecks, failures, an untested run, a label that a refused commit gave up, and a cancelled run.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.4.0", "0.5.0"})
+@ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
 @Timeout(300)
 class ReleasedDataTest {
   private static final List<String> PHASES =
@@ -64,8 +65,13 @@ class ReleasedDataTest {
 
   @BeforeEach
   void unpack() throws IOException {
+    unpack(release, folder);
+  }
+
+  static void unpack(String release, Path folder) throws IOException {
     try (var zip =
-        new ZipInputStream(getClass().getResourceAsStream("/release-" + release + ".zip"))) {
+        new ZipInputStream(
+            ReleasedDataTest.class.getResourceAsStream("/release-" + release + ".zip"))) {
       for (ZipEntry entry; (entry = zip.getNextEntry()) != null; ) {
         if (!entry.isDirectory()) {
           Path file = folder.resolve(entry.getName());

@@ -15,11 +15,9 @@ import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
-import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
-import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Tls;
 import dev.tidemark.verdict.Checks;
@@ -34,7 +32,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -132,21 +129,6 @@ class SingleNodeTest {
 
     assertThat(cluster.client(ClusterSetup.WORKER).recentCommits().passed())
         .containsExactly(newest.commitId());
-  }
-
-  @Test
-  void aWorkerThatASideWorkerStartedIsNotTakenForAnotherMachine() {
-    ClusterClient worker = cluster.client(ClusterSetup.WORKER);
-    Consumer<String> ask =
-        name -> worker.lease(new LeaseRequest(new WorkerInfo(name, "0.4.0+9", 1), List.of(), 0, 0));
-    ask.accept("me@host@0.4.0+9");
-
-    assertThatThrownBy(() -> ask.accept("me@host@0.5.0+40@0.4.0+9"))
-        .hasMessageContaining("gets no trials");
-
-    assertThat(client.workers().workers())
-        .extracting(each -> each.info().id())
-        .containsExactly("me@host@0.4.0+9");
   }
 
   @Test

@@ -43,7 +43,16 @@ class UpgradeTest {
             "stop-1[run, state, reason, nowMillis]",
             "tick-1[elapsedMillis, retentionMillis]",
             "keep-harness-1[harness, epoch]",
-            "agree-1[words]");
+            "agree-1[words]",
+            "agree-2[agree]",
+            "submit-2[submit, sliceBytes]",
+            "count-1[run, sliceBytes, nowMillis]",
+            "fleet-1[fleet]",
+            "configure-1[settings]",
+            "permit-stop-1[permits]",
+            "retain-1[retention]",
+            "complete-harness-1[keep, partialSha256]",
+            "version-1[version]");
     assertThat(String.join(" ", fields(Command.Execution.class)))
         .isEqualTo(
             "commit seed verdict coverage worker process wallMillis confirmed alone difference"
@@ -55,7 +64,7 @@ class UpgradeTest {
   }
 
   @Test
-  void aNewerCommandThatWasAgreedIsStillWrittenAfterItsLeaderIsLost() throws Exception {
+  void aRefusedCommitGivesUpItsLabelAlsoAfterItsLeaderIsLost() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 3).startAll()) {
       ClusterClient client = cluster.client();
       StubWorker worker = cluster.worker("worker", 1);

@@ -57,7 +57,7 @@ public final class HeldTrials {
   private final List<Report.Problem> problems = new ArrayList<>();
   private final Set<String> fetching = new HashSet<>();
   private final Set<String> described = new HashSet<>();
-  private final Set<String> putOff = new HashSet<>();
+
   private final Map<String, Subject> subjectsByLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
   private int overtakings;
@@ -81,7 +81,6 @@ public final class HeldTrials {
   synchronized List<String> add(Lease lease) {
     drop(lease.drop());
     lease.trials().forEach(trial -> waiting.put(trial.id(), trial));
-    lease.trials().forEach(trial -> putOff.remove(trial.id().commit()));
     changed();
     return expect(lease.trials().stream().map(trial -> trial.id().commit()).toList());
   }
@@ -220,13 +219,6 @@ public final class HeldTrials {
       problems.add(problem);
     }
     changed();
-  }
-
-  /** Once for each lease of the commit, since an older leader counts each against this worker. */
-  synchronized void putOff(Report.Problem problem) {
-    if (putOff.add(problem.commit())) {
-      giveUp(problem);
-    }
   }
 
   synchronized boolean hasNews() {

@@ -27,7 +27,7 @@ public final class LeaderLoops {
   private final EventLoop loop;
   private final Subjects subjects;
   private final Executor fetchers;
-  private final ReportFormat format;
+
   private @Nullable String setAside;
 
   /**
@@ -40,11 +40,10 @@ public final class LeaderLoops {
     this.loop = loop;
     this.subjects = subjects;
     this.fetchers = fetchers;
-    format = new ReportFormat(held);
   }
 
   public void start() {
-    Reporter reporter = new Reporter(leader, held, format, loop);
+    Reporter reporter = new Reporter(leader, held, loop);
     loop.execute(() -> repeat(new LoopLog("lease"), this::lease));
     loop.execute(() -> repeat(new LoopLog("heartbeat"), this::heartbeat));
     loop.execute(() -> repeat(new LoopLog("report"), reporter::reportOnce));
@@ -91,7 +90,6 @@ public final class LeaderLoops {
         .heartbeat(held.heartbeat())
         .thenApply(
             reply -> {
-              format.heard(reply);
               held.drop(reply.drop());
               startFetching(held.expect(reply.upcoming()));
               if (!Objects.equals(setAside, reply.setAside())) {

@@ -18,12 +18,11 @@ final class Reporter {
 
   private final LeaderCalls leader;
   private final HeldTrials held;
-  private final ReportFormat format;
+
   private final EventLoop loop;
   private long lastMillis;
 
-  Reporter(LeaderCalls leader, HeldTrials held, ReportFormat format, EventLoop loop) {
-    this.format = format;
+  Reporter(LeaderCalls leader, HeldTrials held, EventLoop loop) {
     this.leader = leader;
     this.held = held;
     this.loop = loop;
@@ -47,9 +46,7 @@ final class Reporter {
     }
     lastMillis = loop.nowMillis();
     Report report = held.news();
-    return format
-        .fit(report)
-        .thenCompose(fitted -> send(fitted, () -> sendApart(fitted)))
+    return send(report, () -> sendApart(report))
         .thenApply(
             done -> {
               held.acknowledged(report);

@@ -16,39 +16,6 @@ public final class UntypedResults {
 
   private UntypedResults() {}
 
-  /** The verdict as it reads once release 0.4.0 has stored it. */
-  public static Verdict of(Verdict typed) {
-    return new Verdict(
-        typed.seed(),
-        typed.outcome(),
-        typed.traceSha256(),
-        typed.outputSha256(),
-        typed.checks(),
-        typed.findings().stream().map(UntypedResults::of).toList(),
-        typed.reason(),
-        typed.faults().stream().map(UntypedResults::of).toList(),
-        typed.coverage());
-  }
-
-  private static Finding of(Finding typed) {
-    return new Finding(
-        typed.kind(),
-        typed.count(),
-        typed.atMillis(),
-        typed.message(),
-        typed.output(),
-        typed.key(),
-        typed.window(),
-        typed.expected(),
-        typed.actual(),
-        typed.transaction());
-  }
-
-  private static Happening of(Happening typed) {
-    return new Happening(
-        typed.atMillis(), typed.lane(), typed.kind(), typed.checkpoint(), typed.detail());
-  }
-
   static Ending.Kind ending(Outcome outcome, boolean hasDigests, @Nullable String reason) {
     if (reason == null) {
       return Ending.Kind.FINISHED;

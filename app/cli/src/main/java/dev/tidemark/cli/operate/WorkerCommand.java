@@ -7,7 +7,6 @@ import dev.tidemark.cli.support.Logging;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.jar.Folders;
-import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
@@ -26,7 +25,6 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -87,12 +85,6 @@ public final class WorkerCommand implements Callable<Integer> {
     }
     String id = name == null ? hostName() + "-" + lastingEnding() : name;
     SubmissionRules.checkName("The worker's name", id);
-    if (SideWorkers.isSurplus(id, Harness.version())) {
-      LoggerFactory.getLogger(Worker.class)
-          .info("{} stays idle, since its machine has another worker for this harness", id);
-      // If it ended, its parent would start it again.
-      new CountDownLatch(1).await();
-    }
     Bounds.require("--peer-port", peerPort, 0, 65_535);
     int runners = options.runnersEach(workersOnMachine);
     Launcher launcher =
@@ -115,11 +107,6 @@ public final class WorkerCommand implements Callable<Integer> {
               id,
               Figures.count(runners, "runner"),
               Harness.version());
-      if (SideWorkers.mainOf(id, Harness.version()).isEmpty()) {
-        List<String> shared = new ArrayList<>(options.runners.arguments());
-        shared.addAll(List.of("--cluster=" + cluster, "--runners=" + Math.max(1, runners / 2)));
-        new OtherHarnessWorkers(client, jars, node.data.resolve("harnesses"), id, shared).start();
-      }
       warmUps.given().stream().limit(1).forEach(warmUp -> rehearse(jars, warmUp));
       new CountDownLatch(1).await();
       return ExitCode.PASS;

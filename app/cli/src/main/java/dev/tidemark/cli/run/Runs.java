@@ -36,6 +36,7 @@ public final class Runs {
       @Nullable String label,
       Subject subject,
       RunOptions options) {
+    client.requireUpgraded();
     List<Path> jars = subject.jars().stream().map(Path::of).toList();
     return client.submit(pipeline, label, Harness.version(), subject.specJson(), jars, options);
   }

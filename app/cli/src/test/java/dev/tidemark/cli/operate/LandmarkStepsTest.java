@@ -58,32 +58,6 @@ class LandmarkStepsTest {
   }
 
   @Test
-  void noFileGetsALandmarkWhileAMemberMayRunAnOlderRelease() throws Exception {
-    List<Member> members = ClusterSetup.loopbackMembers(3);
-    ClusterSetup.create(folder, members);
-    for (Member self : members) {
-      // The log works, but no node reaches another's API, and so none learns another's release.
-      List<Member> detours =
-          members.stream()
-              .map(other -> new Member(other.id(), other.host(), self.apiPort(), other.raftPort()))
-              .toList();
-      start(config(self).withNetwork(null, detours));
-    }
-    try (ClusterClient admin = admin()) {
-      admin.pipelines().latest(); // Needs a leader that has committed in its own term.
-    }
-
-    repeatARemoval(members.get(0));
-
-    for (Member member : members) {
-      assertThat(ClusterSetup.coordinatorFile(folder, member.id()))
-          .content()
-          .doesNotContain("landmark");
-    }
-    assertThat(notes).last().asString().contains("Repeat this command");
-  }
-
-  @Test
   void aRepeatedAdditionGivesTheLineEvenIfThatMembersFileHasGoneToItsHost() throws Exception {
     Member member = startThree().get(2);
     Files.delete(ClusterSetup.coordinatorFile(folder, member.id()));

@@ -65,7 +65,15 @@ class ReportFilesTest {
     Map<String, Object> fields = new HashMap<>(Map.of("state", "complete", "outcome", outcome));
     List.of("run", "pipeline", "commit", "commitId", "harness")
         .forEach(name -> fields.put(name, ODD));
-    List.of("extraSeeds", "inconclusives", "alarms", "notes")
+    List.of(
+            "extraSeeds",
+            "inconclusives",
+            "alarms",
+            "notes",
+            "assumed",
+            "notChecked",
+            "sideFindings",
+            "sets")
         .forEach(name -> fields.put(name, List.of()));
     List.of("findings", "coverage", "timing").forEach(name -> fields.put(name, Map.of()));
     fields.put("failed", 1);

@@ -85,9 +85,9 @@ public final class Load {
     new FlinkGate(calls, home).run();
   }
 
-  public void replay() throws IOException, InterruptedException {
+  public void replay(Path home) throws IOException, InterruptedException {
     if (real != null) {
-      real.replay();
+      real.replay(home);
     }
   }
 }

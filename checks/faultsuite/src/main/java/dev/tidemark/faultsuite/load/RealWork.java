@@ -137,9 +137,9 @@ final class RealWork {
   }
 
   /** Replays a seed of each of the first runs. */
-  void replay() throws IOException, InterruptedException {
+  void replay(Path home) throws IOException, InterruptedException {
     for (RunStatus run : ended.stream().limit(REPLAYS).toList()) {
-      commands.checkReplay(run);
+      new Commands(calls, home).checkReplay(run);
     }
   }
 }

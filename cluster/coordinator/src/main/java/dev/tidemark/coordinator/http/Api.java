@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.service.NodeService;
 import dev.tidemark.coordinator.service.Proposer;
 import dev.tidemark.coordinator.service.RunService;
 import dev.tidemark.coordinator.service.StopService;
+import dev.tidemark.coordinator.service.VersionService;
 import dev.tidemark.coordinator.service.WorkService;
 import dev.tidemark.coordinator.setup.Right;
 import dev.tidemark.coordinator.state.Command;
@@ -18,6 +19,7 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Chunks;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.KeptHarness;
@@ -45,6 +47,7 @@ public record Api(
     InquestService inquests,
     HarnessService harnesses,
     NodeService node,
+    VersionService versions,
     StopService stops,
     Replicator replicator,
     BackupService backups,
@@ -135,6 +138,7 @@ public record Api(
         Route.of("GET /health/ready", call -> ready()),
         Route.of("GET /metrics", call -> metrics.scrape(), Right.READ).blocking(),
         Route.of("GET /v1/node", call -> node.status(), Right.values()),
+        Route.of("GET /v1/version", this::version, Right.values()).blocking(),
         Route.of(
             "GET /v1/members", call -> proposer.read(node::status), Right.READ, Right.ADMINISTER),
         Route.of("GET /v1/policy", call -> proposer.read(node::policy), Right.ADMINISTER),
@@ -247,6 +251,12 @@ public record Api(
   private Object meetDemand(Exchange call) {
     replicator.meet(call.json(Replicator.Demand.class));
     return Map.of();
+  }
+
+  private Object version(Exchange call) {
+    proposer.requireLeader();
+    return Map.of(
+        "version", versions.require(ClusterVersion.of(call.query().getOrDefault("needed", ""))));
   }
 
   private Object ready() {

@@ -34,7 +34,7 @@ public final class Refusals {
           ApiError.Code.CONFLICT,
           "The cluster cannot grow yet. "
               + message
-              + " 'cluster add' writes it into their coordinator.yaml in its folder, once all are upgraded: copy that line alone into the file on each host, restart the node if it reads a copy (as under systemd), and repeat the command.",
+              + " 'cluster add' writes it into their coordinator.yaml in its folder: copy that line alone into the file on each host, restart the node if it reads a copy (as under systemd), and repeat the command.",
           null);
     }
     if (failure instanceof SilentNewcomerException) {

@@ -1,7 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.FleetSize;
-import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
@@ -10,7 +9,6 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The live workers. Times here are by the leader's monotonic clock. */
@@ -51,7 +49,7 @@ final class Fleet {
       slots -= agent.info.slots();
     }
     slots += info.slots();
-    agent.info = withLimits(info);
+    agent.info = info;
     agent.heardAtMillis = nowMillis;
     return agent;
   }
@@ -72,7 +70,7 @@ final class Fleet {
 
   /** Brings {@link #usual} up to date. */
   void measure(long nowMillis) {
-    FleetSize live = FleetSize.of(machines().map(agent -> agent.info).toList());
+    FleetSize live = FleetSize.of(all().stream().map(agent -> agent.info).toList());
     usual = nowMillis - usualAtMillis > MEMORY_MILLIS ? live : usual.max(live);
     // After a night without workers, the first to come back is not the whole fleet.
     if (usual.equals(live) || agents.isEmpty()) {
@@ -88,41 +86,12 @@ final class Fleet {
   /** Whether no more than a few workers have been silent since then. */
   boolean allHeardSince(long sinceMillis) {
     return usual.isNearlyAll(
-        machines().filter(agent -> agent.heardAtMillis >= sinceMillis).count());
+        all().stream().filter(agent -> agent.heardAtMillis >= sinceMillis).count());
   }
 
+  /** False during an upgrade of the workers. */
   boolean everyMachineHas(String harness) {
-    return machines()
-        .allMatch(
-            main ->
-                main.info.harness().equals(harness)
-                    || agents.containsKey(SideWorkers.name(main.machine, harness)));
-  }
-
-  /** One worker of each: the main one, unless that is silent. */
-  private Stream<WorkerState> machines() {
-    Map<String, WorkerState> byMachine = new LinkedHashMap<>();
-    for (WorkerState agent : agents.values()) {
-      byMachine.putIfAbsent(agent.machine, agents.getOrDefault(agent.machine, agent));
-    }
-    return byMachine.values().stream();
-  }
-
-  private @Nullable WorkerState mainWorkerBeside(WorkerInfo info) {
-    return SideWorkers.mainOf(info.id(), info.harness()).map(agents::get).orElse(null);
-  }
-
-  /** One of release 0.4.0 states no limits, but has those of its machine. */
-  private WorkerInfo withLimits(WorkerInfo info) {
-    WorkerState main = info.heapMebibytes() > 0 ? null : mainWorkerBeside(info);
-    return main == null
-        ? info
-        : new WorkerInfo(
-            info.id(),
-            info.harness(),
-            info.slots(),
-            main.info.heapMebibytes(),
-            main.info.stallSeconds());
+    return all().stream().allMatch(agent -> agent.info.harness().equals(harness));
   }
 
   /** Whether a worker that is not known can be taken not to exist. */

@@ -1,16 +1,17 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.protocol.message.ClusterVersion;
 import java.util.Optional;
-import java.util.function.BooleanSupplier;
 
 /**
  * How long a run waits for a worker of its commit's harness version, while there are only others.
  */
 final class HarnessWait {
-  private static final long MILLIS = 30_000;
+  /** An older harness's workers do not come back after an upgrade. */
+  private static final long OLDER_MILLIS = 30_000;
 
-  /** Workers fetch and start a harness that the cluster has kept. */
-  private static final long KEPT_MILLIS = 300_000;
+  /** The workers are upgraded after the coordinators. */
+  private static final long NEWER_MILLIS = 300_000;
 
   private final String harness;
   private final Fleet fleet;
@@ -22,17 +23,25 @@ final class HarnessWait {
     seenAtMillis = nowMillis;
   }
 
-  /** Why the commit cannot run here, once the wait is over. */
-  Optional<String> refusal(BooleanSupplier kept, long nowMillis) {
+  /** Why the run ends, once the wait is over. */
+  Optional<String> deadEnd(long nowMillis) {
     if (fleet.all().isEmpty()
         || fleet.all().stream().anyMatch(agent -> agent.info.harness().equals(harness))) {
       seenAtMillis = nowMillis;
-    } else if (nowMillis - seenAtMillis > (kept.getAsBoolean() ? KEPT_MILLIS : MILLIS)) {
-      return Optional.of(
-          ("This commit runs on harness version %s, and the workers have %s. Submit it with"
-                  + " the workers' release of Tidemark, under a new label (--commit).")
-              .formatted(harness, fleet.all().iterator().next().info.harness()));
+      return Optional.empty();
     }
-    return Optional.empty();
+    String theirs = fleet.all().iterator().next().info.harness();
+    boolean newer = !ClusterVersion.of(theirs).isAtLeast(ClusterVersion.of(harness));
+    if (nowMillis - seenAtMillis <= (newer ? NEWER_MILLIS : OLDER_MILLIS)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        "This commit runs on harness version %s, and the workers have %s. Its saved verdicts stay. %s"
+            .formatted(
+                harness,
+                theirs,
+                newer
+                    ? "Upgrade the workers, and submit it again."
+                    : "Submit it with the workers' release of Tidemark, under a new label (--commit)."));
   }
 }

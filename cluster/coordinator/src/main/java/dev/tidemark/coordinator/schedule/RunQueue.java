@@ -55,7 +55,7 @@ final class RunQueue {
   final WorkerShare share;
   final LoopWatch loops;
   final EarlyRechecks earlyRechecks;
-  final Pause pause;
+
   Run run;
 
   /** Whether a command to end the run is on its way. */
@@ -100,11 +100,11 @@ final class RunQueue {
     loops = new LoopWatch(fleet, pace);
     earlyRechecks = new EarlyRechecks(plan, fleet);
     fresh = new FreshSeeds(plan.seeds());
-    pause = new Pause(() -> this.run.isCounting());
   }
 
+  /** Other runs have the workers while this one counts the verdicts that it reuses. */
   boolean admits(WorkerState agent, long nowMillis) {
-    return !pause.holds() && roster.admits(agent, nowMillis);
+    return !run.isCounting() && roster.admits(agent, nowMillis);
   }
 
   /**

@@ -148,10 +148,7 @@ public final class Scheduler {
     report.results().forEach(result -> rulings.add(judge(agent, result, nowMillis)));
     for (Report.Problem problem : report.problems()) {
       active.letGo(agent, trial -> trial.commit().equals(problem.commit()));
-      if (problem.awaits() != null) {
-        active.of(problem.commit()).forEach(queue -> queue.pause.until(problem));
-        continue;
-      }
+
       boolean isNews = false;
       for (RunQueue queue : active.of(problem.commit())) {
         isNews |= queue.roster.problem(agent, problem, nowMillis);
@@ -308,10 +305,9 @@ public final class Scheduler {
     List<Command.Stop> stops = new ArrayList<>();
     for (RunQueue queue : active.oldestFirst()) {
       queue.share.keepOnly(agent -> queue.roster.able(agent, nowMillis));
-      queue.pause.review(
-          word -> queries.allows(word) || queries.commonGaps(queue.plan.commit()).excuses(word));
+
       Command.Stop stop =
-          queue.stopping || queue.pause.holds() ? null : reasonToStop(queue, nowMillis);
+          queue.stopping || queue.run.isCounting() ? null : reasonToStop(queue, nowMillis);
       if (stop != null) {
         queue.stopping = true;
         stops.add(stop);
@@ -323,16 +319,16 @@ public final class Scheduler {
 
   private Command.@Nullable Stop reasonToStop(RunQueue queue, long nowMillis) {
     Run run = queue.run;
-    Optional<String> refusal =
-        queue
-            .harnessWait
-            .refusal(() -> queries.keepsHarness(queue.plan.harness()), nowMillis)
-            .or(() -> queue.roster.refusal(nowMillis));
+    Optional<String> refusal = queue.roster.refusal(nowMillis);
     if (refusal.isPresent()) {
       return new Command.Stop(
           queue.plan.id(), RunStatus.State.REFUSED, refusal.get(), clock.epochMillis());
     }
-    Optional<String> deadEnd = queue.impasse.deadEnd(queue.drained(), nowMillis);
+    Optional<String> deadEnd =
+        queue
+            .harnessWait
+            .deadEnd(nowMillis)
+            .or(() -> queue.impasse.deadEnd(queue.drained(), nowMillis));
     if (deadEnd.isPresent()) {
       return new Command.Stop(
           queue.plan.id(), RunStatus.State.ABANDONED, deadEnd.get(), clock.epochMillis());
@@ -375,11 +371,8 @@ public final class Scheduler {
 
   public synchronized Optional<String> obstacle(Run run) {
     return Optional.ofNullable(active.get(run.plan().number()))
-        .flatMap(
-            queue ->
-                queue.pause.holds()
-                    ? queue.pause.obstacle()
-                    : queue.impasse.obstacle(clock.monotonicMillis()));
+        .filter(queue -> !queue.run.isCounting())
+        .flatMap(queue -> queue.impasse.obstacle(clock.monotonicMillis()));
   }
 
   /** The next step for a run that has yet to count the verdicts that it reuses. */

@@ -2,7 +2,6 @@ package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
-import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.Stillness;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -29,9 +28,6 @@ final class WorkerState {
   record Poll(CompletableFuture<Lease> answer, long untilMillis) {}
 
   final String id;
-
-  /** The id of its machine's main worker. */
-  final String machine;
 
   final int ordinal;
   final long joinedAtMillis;
@@ -64,7 +60,7 @@ final class WorkerState {
   WorkerState(WorkerInfo info, int ordinal, long nowMillis) {
     joinedAtMillis = nowMillis;
     id = info.id();
-    machine = SideWorkers.mainOf(id, info.harness()).orElse(id);
+
     this.info = info;
     this.ordinal = ordinal;
   }
@@ -78,9 +74,9 @@ final class WorkerState {
     return stillness.stillFor(STALLED_HEARTBEATS);
   }
 
-  /** Whether the other is on its machine, or came only after it was last heard, and so may be. */
+  /** Whether the other has its name, or came only after it was last heard, and so may be. */
   boolean mayHaveBecome(WorkerState other) {
-    return machine.equals(other.machine) || heardAtMillis < other.joinedAtMillis;
+    return id.equals(other.id) || heardAtMillis < other.joinedAtMillis;
   }
 
   boolean holdsAny(String commit) {

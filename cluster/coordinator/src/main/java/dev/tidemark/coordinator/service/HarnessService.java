@@ -5,7 +5,6 @@ import dev.tidemark.coordinator.artifact.Replicator;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Harnesses;
 import dev.tidemark.coordinator.state.Queries;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.jar.JarComparison;
@@ -13,6 +12,7 @@ import dev.tidemark.protocol.jar.ReleaseArchive;
 import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.SubmissionRules;
@@ -30,8 +30,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps the releases that commits run on. Workers run a kept release with their own credentials, so
- * it comes only from a coordinator's installation or from an administrator, never from a submitter.
+ * Keeps the releases that commits run on. Users replay with a kept release under their own
+ * credentials, so it comes only from a coordinator's installation or from an administrator, never
+ * from a submitter.
  */
 public final class HarnessService implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(HarnessService.class);
@@ -131,9 +132,7 @@ public final class HarnessService implements AutoCloseable {
       if (kept.isPresent() && !ReleaseArchive.lacksOnlyTheList(kept.get().archive(), release)) {
         return;
       }
-      String word =
-          Vocabulary.nameOf(kept.isPresent() ? Command.Complete.class : Command.Keep.class);
-      if (proposer.leads() && proposer.vocabulary().allows(word)) {
+      if (proposer.leads() && proposer.allows(ClusterVersion.PREVIOUS)) {
         ReleaseArchive.requireWhole(release, version);
         long bytes = ReleaseArchive.bytes(release);
         if (!fits.test(bytes)) {

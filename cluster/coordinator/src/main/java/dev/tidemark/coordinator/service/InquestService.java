@@ -50,10 +50,7 @@ public final class InquestService {
   public CompletableFuture<InquestRequest.Reply> exchange(InquestRequest request) {
     check(request);
     proposer.requireLeader();
-    if (!proposer.vocabulary().isComplete()) {
-      // The seeds stay in the queue until the upgrade is over.
-      return CompletableFuture.completedFuture(new InquestRequest.Reply(List.of()));
-    }
+
     return CompletableFuture.allOf(
             request.ended().stream().map(this::save).toArray(CompletableFuture[]::new))
         .thenApply(saved -> new InquestRequest.Reply(deal(request)));

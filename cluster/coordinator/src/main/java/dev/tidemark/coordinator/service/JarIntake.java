@@ -9,6 +9,7 @@ import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.StampReaders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.CommitIndex;
 import dev.tidemark.protocol.message.Jar;
@@ -17,6 +18,7 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +29,7 @@ public final class JarIntake {
   private final Queries queries;
   private final Replicator replicator;
   private final LocalChunks chunks;
-  private final Negotiator negotiator;
+  private final VersionService versions;
   private final JarIndexes indexes = new JarIndexes();
 
   public JarIntake(
@@ -35,12 +37,12 @@ public final class JarIntake {
       Queries queries,
       Replicator replicator,
       LocalChunks chunks,
-      Negotiator negotiator) {
+      VersionService versions) {
     this.proposer = proposer;
     this.queries = queries;
     this.replicator = replicator;
     this.chunks = chunks;
-    this.negotiator = negotiator;
+    this.versions = versions;
   }
 
   /** Returns the command for the log, once the jars are whole and on a majority. */
@@ -48,6 +50,9 @@ public final class JarIntake {
     SubmissionRules.checkRequest(given);
     SubmissionRules.checkJars(given.jars());
     proposer.requireLeader();
+    // No run of a newer harness exists before the upgrade, and so none of its verdicts.
+    versions.require(
+        Collections.max(List.of(ClusterVersion.PREVIOUS, ClusterVersion.of(given.harness()))));
     long startMillis = Leadership.monotonicMillis();
     long epoch = queries.counters().epoch();
     List<Jar> checked = new ArrayList<>();
@@ -63,12 +68,7 @@ public final class JarIntake {
     }
     long uploadMillis =
         Math.max(0, given.uploadMillis()) + Leadership.monotonicMillis() - startMillis;
-    // What the submit does depends on it, and a new cluster may not have got round to it yet.
-    if (given.options().firstSeed() == null) {
-      negotiator.round();
-    } else {
-      negotiator.roundUnlessHeldBack();
-    }
+
     return new Command.Submit(
         given.withJars(jars, uploadMillis), epoch, System.currentTimeMillis());
   }

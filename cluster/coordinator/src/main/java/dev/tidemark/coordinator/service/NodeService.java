@@ -8,12 +8,12 @@ import dev.tidemark.coordinator.artifact.LocalChunks;
 import dev.tidemark.coordinator.artifact.Peers;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.Policy;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Routing;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.SubmissionRules;
@@ -106,15 +106,10 @@ public final class NodeService {
         repair.missingChunks(),
         chunkBytesSent.sum(),
         localChunks.freeBytes(),
-        Vocabulary.NEWER,
+        ClusterVersion.CURRENT,
         start,
         Leadership.monotonicMillis() - startedAtMillis,
-        landmark().orElse(null));
-  }
-
-  /** An older release does not start from a file with one, so none until none can run again. */
-  private Optional<String> landmark() {
-    return log.landmark().filter(entry -> proposer.vocabulary().isComplete()).map(Position::text);
+        log.landmark().map(Position::text).orElse(null));
   }
 
   /**
@@ -148,7 +143,7 @@ public final class NodeService {
                 .formatted(member.id(), member.url()));
       }
       SubmissionRules.require(
-          joiner.orElseThrow().words().containsAll(Vocabulary.NEWER),
+          joiner.orElseThrow().knows(ClusterVersion.CURRENT),
           member.id() + " runs an older release than the leader; upgrade it first");
       policies.requireAlike(member);
       Threads.await(log.addMember(Members.toLog(member)));

@@ -6,11 +6,11 @@ import dev.tidemark.coordinator.setup.Policy;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Retention;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Member;
 import java.util.Optional;
 import java.util.concurrent.Executors;
@@ -79,7 +79,7 @@ public final class PolicyService implements AutoCloseable {
     try {
       Retention wanted = retentionOf(config);
       if (proposer.leads()
-          && proposer.vocabulary().allows(Vocabulary.nameOf(Command.Retain.class))
+          && proposer.allows(ClusterVersion.PREVIOUS)
           && !wanted.equals(queries.retention())) {
         Retention saved = Threads.await(proposer.read(queries::retention));
         Optional<Retention> next =

@@ -3,9 +3,11 @@ package dev.tidemark.coordinator.service;
 import dev.tidemark.consensus.ReplicatedLog;
 import dev.tidemark.consensus.UnavailableException;
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.coordinator.state.Vocabulary;
+import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
@@ -13,38 +15,31 @@ import java.util.function.Supplier;
 /** The log in the state's own terms: commands in, replies or refusals out. */
 public final class Proposer {
   private final ReplicatedLog log;
-  private final Vocabulary vocabulary;
+  private final Queries queries;
   private final Executor executor;
 
   /**
    * @param executor where callers go on, so that they never hold up the thread that applies the log
    */
-  public Proposer(ReplicatedLog log, Vocabulary vocabulary, Executor executor) {
-    this.vocabulary = vocabulary;
+  public Proposer(ReplicatedLog log, Queries queries, Executor executor) {
+    this.queries = queries;
     this.log = log;
     this.executor = executor;
   }
 
-  Vocabulary vocabulary() {
-    return vocabulary;
+  boolean allows(ClusterVersion needed) {
+    return queries.version().isAtLeast(needed);
   }
 
   CompletableFuture<Command.Reply> propose(Command command) {
-    try {
-      vocabulary.require(Vocabulary.nameOf(command.getClass()));
-    } catch (ApiException notYet) {
-      return CompletableFuture.failedFuture(notYet);
+    if (!allows(command.needs())) {
+      return CompletableFuture.failedFuture(
+          leads()
+              ? new ApiException(
+                  ApiError.Code.UNAVAILABLE,
+                  "This waits until every coordinator is up and upgraded")
+              : notLeading());
     }
-    return write(command);
-  }
-
-  /** The caller has heard from every member that it knows this command. */
-  CompletableFuture<Command.Reply> agree(Command.Agree agree) {
-    boolean seals = agree.words().contains(Vocabulary.nameOf(Command.Seal.class));
-    return write(seals ? new Command.Seal(agree) : agree);
-  }
-
-  private CompletableFuture<Command.Reply> write(Command command) {
     return log.submit(Documents.write(command))
         .thenApplyAsync(
             bytes -> {

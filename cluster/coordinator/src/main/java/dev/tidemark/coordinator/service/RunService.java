@@ -5,11 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.message.RunStatus;
-import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -39,24 +36,7 @@ public final class RunService {
 
   /** Takes what {@link JarIntake} has admitted. */
   public CompletableFuture<RunStatus> submit(Command.Submit admitted) {
-    if (proposer.vocabulary().allows(Vocabulary.nameOf(Command.Accept.class))) {
-      return change(new Command.Accept(admitted, Command.SLICE_BYTES));
-    }
-    Command.Submit submit = asEveryMemberKeeps(admitted);
-    String label = submit.submission().label();
-    boolean free =
-        label != null && queries.labelWasOnlyRefused(submit.submission().pipeline(), label);
-    return change(free ? new Command.Rebind(submit) : submit);
-  }
-
-  /** Release 0.4.0 would store the run without its flags, and the replicas would differ. */
-  private Command.Submit asEveryMemberKeeps(Command.Submit submit) {
-    if (proposer.vocabulary().allows(Vocabulary.TYPED_RESULTS)) {
-      return submit;
-    }
-    Submission asked = submit.submission();
-    return new Command.Submit(
-        asked.withOptions(asked.options().withSets(List.of())), submit.epoch(), submit.nowMillis());
+    return change(new Command.Accept(admitted, Command.SLICE_BYTES));
   }
 
   public CompletableFuture<RunStatus> cancel(String run) {

@@ -5,11 +5,11 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.StopPermits;
 import dev.tidemark.coordinator.state.StopPermits.Permit;
-import dev.tidemark.coordinator.state.Vocabulary;
 import dev.tidemark.protocol.client.StopRule;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.SubmissionRules;
@@ -40,16 +40,17 @@ public final class StopService {
   private final Proposer proposer;
   private final Queries queries;
   private final NodeService node;
-  private final Negotiator negotiator;
+  private final VersionService versions;
 
   /** By this node's clock, a time at which each permit had already been given. */
   private final Map<Permit, Long> seenAtMillis = new ConcurrentHashMap<>();
 
-  public StopService(Proposer proposer, Queries queries, NodeService node, Negotiator negotiator) {
+  public StopService(
+      Proposer proposer, Queries queries, NodeService node, VersionService versions) {
     this.proposer = proposer;
     this.queries = queries;
     this.node = node;
-    this.negotiator = negotiator;
+    this.versions = versions;
   }
 
   /** Blocks. Throws, with the reason, unless the member may stop. */
@@ -108,7 +109,7 @@ public final class StopService {
 
   /** Returns a way to take the permit back. */
   private Runnable grant(String id, Rule rule) {
-    negotiator.round();
+    versions.round();
     StopPermits before = Threads.await(proposer.read(queries::stopPermits));
     long ageMillis = queries.counters().ageMillis();
     long askedAtMillis = Leadership.monotonicMillis();
@@ -121,8 +122,8 @@ public final class StopService {
             .filter(permit -> !isBack(permit, statuses.get(permit.member()), askedAtMillis))
             .toList();
     rule.check(statuses, standing.stream().map(Permit::member).collect(Collectors.toSet()));
-    // While a member runs 0.4.0 the log can hold no permit, and the upgrade must still go on.
-    if (!proposer.vocabulary().allows(Vocabulary.nameOf(Command.PermitStop.class))) {
+    // The log takes no permit yet, and a lost member that holds it back must be removable.
+    if (!proposer.allows(ClusterVersion.PREVIOUS)) {
       return () -> {};
     }
     NodeStatus own = statuses.get(id);
@@ -144,8 +145,8 @@ public final class StopService {
     if (permit.start() != UNKNOWN_START) {
       return status.start() != permit.start();
     }
-    // It may only have been slow. Releases before 0.6.0 do not say how long they have been up.
+    // It may only have been slow.
     long permitAgeMillis = askedAtMillis - seenAtMillis.getOrDefault(permit, askedAtMillis);
-    return status.upMillis() > 0 && status.upMillis() < permitAgeMillis;
+    return status.upMillis() < permitAgeMillis;
   }
 }

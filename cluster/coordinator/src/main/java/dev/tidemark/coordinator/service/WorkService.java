@@ -4,7 +4,6 @@ import dev.tidemark.coordinator.artifact.Tracker;
 import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.message.Chunks;
-import dev.tidemark.protocol.message.CommonGaps;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
@@ -17,7 +16,6 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Workers;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +59,7 @@ public final class WorkService {
 
   public Heartbeat.Reply heartbeat(Heartbeat heartbeat) {
     WorkerRules.check(heartbeat);
-    return scheduler().heartbeat(heartbeat).allowing(proposer.vocabulary()::allows);
+    return scheduler().heartbeat(heartbeat);
   }
 
   public CompletableFuture<Receipt> report(Report given) {
@@ -77,39 +75,17 @@ public final class WorkService {
 
   private CompletableFuture<Receipt> save(Report whole, Scheduler scheduler) {
     List<Report.Result> results = new ArrayList<>();
-    List<Report.Problem> problems = new ArrayList<>(whole.problems());
     List<Optional<Receipt.Fate>> leftOut = new ArrayList<>();
-    Map<String, CommonGaps> gaps = new HashMap<>();
     for (Report.Result result : whole.results()) {
-      Optional<String> word =
-          proposer
-              .vocabulary()
-              .lacking(
-                  result.verdict(),
-                  each ->
-                      gaps.computeIfAbsent(result.commit(), commit -> gapsWith(whole, commit))
-                          .excuses(each));
-      if (!whole.worker().harness().equals(harnessOf(result.commit()))) {
-        leftOut.add(Optional.of(Receipt.Fate.UNWANTED));
-      } else if (word.isPresent()) {
-        // A worker before 0.6.0 does not hold it back, and would send nothing else until it is in.
-        problems.add(Report.Problem.awaiting(word.get(), result));
-        leftOut.add(Optional.of(Receipt.Fate.UNCONFIRMED));
-      } else {
+      if (whole.worker().harness().equals(harnessOf(result.commit()))) {
         results.add(result);
         leftOut.add(Optional.empty());
+      } else {
+        leftOut.add(Optional.of(Receipt.Fate.UNWANTED));
       }
     }
-    Report report = new Report(whole.worker(), results, whole.loaded(), problems);
+    Report report = new Report(whole.worker(), results, whole.loaded(), whole.problems());
     return groupCommit.save(report, scheduler).thenApply(receipt -> widen(receipt, leftOut));
-  }
-
-  private CommonGaps gapsWith(Report report, String commit) {
-    CommonGaps gaps = queries.commonGaps(commit);
-    report.results().stream()
-        .filter(result -> result.commit().equals(commit))
-        .forEach(result -> gaps.addIfPassed(result.verdict()));
-    return gaps;
   }
 
   private Receipt widen(Receipt receipt, List<Optional<Receipt.Fate>> leftOut) {

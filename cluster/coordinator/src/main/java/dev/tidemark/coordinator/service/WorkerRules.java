@@ -4,7 +4,6 @@ import dev.tidemark.coordinator.state.VerdictCodec;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Report;
-import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -38,9 +37,7 @@ final class WorkerRules {
     SubmissionRules.require(worker != null, "'worker' is missing");
     SubmissionRules.checkName("The worker's id", worker.id());
     SubmissionRules.checkName("The worker's harness version", worker.harness());
-    SubmissionRules.require(
-        !SideWorkers.isSurplus(worker.id(), worker.harness()),
-        "This worker gets no trials, since its machine has another for that harness");
+
     SubmissionRules.require(
         worker.slots() >= 1 && worker.slots() <= SLOTS,
         "A worker has from 1 to " + SLOTS + " slots");
@@ -70,8 +67,7 @@ final class WorkerRules {
                     new Report.Problem(
                         commit(p.commit()),
                         p.refused(),
-                        cut(String.valueOf(p.message()), 8 * TEXT_CHARACTERS),
-                        p.awaits()))
+                        cut(String.valueOf(p.message()), 8 * TEXT_CHARACTERS)))
             .toList());
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.state;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * An entry of the log. A command carries all that its effect depends on, the leader's clock
  * included, so every replica applies it alike. A changed meaning or a new field takes a new name,
- * which is written only once the {@link Vocabulary} allows it.
+ * which is written only once the cluster is at the version that it {@link #needs}.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.NAME, property = "command")
 @JsonSubTypes({
@@ -34,11 +35,16 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Accept.class, name = "submit-2"),
   @JsonSubTypes.Type(value = Command.Count.class, name = "count-1"),
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
-  @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1")
+  @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
+  @JsonSubTypes.Type(value = Command.Raise.class, name = "version-1")
 })
 public sealed interface Command {
   /** So many bytes of verdicts take some tens of milliseconds to count. */
   int SLICE_BYTES = 4 << 20;
+
+  default ClusterVersion needs() {
+    return ClusterVersion.PREVIOUS;
+  }
 
   /**
    * Accepts a run.
@@ -47,7 +53,9 @@ public sealed interface Command {
    */
   record Submit(Submission submission, long epoch, long nowMillis) implements Command {}
 
-  /** A submit that may take its label from a commit that was only ever refused. */
+  /**
+   * In older logs only: a submit that may take its label from a commit that was only ever refused.
+   */
   record Rebind(Submit submit) implements Command {}
 
   /**
@@ -108,12 +116,18 @@ public sealed interface Command {
   /** Sets the least retention. */
   record Retain(Retention retention) implements Command {}
 
-  /** Records that every member knows these words. */
+  /** Raises the cluster's version. Every member has said that it supports the new one. */
+  record Raise(ClusterVersion version) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.NONE;
+    }
+  }
+
+  /** In older logs only: every member knew these words. */
   record Agree(List<String> words) implements Command {}
 
-  /**
-   * An agreement that also shuts out releases before 0.6.0, which check only the format's number.
-   */
+  /** In older logs only: an agreement that begins cluster version 0.6. */
   record Seal(Agree agree) implements Command {}
 
   /**

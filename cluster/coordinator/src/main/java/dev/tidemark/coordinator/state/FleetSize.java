@@ -19,7 +19,7 @@ public record FleetSize(int workers, List<Integer> heapMebibytes, List<Integer> 
   /** Machines of one type differ a little, and so do the limits that are derived from them. */
   private static final double ALIKE = 0.9;
 
-  // Release 0.4.0 states no limits. These are its defaults.
+  // For a worker that states no limits.
   private static final int UNSTATED_HEAP_MEBIBYTES = 512;
   private static final int UNSTATED_STALL_SECONDS = 10;
 

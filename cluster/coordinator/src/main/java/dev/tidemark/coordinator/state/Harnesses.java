@@ -1,17 +1,13 @@
 package dev.tidemark.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** One release for each harness version. The first whole one wins, and it never expires. */
 public final class Harnesses {
@@ -49,14 +45,6 @@ public final class Harnesses {
   public KeptHarness.Versions versions() {
     List<String> kept = new ArrayList<>();
     rows.scan(Key.harnesses(), Key.harnesses(), (key, value) -> kept.add(Key.textOf(key)));
-    Set<String> running = new HashSet<>();
-    rows.scan(
-        Key.activeRuns(),
-        Key.activeRuns(),
-        (key, nothing) -> {
-          running.add(requireNonNull(Run.load(rows, Key.lastNumber(key))).plan().harness());
-          return true;
-        });
-    return new KeptHarness.Versions(kept, kept.stream().filter(running::contains).toList());
+    return new KeptHarness.Versions(kept);
   }
 }

@@ -43,7 +43,7 @@ public final class Ledger implements ReplicatedState {
   @Override
   public long appliedIndex() throws IOException {
     database.awaitOpen();
-    new Vocabulary(database).requireKnown();
+    Versions.requireSupported(database);
     byte[] row = database.get(Key.appliedIndex());
     return row == null ? 0 : Key.lastNumber(row);
   }
@@ -140,13 +140,16 @@ public final class Ledger implements ReplicatedState {
       change.putJson(Key.retention(), retain.retention());
       return Command.Reply.ofRun(null);
     }
+    if (command instanceof Command.Raise raise) {
+      Versions.raise(change, raise.version());
+      return Command.Reply.ofRun(null);
+    }
     if (command instanceof Command.Agree agree) {
-      Vocabulary.widen(change, agree);
+      Versions.agree(change, agree);
       return Command.Reply.ofRun(null);
     }
     if (command instanceof Command.Seal seal) {
-      Vocabulary.widen(change, seal.agree());
-      new Vocabulary(change).requireKnown();
+      Versions.agree(change, seal.agree());
       change.put(Key.format(), Database.SEALED_FORMAT.getBytes(UTF_8));
       return Command.Reply.ofRun(null);
     }
@@ -201,7 +204,7 @@ public final class Ledger implements ReplicatedState {
   @Override
   public void install(Path folder) throws IOException {
     database.install(folder);
-    new Vocabulary(database).requireKnown();
+    Versions.requireSupported(database);
     listeners.forEach(Effects.Listener::replaced);
   }
 

@@ -4,8 +4,8 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Store;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
-import dev.tidemark.protocol.message.CommonGaps;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RecentCommits;
 import dev.tidemark.protocol.message.RunPage;
@@ -48,17 +48,16 @@ public final class Queries {
     commits = new CommitReader(rows);
   }
 
-  /** Whether other content could take this label. */
-  public boolean labelWasOnlyRefused(String pipeline, String label) {
-    return Labels.wasOnlyRefused(rows, Labels.holder(rows, pipeline, label));
-  }
-
   /** The commit that holds the label for good, unless it has expired. */
   public Optional<Commit> commitBoundTo(String pipeline, String label) {
     return Optional.ofNullable(Labels.holder(rows, pipeline, label))
         .filter(holder -> !Labels.wasOnlyRefused(rows, holder))
         .map(commits::read)
         .map(CommitReader.Stored::commit);
+  }
+
+  public ClusterVersion version() {
+    return Versions.load(rows);
   }
 
   public StopPermits stopPermits() {
@@ -75,10 +74,6 @@ public final class Queries {
 
   public Settings settings() {
     return Settings.load(rows);
-  }
-
-  public boolean keepsHarness(String version) {
-    return rows.get(Key.harness(version)) != null;
   }
 
   public FleetSize fleet() {
@@ -265,23 +260,6 @@ public final class Queries {
               each.accept(seed, run.mayWantRecheck(seed) ? Saved.decode(seed, row) : null);
               return true;
             });
-  }
-
-  /** Of the commit's saved verdicts. */
-  public CommonGaps commonGaps(String commit) {
-    CommonGaps gaps = new CommonGaps();
-    Book before = rows.get(Key.book(commit), Book.class);
-    for (long number : before == null ? List.<Long>of() : before.runs()) {
-      Run run = Run.load(rows, number);
-      if (run != null && run.tally.passed > 0) {
-        gaps.add(new RunView(rows, run, book(run)).scope());
-      }
-    }
-    return gaps;
-  }
-
-  public boolean allows(String word) {
-    return new Vocabulary(rows).allows(word);
   }
 
   public boolean usesChunk(String sha256) {

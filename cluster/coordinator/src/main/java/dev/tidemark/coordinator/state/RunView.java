@@ -42,10 +42,6 @@ final class RunView {
     scope = Scope.ofRun(coverage);
   }
 
-  Scope scope() {
-    return scope;
-  }
-
   RunPage.Summary summary() {
     return new RunPage.Summary(
         plan.id(),

@@ -107,7 +107,7 @@ final class SubmitRule {
         return earlier.seeds().first();
       }
     }
-    boolean agreed = new Vocabulary(change).allows(Vocabulary.nameOf(Command.Agree.class));
+    boolean agreed = Versions.hasAgreed(change, "agree-1");
     return agreed ? name.hash() - name.hash() % settings.seedPeriod() : name.hash();
   }
 

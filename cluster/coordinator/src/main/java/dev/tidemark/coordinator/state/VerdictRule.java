@@ -112,13 +112,11 @@ final class VerdictRule {
     return Agreement.of(one, other) == Agreement.CONTRADICTION;
   }
 
-  /**
-   * A member that knows no endings raises no alarm over this pair, and replicas must not differ.
-   */
+  /** An older log is applied as it was by a member that knew no endings, and raised no alarm. */
   private boolean unseenBySomeMember(Verdict one, Verdict other) {
     return one.outcome() == other.outcome()
         && (one.reason() != null || other.reason() != null)
-        && !new Vocabulary(change).allows(Vocabulary.TYPED_RESULTS);
+        && !Versions.hasAgreed(change, "typed-results-1");
   }
 
   private static boolean conclusive(Verdict verdict) {

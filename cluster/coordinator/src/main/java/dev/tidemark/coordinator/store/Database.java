@@ -54,6 +54,9 @@ public final class Database implements Store, AutoCloseable {
   /** The same rows, once the members have agreed on what releases before 0.6.0 would misread. */
   public static final String SEALED_FORMAT = "2";
 
+  /** The same rows, once they hold a cluster version, which guards all later changes. */
+  public static final String VERSIONED_FORMAT = "3";
+
   private static final long CACHE_BYTES = 128L << 20;
 
   private static final long WRITE_BUFFER_BYTES = 8L << 20;
@@ -175,11 +178,13 @@ public final class Database implements Store, AutoCloseable {
       // So that it is closed, and its lock given back, even if the first read fails.
       rocks = opened;
       byte[] format = opened.get(Key.format());
-      if (format != null && !List.of(FORMAT, SEALED_FORMAT).contains(new String(format, UTF_8))) {
+      if (format != null
+          && !List.of(FORMAT, SEALED_FORMAT, VERSIONED_FORMAT)
+              .contains(new String(format, UTF_8))) {
         closeHandle();
         throw new IOException(
             "%s is in storage format %s, and this version reads up to format %s"
-                .formatted(folder, new String(format, UTF_8), SEALED_FORMAT));
+                .formatted(folder, new String(format, UTF_8), VERSIONED_FORMAT));
       }
       if (format == null) {
         opened.put(unlogged, Key.format(), FORMAT.getBytes(UTF_8));

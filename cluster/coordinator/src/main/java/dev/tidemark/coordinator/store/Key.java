@@ -23,6 +23,11 @@ public final class Key {
     return new byte[] {'N'};
   }
 
+  public static byte[] version() {
+    return new byte[] {'U'};
+  }
+
+  /** To what releases before the cluster version agreed on. */
   public static byte[] vocabulary() {
     return new byte[] {'V'};
   }

@@ -275,4 +275,21 @@ class SchedulerTest {
         .contains("No worker has harness version harness-1");
     assertThat(fleet.finish(run).reason()).contains("harness-1", "harness-2", "--commit");
   }
+
+  @Test
+  void aRunWhoseWorkersAreUpgradedEndsInconclusiveAndKeepsItsVerdicts() {
+    Model old = fleet.add(1, 1, 100).get(0);
+    RunStatus run = fleet.submit("a", 1_000);
+    fleet.runFor(2_000);
+    old.alive = false;
+    int saved = fleet.state.status(run.run()).passed();
+    fleet.workers.add(new Model(new WorkerInfo(old.info.id(), "harness-2", 1), 100));
+
+    RunStatus ended = fleet.finish(run);
+
+    assertThat(ended.state()).isEqualTo(State.ABANDONED);
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(ended.passed()).isPositive().isEqualTo(saved);
+    assertThat(ended.reason()).contains("new label");
+  }
 }

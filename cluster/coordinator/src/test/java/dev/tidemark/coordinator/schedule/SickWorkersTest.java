@@ -10,14 +10,12 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
 import dev.tidemark.protocol.message.RunStatus.State;
-import dev.tidemark.protocol.message.SideWorkers;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
@@ -233,71 +231,16 @@ class SickWorkersTest {
   }
 
   @Test
-  void aMachineThatHasYetToStartTheHarnessIsWaitedFor() {
+  void aMachineThatHasYetToBeUpgradedIsWaitedFor() {
     fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
-    fleet.workers.add(new Model(new WorkerInfo("sound", "older", 1), 100));
+    Model older = new Model(new WorkerInfo("sound", "older", 1), 100);
+    fleet.workers.add(older);
     RunStatus run = fleet.submit("a", 6);
     fleet.runFor(15_000);
-
-    fleet.workers.add(besideOf("sound", TestCluster.HARNESS));
-
-    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
-  }
-
-  @Test
-  void aMachineThatIsUpgradedInAMomentIsNotItsOwnSecondWitness() {
-    Model sound = fleet.add(1, 2, 500).get(0);
-    Model main = new Model(new WorkerInfo("sick", "older", 1), 50);
-    Model side = besideOf("sick", TestCluster.HARNESS);
-    side.verdict = DISK_ERROR;
-    fleet.workers.addAll(List.of(main, side));
-    fleet.runFor(1_000);
-    sound.alive = false;
-    RunStatus run = fleet.submit("a", 4);
-    fleet.runFor(10_000);
-
-    fleet.workers.removeAll(List.of(main, side));
-    Model upgraded = new Model(new WorkerInfo("sick", TestCluster.HARNESS, 1), 50);
-    upgraded.verdict = DISK_ERROR;
-    fleet.workers.add(upgraded);
-    fleet.runFor(10_000);
-
-    sound.alive = true;
-    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
-  }
-
-  @Test
-  void twoSideWorkersAreOneMachineWhileTheirMainOneIsSilent() {
-    Model main = fleet.add(1, 1, 50).get(0);
-    main.verdict = OWN_BUG;
-    List<Model> sides = List.of(besideOf(main.info.id(), "1"), besideOf(main.info.id(), "2"));
-    fleet.workers.addAll(sides);
-    main.alive = false;
-    fleet.runFor(6_000);
-    main.alive = true;
-    fleet.workers.removeAll(sides);
-    fleet.runFor(6_000);
-
-    assertThat(fleet.finish(fleet.submit("a", 2)).failed()).isEqualTo(2);
-  }
-
-  @Test
-  void aRunOutlastsTheReplacingOfTheOnlySideWorker() {
-    Model side = besideOf("main", TestCluster.HARNESS);
-    fleet.workers.addAll(List.of(new Model(new WorkerInfo("main", "newer", 1), 100), side));
-    side.handsBack = "a runner did not start";
-    RunStatus run = fleet.submit("a", 20);
-    fleet.runFor(1_000);
-    side.alive = false;
-    fleet.runFor(20_000);
-
-    fleet.workers.add(besideOf("main", TestCluster.HARNESS));
+    older.alive = false;
+    fleet.workers.add(new Model(new WorkerInfo("sound", TestCluster.HARNESS, 1), 100));
 
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
-  }
-
-  private static Model besideOf(String main, String harness) {
-    return new Model(new WorkerInfo(SideWorkers.name(main, harness), harness, 1), 100);
   }
 
   @Test
@@ -407,27 +350,6 @@ class SickWorkersTest {
     fleet.scheduler.reported(report);
     fleet.scheduler.reported(report);
 
-    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
-  }
-
-  @Test
-  void aMachinesSecondWorkerHasItsLimitsAndDoesNotStandInForAnAbsentMachine() {
-    List<Model> machines = new ArrayList<>();
-    for (int heap : List.of(4_096, 4_096, 32, 32)) {
-      String name = "machine-" + machines.size();
-      Model side =
-          new Model(new WorkerInfo(name + "@" + TestCluster.HARNESS, TestCluster.HARNESS, 1), 100);
-      side.verdict = heap == 32 ? NO_HEAP : Stubs::pass;
-      machines.addAll(List.of(new Model(new WorkerInfo(name, "newer", 1, heap, 10), 100), side));
-    }
-    fleet.workers.addAll(machines);
-    fleet.runFor(2_000);
-    machines.subList(0, 4).forEach(worker -> worker.alive = false);
-    fleet.runFor(5_000);
-    RunStatus run = fleet.submit("a", 2);
-    fleet.runFor(60_000);
-
-    machines.forEach(worker -> worker.alive = true);
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 }

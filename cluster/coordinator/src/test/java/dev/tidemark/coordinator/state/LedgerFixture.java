@@ -70,10 +70,6 @@ public final class LedgerFixture implements AutoCloseable {
     return status(apply(new Command.Submit(submission, queries.counters().epoch(), 1_000)).run());
   }
 
-  public Vocabulary vocabulary() {
-    return new Vocabulary(database);
-  }
-
   public RunStatus status(String run) {
     return queries.status(run, any -> Optional.empty());
   }

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt.Fate;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
@@ -59,7 +60,7 @@ class LedgerTest {
     RunOptions any = RunOptions.of(1, null, 0);
     RunStatus midUpgrade = state.submit("abc", any);
 
-    state.apply(new Command.Agree(Vocabulary.NEWER));
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
     RunStatus later = state.submit(LedgerFixture.submission("later", "later", any));
 
     assertThat(midUpgrade.firstSeed() % 16).isNotZero();
@@ -131,7 +132,7 @@ class LedgerTest {
 
   @Test
   void twoFailsThatDifferRaiseAnAlarmThoughATransactionWasStranded() {
-    state.apply(new Command.Agree(Vocabulary.NEWER));
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
     RunStatus run = submit(1, 1);
     Ending stranded = new Ending(Ending.Kind.UNRESOLVED, "any words");
     Verdict first = fail(0, LOST).endedBy(stranded);

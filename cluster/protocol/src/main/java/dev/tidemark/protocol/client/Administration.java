@@ -46,15 +46,7 @@ public final class Administration {
 
   /** The leader's settings that a newcomer must share. */
   public <T> T policy(Class<T> type) {
-    try {
-      return failover.call(Call.get("/v1/policy")).as(type);
-    } catch (ApiException e) {
-      throw e.code() == ApiError.Code.NOT_FOUND
-          ? new ApiException(
-              ApiError.Code.CONFLICT,
-              "The leader's release does not tell its grants and retention, which a newcomer needs. Upgrade the running coordinators first.")
-          : e;
-    }
+    return failover.call(Call.get("/v1/policy")).as(type);
   }
 
   /** It can be repeated, so a name that is not a member's is no error. */
@@ -97,13 +89,7 @@ public final class Administration {
 
   /** Has the leader check that the coordinator may stop, and remember its yes. */
   public void reserveStop(String id) {
-    try {
-      failover.call(Call.post(path(id, "may-stop"), Map.of()).within(RESERVE_MILLIS));
-    } catch (ApiException e) {
-      if (e.code() != ApiError.Code.NOT_FOUND) {
-        throw e;
-      }
-    }
+    failover.call(Call.post(path(id, "may-stop"), Map.of()).within(RESERVE_MILLIS));
   }
 
   /** Keeps a packed release for its harness version, unless the cluster has all of it. */
@@ -115,7 +101,7 @@ public final class Administration {
             jars -> Call.post("/v1/harnesses", new KeptHarness(version, jars.get(0))));
   }
 
-  /** A value for the key {@code landmark} of the coordinators' files; none during an upgrade. */
+  /** A value for the key {@code landmark} of the coordinators' files. */
   public Optional<String> landmark() {
     return Optional.ofNullable(
         failover.call(Call.get("/v1/members")).as(NodeStatus.class).landmark());

@@ -49,7 +49,7 @@ record Announcement(
                   Call.put("/v1/chunks/" + sha256, requireNonNull(first.get(sha256)).get())));
       failover.call(Call.post("/v1/chunks/expected", digests));
     } catch (RuntimeException e) {
-      // The upload has ended, or will meet the same trouble, or the leader is of 0.4.0.
+      // The upload has ended, or will meet the same trouble.
     }
   }
 

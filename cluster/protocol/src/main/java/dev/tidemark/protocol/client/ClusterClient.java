@@ -7,6 +7,7 @@ import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.CommitIndex;
 import dev.tidemark.protocol.message.Heartbeat;
@@ -91,6 +92,17 @@ public final class ClusterClient implements AutoCloseable {
                 UUID.randomUUID().toString()));
   }
 
+  /** Throws, with the way out, unless every coordinator can save this release's verdicts. */
+  public void requireUpgraded() {
+    try {
+      failover.call(Call.get("/v1/version?needed=" + ClusterVersion.CURRENT));
+    } catch (ApiException e) {
+      throw e.code() == ApiError.Code.NOT_FOUND
+          ? ClusterVersion.CURRENT.awaited("the leader runs an older release")
+          : e;
+    }
+  }
+
   public RunStatus status(String run) {
     return get(runPath(run), RunStatus.class);
   }
@@ -141,18 +153,12 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   public RunPage runs(@Nullable String pipeline, @Nullable String before, int limit) {
-    RunPage page =
-        get(
-            "/v1/runs?limit="
-                + limit
-                + (pipeline == null ? "" : "&pipeline=" + encode(pipeline))
-                + (before == null ? "" : "&before=" + encode(before)),
-            RunPage.class);
-    return new RunPage(judged(page.runs()), page.next());
-  }
-
-  private List<RunPage.Summary> judged(List<RunPage.Summary> runs) {
-    return runs.stream().map(run -> run.heldTo(this::status)).toList();
+    return get(
+        "/v1/runs?limit="
+            + limit
+            + (pipeline == null ? "" : "&pipeline=" + encode(pipeline))
+            + (before == null ? "" : "&before=" + encode(before)),
+        RunPage.class);
   }
 
   public RecentCommits recentCommits() {
@@ -160,7 +166,7 @@ public final class ClusterClient implements AutoCloseable {
   }
 
   public Pipelines pipelines() {
-    return new Pipelines(judged(get("/v1/pipelines", Pipelines.class).latest()));
+    return get("/v1/pipelines", Pipelines.class);
   }
 
   public Workers workers() {
@@ -186,7 +192,7 @@ public final class ClusterClient implements AutoCloseable {
    * askers then take it for stopped. It needs the right to administer.
    */
   public void requireDispensable(String coordinator) {
-    // A cluster that has no leader is refused at once, and one of 0.4.0 gets only this check.
+    // A cluster that has no leader is refused at once.
     StopRule.check(coordinator, coordinators().values(), Set.of());
     administration().reserveStop(coordinator);
   }
@@ -196,7 +202,7 @@ public final class ClusterClient implements AutoCloseable {
       return failover.node(url);
     } catch (ApiException e) {
       return new NodeStatus(
-          url, "down", false, e.getMessage(), null, List.of(), 0, 0, 0, 0, List.of(), 0, 0, null);
+          url, "down", false, e.getMessage(), null, List.of(), 0, 0, 0, 0, null, 0, 0, null);
     }
   }
 

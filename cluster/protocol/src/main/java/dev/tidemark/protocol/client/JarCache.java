@@ -115,8 +115,7 @@ public final class JarCache implements AutoCloseable {
           try {
             makeSparse(jars, commit.id());
           } catch (ApiException e) {
-            // A leader of 0.4.0 has no indexes, and a new leader not yet the parts of the last
-            // one's.
+            // A new leader may not yet have the parts of the last one's index.
             if (e.code() != ApiError.Code.NOT_FOUND) {
               throw e;
             }

@@ -1,19 +1,22 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
  * A release as the cluster keeps it, so that the commits that began on its harness version can be
- * replayed and finished after an upgrade.
+ * replayed after an upgrade.
  *
  * @param archive the release's launcher, libraries and Flink hosts, in chunks like any jar
  */
 public record KeptHarness(String version, Jar archive) {
 
-  /**
-   * The versions that a cluster keeps.
-   *
-   * @param running those of them that an unfinished run needs
-   */
-  public record Versions(List<String> kept, List<String> running) {}
+  /** The versions that a cluster keeps. */
+  public record Versions(List<String> kept) {
+    /** Workers of the {@link PreviousRelease} start the releases that it names. */
+    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+    List<String> running() {
+      return List.of();
+    }
+  }
 }

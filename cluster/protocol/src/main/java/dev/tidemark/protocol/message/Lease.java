@@ -1,7 +1,6 @@
 package dev.tidemark.protocol.message;
 
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,11 +10,6 @@ import org.jspecify.annotations.Nullable;
  * @param prefetch chunks that a commit, which is still being uploaded, will need first
  */
 public record Lease(List<Trial> trials, List<TrialId> drop, List<String> prefetch) {
-  /** A leader of 0.4.0 sends only the trials. */
-  public Lease {
-    drop = Objects.requireNonNullElse(drop, List.of());
-    prefetch = Objects.requireNonNullElse(prefetch, List.of());
-  }
 
   public static Lease of(List<Trial> trials) {
     return new Lease(trials, List.of(), List.of());

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -11,12 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param detail what it is waiting for, or why it took itself out
  * @param leader the URL of the leader that it knows of
  * @param chunkBytesSent artifact bytes sent to workers, clients and coordinators since it started
- * @param words the commands and kinds that it can read in the log, beyond those that every release
- *     can
- * @param start a random number that it draws at each start; 0 from release 0.4.0
- * @param upMillis the time since that start; 0 from releases before 0.6.0
- * @param landmark from the leader only, once all members are upgraded: a value for that key of the
- *     coordinators' files
+ * @param supports the newest cluster version that its release knows; null from the previous release
+ * @param start a random number that it draws at each start
+ * @param upMillis the time since that start
+ * @param landmark from the leader only: a value for that key of the coordinators' files
  */
 public record NodeStatus(
     String id,
@@ -29,7 +28,18 @@ public record NodeStatus(
     int missingChunks,
     long chunkBytesSent,
     long freeDiskBytes,
-    List<String> words,
+    @Nullable ClusterVersion supports,
     long start,
     long upMillis,
-    @Nullable String landmark) {}
+    @Nullable String landmark) {
+
+  public boolean knows(ClusterVersion version) {
+    return supports != null && supports.isAtLeast(version);
+  }
+
+  /** For a leader of the {@link PreviousRelease}. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  List<String> words() {
+    return PreviousRelease.ALL_WORDS;
+  }
+}

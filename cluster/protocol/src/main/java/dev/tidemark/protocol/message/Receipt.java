@@ -14,9 +14,7 @@ public record Receipt(List<Fate> fates) {
     AGREED,
     /** It disagrees with the saved verdict, and is saved beside it. */
     BESIDE,
-    /**
-     * It is not saved yet: another worker must find it inconclusive too, or an upgrade must end.
-     */
+    /** It is not saved yet: another worker must see the same. */
     UNCONFIRMED,
     /** The commit is unknown, expired or of another harness version, or no run has the seed. */
     UNWANTED;

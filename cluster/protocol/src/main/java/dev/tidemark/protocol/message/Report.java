@@ -1,6 +1,5 @@
 package dev.tidemark.protocol.message;
 
-import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,25 +40,6 @@ public record Report(
    *
    * @param refused true if the runner refused the pipeline as bad input; false if the machine is at
    *     fault (no jars, no JVM, no disk)
-   * @param awaits one of the {@link VerdictWords} that a result needs, if that is the problem. The
-   *     commit's runs then wait for it. A leader before 0.6.0 sees only a refusal, and ends them
    */
-  public record Problem(String commit, boolean refused, String message, @Nullable String awaits) {
-    @JsonCreator
-    public Problem {}
-
-    public Problem(String commit, boolean refused, String message) {
-      this(commit, refused, message, null);
-    }
-
-    public static Problem awaiting(String word, Result result) {
-      return new Problem(
-          result.commit(),
-          true,
-          ("Seed %d has a result that an older coordinator would misread ('%s'). It cannot be"
-                  + " saved until every coordinator is up and upgraded.")
-              .formatted(result.verdict().seed(), word),
-          word);
-    }
-  }
+  public record Problem(String commit, boolean refused, String message) {}
 }

@@ -3,7 +3,6 @@ package dev.tidemark.protocol.message;
 import dev.tidemark.verdict.Scope;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,34 +33,5 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       List<Scope.Assumed> assumed,
       List<Scope.Gap> notChecked,
       Scope.@Nullable Size size,
-      List<String> sets) {
-
-    /**
-     * A coordinator of release 0.4.0 lists no scope, and passes a run that tested too little. Such
-     * a pass is held to the run's whole status, which has what it takes to tell.
-     */
-    public Summary heldTo(Function<String, RunStatus> statusOfRun) {
-      if (notChecked != null || outcome != RunStatus.Result.PASS) {
-        return this;
-      }
-      RunStatus whole = statusOfRun.apply(run);
-      return new Summary(
-          run,
-          pipeline,
-          commit,
-          state,
-          whole.outcome(),
-          whole.reason(),
-          trials,
-          passed,
-          failed,
-          inconclusive,
-          findings,
-          timing,
-          whole.assumed(),
-          whole.notChecked(),
-          whole.size(),
-          whole.sets());
-    }
-  }
+      List<String> sets) {}
 }

@@ -69,22 +69,6 @@ public record RunStatus(
     @Nullable Size size,
     List<String> sets) {
 
-  /** A coordinator of release 0.4.0 knows no scope, and would pass a run that tested too little. */
-  public RunStatus {
-    if (notChecked == null) {
-      Scope scope = Scope.ofRun(coverage == null ? Map.of() : coverage);
-      assumed = scope.assumed();
-      notChecked = scope.notChecked();
-      size = scope.size();
-      if (outcome == Result.PASS && scope.shortfall() != null) {
-        outcome = Result.INCONCLUSIVE;
-        reason = scope.shortfall();
-      }
-    }
-    sideFindings = sideFindings == null ? List.of() : sideFindings;
-    sets = sets == null ? List.of() : sets;
-  }
-
   /** Whether the run goes on, and if not, what ended it. */
   public enum State {
     RUNNING,

@@ -7,8 +7,7 @@ import com.fasterxml.jackson.annotation.JsonCreator;
  *
  * @param id unique among the live workers
  * @param slots how many trials it runs at once
- * @param heapMebibytes the most heap that it gives a trial; 0 from release 0.4.0, which states no
- *     limits
+ * @param heapMebibytes the most heap that it gives a trial; 0 if it states no limits
  * @param stallSeconds the CPU time that it lets a trial spend without a step
  */
 public record WorkerInfo(

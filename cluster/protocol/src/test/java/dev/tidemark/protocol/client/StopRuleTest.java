@@ -23,8 +23,7 @@ class StopRuleTest {
             i ->
                 states.charAt(i) == 'd'
                     ? new NodeStatus(
-                        "url", "down", false, null, null, List.of(), 0, 0, 0, 0, List.of(), 0, 0,
-                        null)
+                        "url", "down", false, null, null, List.of(), 0, 0, 0, 0, null, 0, 0, null)
                     : new NodeStatus(
                         "n" + i,
                         "follower",
@@ -36,7 +35,7 @@ class StopRuleTest {
                         0,
                         0,
                         0,
-                        List.of(),
+                        null,
                         0,
                         0,
                         null))

@@ -21,7 +21,7 @@ class AttemptsTest {
 
   private static NodeStatus naming(String leader) {
     return new NodeStatus(
-        "a", "follower", true, null, leader, List.of(), 0, 0, 0, 0, List.of(), 0, 0, null);
+        "a", "follower", true, null, leader, List.of(), 0, 0, 0, 0, null, 0, 0, null);
   }
 
   @Test
@@ -107,8 +107,7 @@ class AttemptsTest {
     List<Member> behind = List.of(new Member("a", "inner", 1, 2));
     proxied.probed(
         "proxy",
-        new NodeStatus(
-            "a", "leader", true, null, "inner", behind, 0, 0, 0, 0, List.of(), 0, 0, null),
+        new NodeStatus("a", "leader", true, null, "inner", behind, 0, 0, 0, 0, null, 0, 0, null),
         2_000);
     proxied.moveOn("proxy", null);
 

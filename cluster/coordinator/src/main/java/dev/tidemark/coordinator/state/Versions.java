@@ -1,0 +1,62 @@
+package dev.tidemark.coordinator.state;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Database;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ClusterVersion;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The {@link ClusterVersion} that the state holds, and what releases before it agreed on. */
+final class Versions {
+  private Versions() {}
+
+  static ClusterVersion load(Rows rows) {
+    ClusterVersion raised = rows.get(Key.version(), ClusterVersion.class);
+    if (raised != null) {
+      return raised;
+    }
+    return Arrays.equals(rows.get(Key.format()), Database.SEALED_FORMAT.getBytes(UTF_8))
+        ? ClusterVersion.PREVIOUS
+        : ClusterVersion.NONE;
+  }
+
+  /** The format's number shuts out the releases that know no cluster version. */
+  static void raise(Change change, ClusterVersion version) throws IOException {
+    if (!load(change).isAtLeast(version)) {
+      change.putJson(Key.version(), version);
+      change.put(Key.format(), Database.VERSIONED_FORMAT.getBytes(UTF_8));
+      requireSupported(change);
+    }
+  }
+
+  static void requireSupported(Rows rows) throws IOException {
+    ClusterVersion version = load(rows);
+    if (!ClusterVersion.CURRENT.isAtLeast(version)) {
+      throw new IOException(
+          "The cluster is at version %s, and this release supports up to %s. Start the newer one."
+              .formatted(version, ClusterVersion.CURRENT));
+    }
+  }
+
+  /** Whether a rule that older logs turned on by this word holds at this entry. */
+  static boolean hasAgreed(Rows rows, String word) {
+    return rows.get(Key.version()) != null || agreed(rows).contains(word);
+  }
+
+  static void agree(Change change, Command.Agree agree) {
+    List<String> all =
+        Stream.concat(agreed(change).stream(), agree.words().stream()).distinct().sorted().toList();
+    change.putJson(Key.vocabulary(), new Command.Agree(all));
+  }
+
+  private static List<String> agreed(Rows rows) {
+    Command.Agree stored = rows.get(Key.vocabulary(), Command.Agree.class);
+    return stored == null ? List.of() : stored.words();
+  }
+}
