@@ -67,6 +67,7 @@
 
     <module>checks/end-to-end</module>
     <module>checks/corpus</module>
+    <module>checks/generator</module>
     <module>checks/libraries</module>
     <module>checks/replay-matrix</module>
     <module>checks/bench</module>

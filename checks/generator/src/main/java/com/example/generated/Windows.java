@@ -1,0 +1,95 @@
+package com.example.generated;
+
+import dev.tidemark.guard.WatermarkGuard;
+import org.apache.flink.api.common.functions.AggregateFunction;
+import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
+import org.apache.flink.streaming.api.datastream.WindowedStream;
+import org.apache.flink.streaming.api.functions.windowing.ProcessWindowFunction;
+import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
+import org.apache.flink.streaming.api.windowing.assigners.SlidingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
+import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.apache.flink.util.Collector;
+import org.apache.flink.util.OutputTag;
+
+/** Totals by Flink's own windows, which add as records come or, if {@code buffered}, keep them. */
+final class Windows {
+  private static final OutputTag<Item> LATE = new OutputTag<>("late", Types.POJO(Item.class));
+
+  private Windows() {}
+
+  static <K> DataStream<Item> over(KeyedStream<Item, K> items, Terms terms, Topics topics) {
+    WindowedStream<Item, K, TimeWindow> windows =
+        WatermarkGuard.of(items, terms.name + "-guard")
+            .window(assigner(terms))
+            .allowedLateness(terms.millis("lateness"));
+    if (terms.has("late")) {
+      windows = windows.sideOutputLateData(LATE);
+    }
+    SingleOutputStreamOperator<Item> totals =
+        terms.has("buffered")
+            ? windows.process(new Bounds<>(false))
+            : windows.aggregate(new Sum(), new Bounds<>(true));
+    if (terms.has("late")) {
+      topics.write(
+          totals.getSideOutput(LATE),
+          new Terms("late delivery=EXACTLY_ONCE fields=" + terms.text("late")));
+    }
+    return totals.uid(terms.name);
+  }
+
+  private static WindowAssigner<Object, TimeWindow> assigner(Terms terms) {
+    return switch (terms.text("kind")) {
+      case "SESSION" -> EventTimeSessionWindows.withGap(terms.millis("size"));
+      case "SLIDING" -> SlidingEventTimeWindows.of(terms.millis("size"), terms.millis("slide"));
+      default -> TumblingEventTimeWindows.of(terms.millis("size"));
+    };
+  }
+
+  private static final class Sum implements AggregateFunction<Item, Item, Item> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public Item createAccumulator() {
+      return new Item();
+    }
+
+    @Override
+    public Item add(Item item, Item total) {
+      return total.add(item);
+    }
+
+    @Override
+    public Item getResult(Item total) {
+      return total;
+    }
+
+    @Override
+    public Item merge(Item one, Item other) {
+      return one.add(other, other.events);
+    }
+  }
+
+  private static final class Bounds<K> extends ProcessWindowFunction<Item, Item, K, TimeWindow> {
+    private static final long serialVersionUID = 1;
+
+    private final boolean summed;
+
+    Bounds(boolean summed) {
+      this.summed = summed;
+    }
+
+    @Override
+    public void process(K key, Context context, Iterable<Item> items, Collector<Item> out) {
+      Item total = new Item();
+      items.forEach(item -> total.add(item, summed ? item.events : 1));
+      total.opens = context.window().getStart();
+      total.closes = context.window().getEnd();
+      out.collect(total);
+    }
+  }
+}

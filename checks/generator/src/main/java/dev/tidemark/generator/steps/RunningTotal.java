@@ -1,0 +1,67 @@
+package dev.tidemark.generator.steps;
+
+import static dev.tidemark.generator.job.Yaml.section;
+
+import dev.tidemark.generator.job.Column;
+import dev.tidemark.generator.job.Job;
+import dev.tidemark.generator.job.Relation;
+import dev.tidemark.generator.job.Step;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Emits a key's total after each trade, from keyed state.
+ *
+ * @param resetMillis after how long a timer puts the quantity back to zero; 0 for no timer
+ * @param announced whether that timer emits a row
+ * @param unsaved a twin's mistake: the totals are in a field, which no checkpoint holds
+ */
+public record RunningTotal(long resetMillis, boolean announced, boolean unsaved) implements Step {
+  static RunningTotal withTimer(Dice dice) {
+    return new RunningTotal(dice.oneOf(120_000, 600_000, 86_400_000), dice.percent(50), false);
+  }
+
+  @Override
+  public String terms(Job job) {
+    String timer = " reset=" + resetMillis + " announced=" + announced;
+    return "total unsaved=" + unsaved + (resetMillis > 0 ? timer : "");
+  }
+
+  @Override
+  public @Nullable String select(Relation from) {
+    return resetMillis > 0 || !from.job().sink().upserts()
+        ? null
+        : "SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s"
+            .formatted(from.key(), Totals.select(from), from.name());
+  }
+
+  @Override
+  public Map<String, Object> stage(Job job, List<Column> given) {
+    String key = job.source().key();
+    Map<String, Object> emits = section(key, key.equals("account") ? "string" : "long");
+    emits.putAll(section("events", "long", "qty", "long", "price", job.source().range("price")));
+    return section(
+        "key", key, "model", section("class", "com.example.generated.TotalModel", "emits", emits));
+  }
+
+  @Override
+  public List<Column> columnsAfter(List<Column> given) {
+    return Totals.columns(given);
+  }
+
+  @Override
+  public List<Variant> variants(Job job) {
+    if (job.inSql()) {
+      return List.of();
+    }
+    return resetMillis > 0
+        ? List.of(
+            new Variant("no-timer", Boundary.DURATION, new RunningTotal(0, false, false)),
+            new Variant(
+                "early-timer",
+                Boundary.DURATION,
+                new RunningTotal(resetMillis / 2, announced, false)))
+        : List.of(new Variant("unsaved-state", Boundary.NONE, new RunningTotal(0, false, true)));
+  }
+}

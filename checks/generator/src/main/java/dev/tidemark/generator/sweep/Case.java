@@ -1,0 +1,56 @@
+package dev.tidemark.generator.sweep;
+
+import dev.tidemark.generator.contracts.Contract;
+import dev.tidemark.generator.job.Job;
+import dev.tidemark.generator.mutations.Beyond;
+import dev.tidemark.generator.mutations.Mutant;
+import dev.tidemark.generator.steps.Grammar;
+import dev.tidemark.verdict.Shortcuts;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job or one of its mutants, under one contract.
+ *
+ * @param mutant null for the right job
+ */
+public record Case(Job job, Contract contract, @Nullable Mutant mutant) {
+  /** Each right job comes before its mutants. Those that are beyond a contract are left out. */
+  public static List<Case> of(long seed) {
+    Job job = Grammar.draw(seed);
+    List<Case> cases = new ArrayList<>();
+    for (Contract contract : Contract.values()) {
+      if (contract.state(job).isPresent()) {
+        cases.add(new Case(job, contract, null));
+        Mutant.of(job).stream()
+            .filter(mutant -> Beyond.why(contract, mutant).isEmpty())
+            .forEach(mutant -> cases.add(new Case(job, contract, mutant)));
+      }
+    }
+    return cases;
+  }
+
+  Case rightJob() {
+    return new Case(job, contract, null);
+  }
+
+  /** Such as {@code stages} or {@code stages.drop}. */
+  public String kind() {
+    return mutant == null ? contract.toString() : contract + "." + mutant.name();
+  }
+
+  public String name() {
+    return job.seed() + "/" + kind();
+  }
+
+  /** Each job has trials of its own. The right one begins without shortcuts, a mutant with them. */
+  long firstSeed() {
+    return job.seed() * 8 * Shortcuts.PERIOD + (mutant == null ? 0 : 1);
+  }
+
+  Map<String, Object> spec() {
+    return contract.state(job).orElseThrow().specOf(mutant == null ? job : mutant.job());
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tidemark.generator.sweep;
+
+/**
+ * Whether the verdict on a case was right.
+ *
+ * @param command runs the same trials
+ */
+public record Result(Case subject, Kind kind, String why, String command) {
+  /** Only the first three are right. */
+  public enum Kind {
+    PASSED,
+    CAUGHT,
+    /** A mutant did not fail, and had committed what the right job did. */
+    UNCHANGED,
+    FALSE_FAIL,
+    FALSE_PASS,
+    INCONCLUSIVE,
+    REFUSED
+  }
+
+  public boolean isRight() {
+    return kind == Kind.PASSED || kind == Kind.CAUGHT || kind == Kind.UNCHANGED;
+  }
+
+  @Override
+  public String toString() {
+    return "%s %s (%s)%n  %s%n  %s"
+        .formatted(
+            kind, subject.name(), subject.job().summary(), why.replaceAll("\\s+", " "), command);
+  }
+}

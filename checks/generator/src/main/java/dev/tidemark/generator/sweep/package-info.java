@@ -1,0 +1,2 @@
+/** Writes specs, runs them, and says whether each verdict is right. */
+package dev.tidemark.generator.sweep;
