@@ -114,7 +114,7 @@ public final class Grammar {
       afterTotals(rounded, 0);
       return;
     }
-    if (dice.percent(25)) {
+    if (dice.percent(25) && !inSql) {
       upsertKey = List.of(source.key(), "opens");
     } else if (core != Core.ROLLUP && !hasFilter() && !rounded && dice.percent(30)) {
       steps.add(new Filter(Threshold.onCount(dice, count)));

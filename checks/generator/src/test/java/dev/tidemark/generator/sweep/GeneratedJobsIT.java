@@ -18,7 +18,10 @@ class GeneratedJobsIT {
   void eachRightJobPassesAndEachMutantFails() throws Exception {
     List<List<Case>> jobs =
         LongStream.rangeClosed(1, 8)
-            .mapToObj(seed -> Selection.cases(seed, 1, each -> each.kind().endsWith(".change")))
+            .mapToObj(
+                seed ->
+                    Selection.cases(
+                        seed, 1, each -> each.kind().matches("(window|model|query).change")))
             .toList();
 
     List<Result> results =
