@@ -3,8 +3,10 @@ package dev.tidemark.guard;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.OperatorStateStore;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.SavepointType;
@@ -16,6 +18,7 @@ import org.apache.flink.runtime.state.TestableKeyedStateBackend;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
+import org.apache.flink.streaming.api.operators.OutputTypeConfigurable;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
@@ -27,12 +30,13 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
  */
 @SuppressWarnings("NullAway.Init")
 final class GuardOperator<T> extends AbstractStreamOperator<T>
-    implements OneInputStreamOperator<T, T> {
+    implements OneInputStreamOperator<T, T>, OutputTypeConfigurable<T> {
   private static final long serialVersionUID = 2;
   private static final long NO_WATERMARK = Long.MIN_VALUE;
 
   private final Set<String> inputs;
 
+  private transient Runnable onTranslation = () -> {};
   private transient GuardState state;
   private transient RecentTimes recent;
   private transient Counter behindRestored;
@@ -42,6 +46,16 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   GuardOperator(Set<String> inputs) {
     this.inputs = new TreeSet<>(inputs);
+  }
+
+  void whenTranslated(Runnable action) {
+    onTranslation = action;
+  }
+
+  /** Flink's only call to an operator between the end of a job's definition and its chaining. */
+  @Override
+  public void setOutputType(TypeInformation<T> type, ExecutionConfig config) {
+    onTranslation.run();
   }
 
   @Override

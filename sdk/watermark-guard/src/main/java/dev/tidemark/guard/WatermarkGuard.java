@@ -1,9 +1,9 @@
 package dev.tidemark.guard;
 
 import java.util.function.Consumer;
-import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 
 /**
@@ -16,7 +16,9 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  * }</pre>
  *
  * <p>Put the window directly after it, at the same parallelism. Behind another shuffle, an event on
- * one channel can overtake the saved watermark on another.
+ * one channel can overtake the saved watermark on another. The guard and the window always run in
+ * one task, also where chaining is off, so that an autoscaler cannot scale them apart. An operator
+ * with two inputs reads the guard through a shuffle, and is not protected.
  *
  * <p>It restores no watermark after a drain, for inputs that have changed, or if the watermark had
  * run far ahead of the records. It refuses a restore that hands it another operator's state.
@@ -48,20 +50,23 @@ public final class WatermarkGuard {
    */
   public static <T, K> KeyedStream<T, K> of(
       KeyedStream<T, K> stream, Consumer<SingleOutputStreamOperator<T>> settings) {
-    SingleOutputStreamOperator<T> guard = guard(stream);
-    settings.accept(guard);
-    return DataStreamUtils.reinterpretAsKeyedStream(
-        guard, stream.getKeySelector(), stream.getKeyType());
-  }
-
-  private static <T, K> SingleOutputStreamOperator<T> guard(KeyedStream<T, K> stream) {
+    StreamExecutionEnvironment job = stream.getExecutionEnvironment();
+    GuardOperator<T> operator = new GuardOperator<>(Inputs.of(stream.getTransformation()));
+    operator.whenTranslated(() -> Chains.settle(job));
     // Flink keeps only the last of two partitionings in a row. So this adds no shuffle, and the
     // stream's other readers keep their own partitioner.
-    KeyedStream<T, K> aligned = stream.keyBy(stream.getKeySelector(), stream.getKeyType());
-    ((PartitionTransformation<T>) aligned.getTransformation())
+    SingleOutputStreamOperator<T> guard =
+        aligned(stream.keyBy(stream.getKeySelector(), stream.getKeyType()))
+            .transform("guard", stream.getType(), operator);
+    settings.accept(guard);
+    Chains.prepare(job, guard.getTransformation());
+    return aligned(new GuardedStream<>(guard, stream));
+  }
+
+  private static <T, K> KeyedStream<T, K> aligned(KeyedStream<T, K> shuffle) {
+    ((PartitionTransformation<T>) shuffle.getTransformation())
         .getPartitioner()
         .disableUnalignedCheckpoints();
-    return aligned.transform(
-        "guard", stream.getType(), new GuardOperator<>(Inputs.of(stream.getTransformation())));
+    return shuffle;
   }
 }

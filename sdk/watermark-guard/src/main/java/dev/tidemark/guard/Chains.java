@@ -1,0 +1,133 @@
+package dev.tidemark.guard;
+
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.configuration.PipelineOptions;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.operators.ChainingStrategy;
+import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
+import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
+import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
+
+/**
+ * Keeps each guard in one task with the operators that it protects, and leaves the job's other
+ * chains as they would be.
+ *
+ * <p>No edge between two tasks would do. An autoscaler scales each task by itself, and Flink then
+ * turns a forward edge into a rebalance, which takes records to subtasks that do not own their
+ * keys. Over a shuffle by key, an event on one channel overtakes the saved watermark on another.
+ */
+final class Chains {
+  /** Where chaining is off, Flink makes no exception. So it is turned on, and each chain is cut. */
+  private static final ConfigOption<Boolean> CUT_ALL =
+      ConfigOptions.key("tidemark.guard.chain-nothing-else").booleanType().defaultValue(false);
+
+  private Chains() {}
+
+  /** Call it as a guard is added. Flink translates its inputs before it comes to the guard. */
+  static void prepare(StreamExecutionEnvironment job, Transformation<?> guard) {
+    if (!job.isChainingEnabled()) {
+      job.configure(
+          new Configuration().set(PipelineOptions.OPERATOR_CHAINING, true).set(CUT_ALL, true));
+    }
+    cutAllIfAsked(job, guard.getTransitivePredecessors());
+  }
+
+  /** Call it as Flink translates a guard, when the job has said all that it wants. */
+  static void settle(StreamExecutionEnvironment job) {
+    Set<Transformation<?>> steps = new LinkedHashSet<>();
+    job.getTransformations().forEach(step -> steps.addAll(step.getTransitivePredecessors()));
+    cutAllIfAsked(job, steps);
+    for (Transformation<?> step : steps) {
+      guardOf(step).ifPresent(guard -> join(job, guard, step, steps));
+    }
+  }
+
+  private static void cutAllIfAsked(
+      StreamExecutionEnvironment job, Collection<Transformation<?>> steps) {
+    if (job.getConfiguration().get(CUT_ALL)) {
+      steps.stream().filter(step -> guardOf(step).isEmpty()).forEach(Chains::cutBefore);
+    }
+  }
+
+  private static void join(
+      StreamExecutionEnvironment job,
+      Transformation<?> guard,
+      Transformation<?> reader,
+      Set<Transformation<?>> steps) {
+    if (!job.isChainingEnabled()) {
+      throw apart(reader, "Call disableOperatorChaining() before WatermarkGuard.of");
+    }
+    if (reader.getSlotSharingGroup().isPresent()
+        && !reader.getSlotSharingGroup().equals(guard.getSlotSharingGroup())) {
+      throw apart(
+          reader,
+          "Give the guard its slot sharing group too: WatermarkGuard.of(keyed, guard ->"
+              + " guard.slotSharingGroup(...))");
+    }
+    if (neverChains(reader)) {
+      steps.stream().filter(step -> reads(step, reader)).forEach(Chains::cutBefore);
+    }
+    ((PhysicalTransformation<?>) guard).setChainingStrategy(ChainingStrategy.HEAD);
+    ((PhysicalTransformation<?>) reader).setChainingStrategy(ChainingStrategy.ALWAYS);
+  }
+
+  private static IllegalStateException apart(Transformation<?> reader, String cure) {
+    return new IllegalStateException(
+        "WatermarkGuard must run in one task with \"" + reader.getName() + "\". " + cure + ".");
+  }
+
+  /** The guard that an operator reads over a forward edge. */
+  private static Optional<Transformation<?>> guardOf(Transformation<?> step) {
+    return factory(step)
+        .map(any -> step.getInputs().get(0))
+        .filter(
+            edge ->
+                edge instanceof PartitionTransformation
+                    && ((PartitionTransformation<?>) edge).getPartitioner()
+                        instanceof ForwardPartitioner)
+        .<Transformation<?>>map(edge -> edge.getInputs().get(0))
+        .filter(input -> factory(input).filter(Chains::makesGuard).isPresent());
+  }
+
+  private static boolean makesGuard(StreamOperatorFactory<?> factory) {
+    return factory instanceof SimpleOperatorFactory
+        && ((SimpleOperatorFactory<?>) factory).getOperator() instanceof GuardOperator;
+  }
+
+  /** Directly, or through partitionings, unions and side outputs. */
+  private static boolean reads(Transformation<?> step, Transformation<?> operator) {
+    return step.getInputs().stream()
+        .anyMatch(
+            input ->
+                input.equals(operator)
+                    || (!(input instanceof PhysicalTransformation) && reads(input, operator)));
+  }
+
+  private static void cutBefore(Transformation<?> step) {
+    if (step instanceof PhysicalTransformation && !neverChains(step)) {
+      ((PhysicalTransformation<?>) step).setChainingStrategy(ChainingStrategy.HEAD);
+    }
+  }
+
+  private static boolean neverChains(Transformation<?> step) {
+    return factory(step)
+        .filter(factory -> factory.getChainingStrategy() == ChainingStrategy.NEVER)
+        .isPresent();
+  }
+
+  private static Optional<StreamOperatorFactory<?>> factory(Transformation<?> step) {
+    return step instanceof OneInputTransformation
+        ? Optional.of(((OneInputTransformation<?, ?>) step).getOperatorFactory())
+        : Optional.empty();
+  }
+}
