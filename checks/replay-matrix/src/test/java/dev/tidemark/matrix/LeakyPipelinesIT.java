@@ -125,7 +125,7 @@ class LeakyPipelinesIT {
   @ParameterizedTest
   @CsvSource({
     "reference, thread, start a thread, startsAThread",
-    "reference, file, use a file, keeps",
+    "reference, file, use the file overrides.txt, keeps",
     "flink-risk, thread, start a thread, startsAThread"
   })
   void whatCannotBeControlledIsInconclusiveWithItsCallSite(

@@ -1,6 +1,7 @@
 package dev.tidemark.determinism;
 
 import dev.tidemark.determinism.runtime.AskedHashes;
+import dev.tidemark.determinism.runtime.CollectionHashes;
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import dev.tidemark.determinism.runtime.Services.Table;
 import java.lang.StackWalker.StackFrame;
@@ -17,6 +18,8 @@ final class HashAskers {
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  private static final Set<String> HOOKS = Set.of("vary", "agreed");
+
   private HashAskers() {}
 
   static Table askingTable(boolean outwards) {
@@ -25,7 +28,11 @@ final class HashAskers {
 
   private static Table firstTable(Stream<StackFrame> stack, boolean outwards) {
     Iterator<StackFrame> frames =
-        stack.dropWhile(frame -> !frame.getMethodName().equals("vary")).skip(1).iterator();
+        stack.dropWhile(frame -> !HOOKS.contains(frame.getMethodName())).iterator();
+    if (frames.next().getDeclaringClass() == CollectionHashes.class) {
+      // That collection stands where one of the JDK's would, so it is not the one who asks.
+      frames.next();
+    }
     boolean askedByPipeline = false;
     while (frames.hasNext()) {
       StackFrame frame = frames.next();

@@ -6,6 +6,9 @@ import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.runtime.Action;
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import dev.tidemark.determinism.runtime.Referee;
+import java.io.FileInputStream;
+import java.io.FileNotFoundException;
+import java.io.IOException;
 import java.lang.StackWalker.StackFrame;
 import java.lang.ref.Cleaner;
 import java.util.Arrays;
@@ -62,7 +65,7 @@ final class StackReferee implements Referee {
   }
 
   @Override
-  public boolean permits(Action action) {
+  public boolean permits(Action action, @Nullable Object file) {
     if (action == Action.USE_POOL && WALKER.walk(this::isLibrarysOwnWork)) {
       return false;
     }
@@ -73,9 +76,17 @@ final class StackReferee implements Referee {
 
     boolean concurrent = action == Action.START_THREAD || action == Action.USE_POOL;
     boolean onDisk = action == Action.USE_FILE || action == Action.LOAD_FROM_DISK;
-    if (jdk.stream().anyMatch(frame -> isHousekeeping(frame, action))
-        || (Plans.isLogging(caller) && (concurrent || onDisk || action == Action.INSPECT_JVM))
-        || (onDisk && frames.stream().noneMatch(StackReferee::isPipeline))) {
+    if (jdk.stream().anyMatch(frame -> isHousekeeping(frame, action))) {
+      return true;
+    }
+    if (file != null
+        && Plans.isLogging(caller)
+        && jdk.stream().anyMatch(StackReferee::opensToRead)) {
+      // What logging read would set its levels, which the job can see.
+      throw StackReferee.<RuntimeException>unchecked(new FileNotFoundException(file.toString()));
+    }
+    if ((Plans.isLogging(caller) && (concurrent || onDisk || action == Action.INSPECT_JVM))
+        || (onDisk && isHarness(caller) && frames.stream().noneMatch(StackReferee::isPipeline))) {
       return true;
     }
     if (HadoopProbes.isHarmless(action, frames.subList(jdk.size(), frames.size()))) {
@@ -101,7 +112,11 @@ final class StackReferee implements Referee {
             .filter(frame -> isPipeline(frame) && !own.onlyCarriesWork(frame.getDeclaringClass()))
             .findFirst()
             .orElse(frames.get(Math.min(jdk.size(), frames.size() - 1)));
-    Refusal refused = new Refusal(action.phrase(), describe(site.toStackTraceElement()), stack);
+    Refusal refused =
+        new Refusal(
+            file == null ? action.phrase() : "use the file " + file,
+            describe(site.toStackTraceElement()),
+            stack);
     if (refusal == null) {
       refusal = refused;
     }
@@ -150,6 +165,22 @@ final class StackReferee implements Referee {
     return frame.getMethodName().equals("<clinit>")
         || ((action == Action.USE_FILE || action == Action.LOAD_NATIVE_CODE)
             && JDK_HOUSEKEEPING.stream().anyMatch(frame.getClassName()::startsWith));
+  }
+
+  /** Flink's own code is not: it reads files on the job's behalf, as for a lookup table. */
+  private static boolean isHarness(String caller) {
+    return caller.isEmpty() || caller.startsWith("dev.tidemark.");
+  }
+
+  private static boolean opensToRead(StackFrame frame) {
+    return frame.getDeclaringClass() == FileInputStream.class
+        || frame.getMethodName().equals("newInputStream");
+  }
+
+  /** The JDK's method that has asked declares it. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <T extends Exception> T unchecked(IOException failure) throws T {
+    throw (T) failure;
   }
 
   private static boolean isOurs(StackFrame frame) {

@@ -62,27 +62,27 @@ public final class RefusedLeaks {
     return "";
   }
 
-  @Leak(refused = "use a file")
+  @Leak(refused = "use the file absent.txt")
   public static Object fileStream() throws Exception {
     return new FileInputStream("absent.txt");
   }
 
-  @Leak(refused = "use a file")
+  @Leak(refused = "use the file absent.txt")
   public static Object fileExists() {
     return new File("absent.txt").exists();
   }
 
-  @Leak(refused = "use a file")
+  @Leak(refused = "use the file absent.txt")
   public static Object nioFile() throws Exception {
     return Files.readString(Path.of("absent.txt"));
   }
 
-  @Leak(refused = "use a file")
+  @Leak(refused = "use the file absent.txt")
   public static Object nioExists() {
     return Files.exists(Path.of("absent.txt"));
   }
 
-  @Leak(refused = "use a file")
+  @Leak(refused = "use the file absent.txt")
   public static Object fileSystemProvider() throws Exception {
     return FileSystems.getDefault().provider().newInputStream(Path.of("absent.txt"));
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.determinism;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.example.leaks.Leak;
 import java.io.File;
 import java.lang.reflect.InvocationTargetException;
@@ -29,6 +31,8 @@ final class Probes {
           "Indirect",
           "Jdk",
           "Hash",
+          "EqualHash",
+          "File",
           "History",
           "Setting",
           "Pool",
@@ -75,7 +79,8 @@ final class Probes {
   }
 
   static Sandbox open() {
-    return Sandbox.open(fixtures(), jdkOnly(), PACKAGE + "Job", Map.of(), Map.of());
+    Map<String, byte[]> files = Map.of("conf/job.conf", "supplied".getBytes(UTF_8));
+    return Sandbox.open(fixtures(), jdkOnly(), PACKAGE + "Job", Map.of(), files);
   }
 
   static List<Path> fixtures() {

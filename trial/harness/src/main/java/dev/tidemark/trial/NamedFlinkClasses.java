@@ -29,7 +29,10 @@ final class NamedFlinkClasses {
   private static final Pattern FLINK_CLASS =
       Pattern.compile("org/apache/(iceberg/)?flink/[\\w/$]+");
   private static final List<String> CONNECTORS =
-      List.of("org/apache/flink/connector/", "org/apache/flink/streaming/connectors/");
+      List.of(
+          "org/apache/flink/connector/",
+          "org/apache/flink/streaming/connectors/",
+          "org/apache/beam/runners/flink/");
 
   private record ClassFile(String name, long size, long crc) {}
 

@@ -66,10 +66,10 @@ public final class Globals {
 
   /**
    * The JDK looks for drivers once, but each release of a job has a process, and drivers, of its
-   * own.
+   * own. The harness may have made it look before any of them.
    */
   private static void findDriversOf(ClassLoader release) {
-    if (driversOf != null && driversOf != release) {
+    if (driversOf != release) {
       JdkFields.setFalse(DriverManager.class, "driversInitialized");
     }
     driversOf = release;

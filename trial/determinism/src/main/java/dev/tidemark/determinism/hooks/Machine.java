@@ -4,10 +4,12 @@ import dev.tidemark.determinism.runtime.Action;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.Dice;
 import dev.tidemark.determinism.runtime.Gate;
+import dev.tidemark.determinism.runtime.SuppliedFiles;
 import dev.tidemark.determinism.runtime.World;
 import java.io.InputStream;
 import java.lang.management.RuntimeMXBean;
 import java.net.InetAddress;
+import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.file.FileSystems;
 import java.nio.file.Path;
@@ -47,6 +49,15 @@ public final class Machine {
     return Control.isControlled() && path.getFileSystem() == FileSystems.getDefault()
         ? Path.of("/").resolve(path)
         : path.toAbsolutePath();
+  }
+
+  /** The JDK asks the disk whether the path is a folder. */
+  public static URI toUri(Path path) {
+    if (SuppliedFiles.has(path)) {
+      return URI.create("file://" + path.toFile().toURI().getRawPath());
+    }
+    Gate.usesFile(path);
+    return path.toUri();
   }
 
   /** A simulated process is killed, never shut down, so its hooks would not run. */

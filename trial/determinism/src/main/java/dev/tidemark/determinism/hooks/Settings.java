@@ -1,5 +1,6 @@
 package dev.tidemark.determinism.hooks;
 
+import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.runtime.Control;
 import java.security.Security;
 import java.util.Collections;
@@ -44,6 +45,7 @@ public final class Settings {
 
   private static final Properties securityProperties = new Properties();
   private static @Nullable Properties simulated;
+  private static boolean changed;
 
   private static volatile Map<String, String> environment = Map.of();
   private static volatile Map<String, String> ofMachine = Map.of();
@@ -64,6 +66,7 @@ public final class Settings {
   /** Forgets what the pipeline has set. */
   public static void reset() {
     simulated = null;
+    changed = false;
     securityProperties.clear();
   }
 
@@ -84,17 +87,43 @@ public final class Settings {
     if (!Control.isControlled()) {
       return System.getProperties();
     }
+    if (changed && isLoggingAsking()) {
+      return atStart();
+    }
     Properties properties = simulated;
     if (properties == null) {
-      properties = new Properties();
-      for (String[] pair : FIXED_PAIRS) {
-        properties.setProperty(pair[0], pair[1]);
-      }
-      properties.setProperty("line.separator", "\n");
-      properties.putAll(ofMachine);
+      properties = atStart();
       simulated = properties;
     }
     return properties;
+  }
+
+  private static Properties atStart() {
+    Properties properties = new Properties();
+    for (String[] pair : FIXED_PAIRS) {
+      properties.setProperty(pair[0], pair[1]);
+    }
+    properties.setProperty("line.separator", "\n");
+    properties.putAll(ofMachine);
+    return properties;
+  }
+
+  /** Logging keeps what it reads for later trials, so it must not read what only this one set. */
+  private static boolean isLoggingAsking() {
+    Control.suspend();
+    try {
+      return StackWalker.getInstance()
+          .walk(
+              frames ->
+                  frames
+                      .map(StackWalker.StackFrame::getClassName)
+                      .filter(name -> !name.equals(Settings.class.getName()))
+                      .findFirst()
+                      .filter(Plans::isLogging)
+                      .isPresent());
+    } finally {
+      Control.resume();
+    }
   }
 
   public static void setProperties(@Nullable Properties properties) {
@@ -114,6 +143,7 @@ public final class Settings {
   }
 
   public static @Nullable String setProperty(String key, String value) {
+    changed |= Control.isControlled();
     return (String) getProperties().setProperty(key, value);
   }
 

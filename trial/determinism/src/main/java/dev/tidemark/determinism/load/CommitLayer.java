@@ -44,9 +44,9 @@ final class CommitLayer extends Layer {
     return classPath.find(fileName);
   }
 
-  /** Only here, since libraries stay loaded for other commits, with other manifests. */
+  /** Describes its package. A library's is not, as it stays for commits with other manifests. */
   @Override
-  void describePackage(String className, ClassPath.Item classFile) {
+  void beforeDefining(String className, ClassPath.Item classFile) {
     String name = className.substring(0, Math.max(0, className.lastIndexOf('.')));
     Manifest manifest =
         name.isEmpty() || getDefinedPackage(name) != null ? null : classFile.manifest();

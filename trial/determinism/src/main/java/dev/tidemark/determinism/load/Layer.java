@@ -60,7 +60,7 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   abstract ClassPath.@Nullable Item findClassFile(String fileName);
 
   /** Called before a class is defined from this file. */
-  void describePackage(String className, ClassPath.Item classFile) {}
+  abstract void beforeDefining(String className, ClassPath.Item classFile);
 
   abstract ClassPath classPath();
 
@@ -130,7 +130,7 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     if (result.spoils()) {
       Statics.spoil(name + " has static state that cannot be reset");
     }
-    describePackage(name, item);
+    beforeDefining(name, item);
     return define(name, result.classFile());
   }
 
@@ -193,9 +193,6 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
 
   @Override
   protected final @Nullable URL findResource(String name) {
-    if (Plans.configuresLogging(name)) {
-      locked(() -> Optional.ofNullable(findClassFile(name)));
-    }
     List<URL> found = Resources.find(classPath(), name);
     return found.isEmpty() ? null : found.get(0);
   }

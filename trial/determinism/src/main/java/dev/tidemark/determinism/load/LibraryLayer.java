@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.hooks.Statics;
+import dev.tidemark.determinism.rewrite.Plans;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,8 +13,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It notes every class file that it has looked for, found or not. Another commit may use it if
  * its jars give the same answer to each of those look-ups. Once a library class has linked to one
- * of a commit's own classes, the layer serves that commit alone. So the list of libraries affects
- * only speed.
+ * of a commit's own classes, or logging has been configured, the layer serves that commit alone. So
+ * the list of libraries affects only speed.
  */
 final class LibraryLayer extends Layer {
   private static final List<String> LIBRARIES =
@@ -86,6 +87,17 @@ final class LibraryLayer extends Layer {
   @Override
   boolean defines(String className) {
     return isLibrary(className);
+  }
+
+  /**
+   * Logging is never reset, and may read any variable, property, resource or file of its commit.
+   */
+  @Override
+  void beforeDefining(String className, ClassPath.Item classFile) {
+    tied |= Plans.configuresLogging(className);
+    if (className.equals("org.slf4j.LoggerFactory")) {
+      findClassFile("META-INF/services/org.slf4j.spi.SLF4JServiceProvider");
+    }
   }
 
   @Override

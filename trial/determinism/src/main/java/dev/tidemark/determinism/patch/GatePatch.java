@@ -39,18 +39,19 @@ final class GatePatch {
 
   private void files() {
     for (String stream : new String[] {"FileInputStream", "FileOutputStream", "RandomAccessFile"}) {
-      gate(Action.USE_FILE, "java/io/" + stream, "open\\(");
+      gateFile("java/io/" + stream, "open\\(", 1);
     }
-    gate(
-        Action.USE_FILE,
+    gateFile(
         "java/io/File",
         "(exists|is(File|Directory|Hidden)|can\\w+|length|lastModified|normalizedList|delete\\w*"
-            + "|mkdir|create\\w+|renameTo|set\\w+|get\\w+Space|get(Canonical|Absolute)\\w+)\\(");
-    gate(Action.USE_FILE, "java/nio/file/Files", "(provider|isAccessible)\\(");
-    gate(Action.USE_FILE, "java/nio/channels/FileChannel", "open\\(");
-    gate(Action.USE_FILE, "java/nio/channels/AsynchronousFileChannel", "open\\(");
+            + "|mkdir|createNewFile|renameTo|set\\w+|get\\w+Space|get(Canonical|Absolute)Path)\\(",
+        0);
+    gate(Action.USE_FILE, "java/io/File", "createTempFile\\(");
+    gateFile("java/nio/file/Files", "(provider|isAccessible)\\(", 0);
+    gateFile("java/nio/channels/FileChannel", "open\\(", 0);
+    gateFile("java/nio/channels/AsynchronousFileChannel", "open\\(", 0);
     // Every system call on a path, for code that goes to a file system's provider.
-    gate(Action.USE_FILE, "sun/nio/fs/UnixNativeDispatcher", "copyToNativeBuffer");
+    gateFile("sun/nio/fs/UnixNativeDispatcher", "copyToNativeBuffer", 0);
     String classPath = "jdk/internal/loader/URLClassPath";
     for (MethodNode method : jdk.methods(classPath, "<init>\\(\\[|addURL")) {
       String check = method.name.equals("addURL") ? "loadsFromOne" : "loadsFrom";
@@ -72,6 +73,12 @@ final class GatePatch {
       gate(Action.LOAD_NATIVE_CODE, "java/lang/foreign/Linker", "nativeLinker");
     }
     gate(Action.EXIT, "java/lang/Runtime", "(exit|halt)\\(");
+  }
+
+  private void gateFile(String owner, String methods, int fileLocal) {
+    for (MethodNode method : jdk.methods(owner, methods)) {
+      method.instructions.insert(Code.of(Code.local(fileLocal), call(Gate.class, "usesFile")));
+    }
   }
 
   private void gate(Action action, String owner, String methods) {

@@ -13,10 +13,14 @@ import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Answers the ways to read a whole file from {@link SuppliedFiles}. Apply it after the gates. */
+/**
+ * Answers the ways to name, ask about and read a whole file from {@link SuppliedFiles}. Apply it
+ * after the gates.
+ */
 final class SuppliedFilesPatch {
   private static final String FILE = "java/io/File";
   private static final String FILES = "java/nio/file/Files";
+  private static final String PATH = "sun/nio/fs/UnixPath";
   private static final String STREAM = "java/io/FileInputStream";
 
   private final JdkClasses jdk;
@@ -28,7 +32,19 @@ final class SuppliedFilesPatch {
   static void apply(JdkClasses jdk) {
     SuppliedFilesPatch patch = new SuppliedFilesPatch(jdk);
     patch.answer(FILE, "(exists|isFile|canRead)\\(", 0, () -> List.of(op(Opcodes.ICONST_1)));
-    patch.answer(FILE, "isDirectory\\(", 0, () -> List.of(op(Opcodes.ICONST_0)));
+    patch.answer(
+        FILE,
+        "(isDirectory|isHidden|canWrite|canExecute)\\(",
+        0,
+        () -> List.of(op(Opcodes.ICONST_0)));
+    patch.answer(FILE, "lastModified\\(", 0, () -> List.of(op(Opcodes.LCONST_1)));
+    patch.answer(FILE, "get(Absolute|Canonical)Path\\(", 0, () -> ask("absoluteName"));
+    patch.answer(PATH, "toRealPath\\(", 0, () -> ask("absolute"));
+    patch.answer(
+        FILES,
+        "(isDirectory|isSymbolicLink|isWritable|notExists)\\(",
+        0,
+        () -> List.of(op(Opcodes.ICONST_0)));
     patch.answer(FILE, "length\\(", 0, () -> ask("length"));
     patch.answer(
         FILES, "(exists|isRegularFile|isReadable)\\(", 0, () -> List.of(op(Opcodes.ICONST_1)));

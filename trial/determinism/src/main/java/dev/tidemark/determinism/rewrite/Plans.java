@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,13 +14,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Plans {
 
-  /** Configuring these takes longer than a small trial, and nothing they keep reaches a result. */
+  /** Configuring these takes longer than a small trial, so they keep one commit's settings. */
   private static final List<String> LOGGING =
       List.of("org.slf4j.", "ch.qos.logback.", "org.apache.logging.", "org.apache.log4j.");
 
   /** Bounds the walks up a hierarchy, which a corrupt jar could make circular. */
   private static final int MAXIMUM_DEPTH = 200;
 
+  private static final Pattern JDK_COLLECTION =
+      Pattern.compile("java/util/.*(Collection|List|Set|Map|Entry|Vector|Stack|Hashtable)");
+
+  private final Map<String, Boolean> collections = new HashMap<>();
   private final Function<String, byte @Nullable []> classFiles;
   private final Map<String, Optional<Shape>> shapes = new HashMap<>();
   private final Map<String, Boolean> constant = new HashMap<>();
@@ -38,11 +43,11 @@ public final class Plans {
     return false;
   }
 
-  /** Whether logging would keep what it reads from this resource, even for a later commit. */
-  public static boolean configuresLogging(String resource) {
-    return resource.startsWith("logback")
-        || resource.startsWith("log4j")
-        || resource.startsWith("simplelogger");
+  /** Whether a class is one that reads or holds a configuration. SLF4J itself only hands on. */
+  public static boolean configuresLogging(String className) {
+    return className.startsWith("org.slf4j.")
+        ? className.startsWith("org.slf4j.simple.") || className.startsWith("org.slf4j.impl.")
+        : isLogging(className);
   }
 
   /** The class and name of the method that initialises a class, or nothing if none is needed. */
@@ -55,6 +60,22 @@ public final class Plans {
   public boolean isReset(String internalName) {
     Shape shape = shape(internalName);
     return shape != null && isReset(shape);
+  }
+
+  /** Whether it is one of the JDK's kinds of collection, or an entry of a map. */
+  boolean isCollection(String name) {
+    Boolean known = collections.get(name);
+    if (known == null) {
+      collections.put(name, false);
+      Shape shape = shape(name);
+      known =
+          shape == null
+              ? JDK_COLLECTION.matcher(name).matches()
+              : isCollection(shape.superName())
+                  || shape.interfaces().stream().anyMatch(this::isCollection);
+      collections.put(name, known);
+    }
+    return known;
   }
 
   Shape remember(String name, byte[] classFile) {

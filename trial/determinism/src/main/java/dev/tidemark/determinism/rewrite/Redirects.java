@@ -179,9 +179,8 @@ final class Redirects {
     put(factory, "of", new Replace(machine, "factoryOf"));
     put(factory, "getDefault", new Replace(machine, "defaultFactory"));
     replace(JVM, "version", machine);
-    replace("java/nio/file/Path", "toAbsolutePath", machine);
+    replace("java/nio/file/Path", "toAbsolutePath toUri", machine);
     replace("java/lang/StackWalker", "walk forEach", HOOKS + "Stacks");
-    put("java/nio/file/Path", "toUri", new Ask(Action.USE_FILE));
     put(SYSTEM, "console inheritedChannel", new Ask(Action.READ_CONSOLE));
   }
 
@@ -358,7 +357,7 @@ final class Redirects {
       return null;
     }
     if (asksHashes && name.equals("hashCode") && descriptor.equals("()I")) {
-      return mayHoldEnum(owner) ? new AskHash() : null;
+      return owner.equals("java/lang/String") ? null : new AskHash();
     }
     String method = owner + "." + name;
     Change change = changes.get(method);
@@ -367,14 +366,6 @@ final class Redirects {
 
   boolean asksHashes() {
     return asksHashes;
-  }
-
-  /**
-   * A pipeline's own {@code hashCode} is rewritten inside, unless it is an enum's, which is salted.
-   */
-  private static boolean mayHoldEnum(String owner) {
-    return (owner.startsWith("java/") && !owner.equals("java/lang/String"))
-        || owner.startsWith("org/apache/flink/");
   }
 
   boolean mayChange(String methodName) {

@@ -53,6 +53,10 @@ public final class Rewriter {
       return new Result(trusted(classFile), NONE, false);
     }
     Shape shape = plans.remember(reader.getClassName(), classFile);
+    if (Control.isPatched() && plans.isCollection(shape.name())) {
+      classFile = CollectionHashVisitor.rewrite(reader);
+      reader = new ClassReader(classFile);
+    }
     BitSet selected = MethodFilter.select(classFile, reader, Redirects.PIPELINE, plans);
     if (selected.isEmpty() && plans.nearestReset(shape.name()) == null && !shape.finalizes()) {
       return new Result(classFile, NONE, plans.spoils(shape));

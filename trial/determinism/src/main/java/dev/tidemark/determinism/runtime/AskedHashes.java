@@ -109,6 +109,31 @@ public final class AskedHashes {
     return before;
   }
 
+  /** Begins a hash that nobody has asked for. Returns what to give to exit. */
+  static int leave() {
+    int before = asker;
+    asker = NOBODY;
+    return before;
+  }
+
+  static boolean isAsked() {
+    return asker != NOBODY;
+  }
+
+  /** Whether whoever called the collection that is being hashed must see constant hashes. */
+  static boolean asksForConstants() {
+    return asker == NOBODY || askingTable() == Services.Table.LONG_LIVED;
+  }
+
+  private static Services.Table askingTable() {
+    Control.suspend();
+    try {
+      return Control.services().askingTable(asker == OTHER_PROCESS);
+    } finally {
+      Control.resume();
+    }
+  }
+
   public static int exit(int before, int hash) {
     asker = before;
     return hash;
@@ -124,13 +149,7 @@ public final class AskedHashes {
     if (now == NOBODY || (salted && now == THIS_PROCESS) || Control.trial() == null) {
       return hash;
     }
-    Services.Table table;
-    Control.suspend();
-    try {
-      table = Control.services().askingTable(now == OTHER_PROCESS);
-    } finally {
-      Control.resume();
-    }
+    Services.Table table = askingTable();
     if (table == Services.Table.LONG_LIVED) {
       return hash;
     }

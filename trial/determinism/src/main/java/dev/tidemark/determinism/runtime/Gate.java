@@ -9,6 +9,15 @@ public final class Gate {
 
   /** Returns false if the action is to be skipped, and throws if it is refused. */
   public static boolean permits(Action action) {
+    return ask(action, null);
+  }
+
+  /** Throws if the file, which is a string, a {@code File} or a {@code Path}, is refused. */
+  public static void usesFile(@Nullable Object file) {
+    ask(Action.USE_FILE, file);
+  }
+
+  private static boolean ask(Action action, @Nullable Object file) {
     World world = Control.world();
     Referee referee = world == null ? null : world.referee();
     if (referee == null) {
@@ -16,7 +25,7 @@ public final class Gate {
     }
     Control.suspend();
     try {
-      return referee.permits(action);
+      return referee.permits(action, file);
     } finally {
       Control.resume();
     }

@@ -31,8 +31,12 @@ public final class SuppliedFiles {
     contents = byPath.isEmpty() ? null : byPath;
   }
 
-  private static Path absolute(Object file) {
+  public static Path absolute(Object file) {
     return Path.of("/").resolve(file.toString()).normalize();
+  }
+
+  public static String absoluteName(Object file) {
+    return absolute(file).toString();
   }
 
   public static boolean has(@Nullable Object file) {

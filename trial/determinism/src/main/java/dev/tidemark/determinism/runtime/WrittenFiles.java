@@ -1,5 +1,7 @@
 package dev.tidemark.determinism.runtime;
 
+import static dev.tidemark.determinism.runtime.SuppliedFiles.absolute;
+
 import java.io.File;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -120,10 +122,6 @@ public final class WrittenFiles {
     if (!deleteIfExists(file)) {
       throw new NoSuchFileException(file.toString());
     }
-  }
-
-  private static Path absolute(Object file) {
-    return Path.of("/").resolve(file.toString()).normalize();
   }
 
   private static Disk disk() {

@@ -31,7 +31,7 @@ class NativeLoadersTest {
 
   private static final class Lenient implements Referee {
     @Override
-    public boolean permits(Action action) {
+    public boolean permits(Action action, Object file) {
       return true;
     }
 

@@ -1,0 +1,90 @@
+package dev.tidemark.determinism.runtime;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a pipeline's lists, sets, maps and entries hashing as the JDK's equal ones do.
+ *
+ * <p>The JDK's collections give their elements' hashes as their own asker sees them: salted for the
+ * pipeline, and constant for one of the JDK's tables. A library's collection asks for itself, and
+ * may have kept the answer. So its hash is put into the asker's terms as it is returned.
+ */
+public final class CollectionHashes {
+  /** A collection with a hash of another kind may contain itself, so the walk has bounds. */
+  private static final int MOST_ELEMENTS = 10_000;
+
+  private static final int MOST_LEVELS = 16;
+
+  private final boolean salted;
+  private int elements;
+
+  private CollectionHashes(boolean salted) {
+    this.salted = salted;
+  }
+
+  /** Called with what a collection's {@code hashCode} is about to return. */
+  public static int agreed(int hash, Object collection) {
+    if (Control.trial() == null || !isCollection(collection)) {
+      return hash;
+    }
+    int plain = new CollectionHashes(false).ofWhole(collection, hash);
+    if (plain == hash && !AskedHashes.isAsked()) {
+      return hash;
+    }
+    int salted = new CollectionHashes(true).ofWhole(collection, hash);
+    if (plain == salted || (hash != plain && hash != salted)) {
+      return hash;
+    }
+    return AskedHashes.asksForConstants() ? plain : salted;
+  }
+
+  private static boolean isCollection(@Nullable Object value) {
+    return value instanceof Set
+        || value instanceof List
+        || value instanceof Map
+        || value instanceof Map.Entry;
+  }
+
+  private int ofWhole(Object collection, int ifTooLarge) {
+    int before = AskedHashes.leave();
+    try {
+      int hash = of(collection, 0);
+      return elements > MOST_ELEMENTS ? ifTooLarge : hash;
+    } catch (UnsupportedOperationException cannotBeWalked) {
+      return ifTooLarge;
+    } finally {
+      AskedHashes.exit(before, 0);
+    }
+  }
+
+  /** As the interfaces define it. */
+  private int of(@Nullable Object value, int level) {
+    if (++elements > MOST_ELEMENTS || level > MOST_LEVELS) {
+      elements = MOST_ELEMENTS + 1;
+      return 0;
+    } else if (value instanceof List<?> list) {
+      return fold(list, 1, 31, level);
+    } else if (value instanceof Set<?> set) {
+      return fold(set, 0, 1, level);
+    } else if (value instanceof Map<?, ?> map) {
+      return fold(map.entrySet(), 0, 1, level);
+    } else if (value instanceof Map.Entry<?, ?> entry) {
+      return of(entry.getKey(), level + 1) ^ of(entry.getValue(), level + 1);
+    }
+    return value == null ? 0 : salted ? AskedHashes.of(value) : value.hashCode();
+  }
+
+  private int fold(Iterable<?> values, int first, int factor, int level) {
+    int hash = first;
+    for (Object value : values) {
+      if (elements > MOST_ELEMENTS) {
+        break;
+      }
+      hash = factor * hash + of(value, level + 1);
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,137 @@
+package com.example.leaks;
+
+import java.time.DayOfWeek;
+import java.util.AbstractList;
+import java.util.AbstractSet;
+import java.util.ArrayList;
+import java.util.Currency;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+
+/** Equal values hash alike, whoever wrote their classes and whoever asks. */
+@SuppressWarnings("all")
+public final class EqualHashLeaks {
+  private static final List<Object> CONSTANTS =
+      List.of(DayOfWeek.MONDAY, TimeUnit.DAYS, String.class, Currency.getInstance("EUR"), "text");
+
+  /** Keeps its hash, as Guava's sets do. */
+  static final class KeptSet extends AbstractSet<Object> {
+    private final Set<Object> elements;
+    private final int hash;
+
+    KeptSet(List<Object> given) {
+      elements = new HashSet<>(given);
+      hash = elements.stream().mapToInt(element -> element.hashCode()).sum();
+    }
+
+    public Iterator<Object> iterator() {
+      return elements.iterator();
+    }
+
+    public int size() {
+      return elements.size();
+    }
+
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  static final class OwnList extends ArrayList<Object> {
+    OwnList(List<Object> given) {
+      super(given);
+    }
+
+    public int hashCode() {
+      int hash = 1;
+      for (Object element : this) {
+        hash = 31 * hash + element.hashCode();
+      }
+      return hash;
+    }
+  }
+
+  static final class InheritingSet extends HashSet<Object> {
+    InheritingSet(List<Object> given) {
+      super(given);
+    }
+  }
+
+  record Holder(Object value) {}
+
+  /** Looks a key up while it is itself being hashed. */
+  record Finder(Map<Object, Integer> table, Object key) {
+    public int hashCode() {
+      return table.getOrDefault(key, 0);
+    }
+  }
+
+  /** The shape comes from one generator, and the classes from another. */
+  private static Object draw(Random shape, Random classes, int levels) {
+    if (levels == 0) {
+      return CONSTANTS.get(shape.nextInt(CONSTANTS.size()));
+    }
+    List<Object> parts = new ArrayList<>();
+    for (int left = 1 + shape.nextInt(3); left > 0; left--) {
+      parts.add(draw(shape, classes, shape.nextInt(levels)));
+    }
+    return switch (shape.nextInt(5)) {
+      case 0 -> classes.nextBoolean() ? List.copyOf(parts) : new OwnList(parts);
+      case 1 -> new Holder(parts.get(0));
+      case 2 -> Optional.of(parts.get(0));
+      default ->
+          List.of(Set.copyOf(parts), new KeptSet(parts), new InheritingSet(parts))
+              .get(classes.nextInt(3));
+    };
+  }
+
+  @Leak(gives = "[]")
+  public static Object valuesThatAreEqualAndHashApart() {
+    List<Object> apart = new ArrayList<>();
+    for (int seed = 0; seed < 20; seed++) {
+      Object one = draw(new Random(seed * 7919L), new Random(), 3);
+      Object other = draw(new Random(seed * 7919L), new Random(), 3);
+      Map<Object, Integer> table = seed % 2 == 0 ? new HashMap<>() : new ConcurrentHashMap<>();
+      table.put(one, 1);
+      if (!one.equals(other)
+          || one.hashCode() != other.hashCode()
+          || !table.containsKey(other)
+          || Objects.hashCode(new Finder(table, other)) != 1
+          || (one instanceof InheritingSet set && set.hashCode() != other.hashCode())) {
+        apart.add(one);
+      }
+    }
+    return apart;
+  }
+
+  @Leak
+  public static Object aKeptHashStillDiffersBetweenProcesses() {
+    return new KeptSet(CONSTANTS).hashCode();
+  }
+
+  @Leak(gives = "7")
+  public static Object aListThatHoldsItselfKeepsItsOwnHash() {
+    return new AbstractList<Object>() {
+      public Object get(int index) {
+        return this;
+      }
+
+      public int size() {
+        return 2;
+      }
+
+      public int hashCode() {
+        return 7;
+      }
+    }.hashCode();
+  }
+}

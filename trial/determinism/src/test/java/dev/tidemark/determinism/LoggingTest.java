@@ -1,0 +1,58 @@
+package dev.tidemark.determinism;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Logging is never reset, so what it has read must be the same for every trial that it serves. */
+class LoggingTest {
+  private static final String JOB = "com.example.Job";
+  private static final String LEVELS = "ch.qos.logback.Levels";
+
+  @TempDir Path folder;
+
+  @Test
+  void eachCommitHasTheLevelOfItsOwnEnvironment() throws IOException {
+    Path jar = jar("", "System.getenv(\"LEVEL\")");
+    try (Sandbox quiet = commit(jar, "INFO");
+        Sandbox chatty = commit(jar, "DEBUG")) {
+      assertThat(List.of(run(quiet, 0), run(chatty, 0), run(quiet, 0)))
+          .containsExactly("INFO", "DEBUG", "INFO");
+    }
+  }
+
+  @Test
+  void aPropertyThatOneTrialSetsReachesNoOther() throws IOException {
+    Path jar =
+        jar(
+            "System.setProperty(\"level\", \"\" + System.currentTimeMillis());",
+            "System.getProperty(\"level\", \"INFO\")");
+    try (Sandbox used = commit(jar, "");
+        Sandbox fresh = commit(jar, "")) {
+      run(used, 1);
+      assertThat(run(used, 2)).isEqualTo(run(fresh, 2));
+    }
+  }
+
+  private Path jar(String beforeLogging, String level) throws IOException {
+    return Compiled.jar(
+        folder,
+        JOB,
+        "public static Object run() { " + beforeLogging + " return " + LEVELS + ".ROOT; }",
+        LEVELS,
+        "public static final String ROOT = " + level + ";");
+  }
+
+  private static Sandbox commit(Path jar, String level) {
+    return Sandbox.open(List.of(jar), Probes.jdkOnly(), JOB, Map.of("LEVEL", level), Map.of());
+  }
+
+  private static String run(Sandbox sandbox, long seed) {
+    return sandbox.runTrial(seed, () -> seed, loader -> Probes.call(loader, JOB + ".run"));
+  }
+}
