@@ -15,7 +15,9 @@ import org.apache.calcite.linq4j.Enumerable;
 import org.apache.calcite.linq4j.Linq4j;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.schema.ScannableTable;
+import org.apache.calcite.schema.Table;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
@@ -60,6 +62,25 @@ final class InputTable extends AbstractTable implements ScannableTable {
     }
     opaque.forEach(field -> row.add(field.name(), SqlTypeName.ANY).nullable(true));
     return row.build();
+  }
+
+  /** Its columns, with the fewest digits that a job could declare for them. */
+  Table narrowest() {
+    return new AbstractTable() {
+      @Override
+      public RelDataType getRowType(RelDataTypeFactory types) {
+        RelDataTypeFactory.Builder row = types.builder();
+        for (RelDataTypeField column : InputTable.this.getRowType(types).getFieldList()) {
+          int scale = column.getType().getScale();
+          switch (column.getType().getSqlTypeName()) {
+            case BIGINT -> row.add(column.getName(), SqlTypeName.INTEGER);
+            case DECIMAL -> row.add(column.getName(), SqlTypeName.DECIMAL, scale + 1, scale);
+            default -> row.add(column);
+          }
+        }
+        return row.build();
+      }
+    };
   }
 
   /** Whether a column of a result is a copy of an opaque field. */

@@ -1,5 +1,8 @@
 package dev.tidemark.query;
 
+import com.google.common.collect.Maps;
+import dev.tidemark.query.sql.Dialect;
+import dev.tidemark.query.sql.Program;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
@@ -8,18 +11,17 @@ import dev.tidemark.spec.Wire;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Instant;
+import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -29,19 +31,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.apache.calcite.jdbc.Driver;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.schema.SchemaPlus;
-import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlNode;
-import org.apache.calcite.sql.parser.SqlParseException;
-import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.tools.Frameworks;
-import org.apache.calcite.tools.Planner;
-import org.apache.calcite.tools.RelConversionException;
-import org.apache.calcite.tools.RelRunners;
-import org.apache.calcite.tools.ValidationException;
 import org.jspecify.annotations.Nullable;
 
 /** One output's query, compiled once for a commit. It runs on one seed's events at a time. */
@@ -59,8 +50,6 @@ public final class Query implements AutoCloseable {
           .append(SQL_TIME)
           .toFormatter(Locale.ROOT);
 
-  private static final Driver DRIVER = new Driver();
-
   private final Contract contract;
   private final String name;
   private final boolean byWindow;
@@ -68,7 +57,7 @@ public final class Query implements AutoCloseable {
   private final ExpectedRows expected;
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
-  private final PreparedStatement statement;
+  private final Program program;
   private @Nullable TrueEvents events;
 
   /**
@@ -82,34 +71,25 @@ public final class Query implements AutoCloseable {
     this.contract = contract;
     this.name = name;
     Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
-    SchemaPlus tables = Frameworks.createRootSchema(false);
-    int input = 0;
-    for (var entry : contract.inputs().entrySet()) {
-      tables.add(
-          entry.getKey(),
-          new InputTable(input++, entry.getValue(), () -> Objects.requireNonNull(events)));
-    }
-    try (Planner planner = Frameworks.getPlanner(Dialect.over(tables))) {
-      // Calcite looks itself up there, and a trial whose job used JDBC leaves it empty.
-      DriverManager.registerDriver(DRIVER);
-      SqlNode parsed = planner.parse(Objects.requireNonNull(stated.query()));
-      if (!parsed.isA(SqlKind.QUERY)) {
-        throw new IllegalArgumentException("it must be a SELECT, with no INSERT");
-      }
-      RelNode plan = planner.rel(planner.validate(parsed)).project(true);
-      Untrustworthy.refuse(plan);
+    Map<String, InputTable> tables = new LinkedHashMap<>();
+    contract
+        .inputs()
+        .forEach(
+            (input, rule) ->
+                tables.put(
+                    input,
+                    new InputTable(tables.size(), rule, () -> Objects.requireNonNull(events))));
+    try {
+      String sql = Objects.requireNonNull(stated.query());
+      Dialect dialect = new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest));
+      RelNode plan = dialect.plan(sql);
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
-      times = timesIn(Objects.requireNonNull(stated.query()), tables);
+      times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       byWindow = ClosedWindows.settleAllRowsOf(plan);
-      statement = RelRunners.run(Hops.mend(Arithmetic.mend(narrowing.apply(plan))));
-    } catch (SqlParseException
-        | SQLException
-        | ValidationException
-        | RelConversionException
-        | RuntimeException
-        | AssertionError e) {
+      program = new Program(narrowing.apply(plan));
+    } catch (SQLException | RuntimeException | AssertionError e) {
       throw new BadInputException(
-          "contract.outputs.%s.query cannot be run: %s".formatted(name, reason(e)), e);
+          "contract.outputs.%s.query cannot be run: %s".formatted(name, Program.reason(e)), e);
     }
     List<String> untold = new ArrayList<>(OpaqueField.namesIn(stated.wire()));
     untold.retainAll(OpaqueField.namesIn(contract));
@@ -118,14 +98,6 @@ public final class Query implements AutoCloseable {
         field -> stated.fields().keySet().stream().anyMatch(own -> Cell.covers(own, field)));
     output = stated.ignoring(untold);
     expected = new ExpectedRows(output, new Copies(contract, output, copied()));
-  }
-
-  private Map<String, CopiedTime> timesIn(String sql, SchemaPlus tables)
-      throws SqlParseException, ValidationException, RelConversionException {
-    try (Planner planner = Frameworks.getPlanner(Dialect.over(tables))) {
-      SqlNode parsed = SelectedTimes.withCutsShown(planner.parse(sql));
-      return new SelectedTimes(contract).in(planner.rel(planner.validate(parsed)).project(true));
-    }
   }
 
   /** {@code SELECT *} asks for an opaque field only if the output's schema has a place for it. */
@@ -176,7 +148,7 @@ public final class Query implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    statement.close();
+    program.close();
   }
 
   /**
@@ -188,59 +160,34 @@ public final class Query implements AutoCloseable {
   public void run(TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
       throws SQLException {
     events = seed;
-    try (ResultSet result = statement.executeQuery()) {
-      while (result.next()) {
-        Map<String, @Nullable Object> row = new HashMap<>();
-        for (RelDataTypeField column : columns) {
-          row.put(column.getName(), value(result, column, inTable));
-        }
-        rows.accept(expected.flat(row));
-      }
-    } catch (RuntimeException e) {
-      throw new SQLException(reason(e), e);
+    try {
+      program.run(
+          values -> {
+            Map<String, @Nullable Object> row = new HashMap<>();
+            for (RelDataTypeField column : columns) {
+              row.put(column.getName(), asWritten(values.get(column.getIndex()), inTable));
+            }
+            rows.accept(expected.flat(row));
+          });
     } finally {
       events = null;
     }
   }
 
-  private @Nullable Object value(ResultSet result, RelDataTypeField column, boolean inTable)
-      throws SQLException {
-    int place = column.getIndex() + 1;
-    if (column.getType().getSqlTypeName() == SqlTypeName.DATE && output.wire().avro()) {
-      long days = result.getLong(place);
-      return result.wasNull() ? null : days;
-    }
+  private @Nullable Object asWritten(@Nullable Object value, boolean inTable) {
     boolean json = output.wire().format() == Wire.Format.JSON && !inTable;
-    SqlTypeName type = column.getType().getSqlTypeName();
-    if (type != SqlTypeName.TIMESTAMP && type != SqlTypeName.TIME) {
-      Object value = result.getObject(place);
-      if (value instanceof Double number && json && !Double.isFinite(number)) {
-        // JSON has no such number.
-        return number.toString();
-      }
-      return value instanceof Double number && type == SqlTypeName.FLOAT
-          ? (Object) number.floatValue()
-          : value;
+    if (value instanceof LocalDate date && output.wire().avro()) {
+      return date.toEpochDay();
     }
-    long millis = result.getLong(place);
-    if (result.wasNull()) {
-      return null;
+    if (value instanceof LocalDateTime time) {
+      return json ? SQL_TIMESTAMP.format(time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
     }
-    millis =
-        Objects.requireNonNull(
-            FlinkFunctions.truncatedTime(millis, column.getType().getPrecision()));
-    LocalDateTime time = LocalDateTime.ofInstant(Instant.ofEpochMilli(millis), ZoneOffset.UTC);
-    return json
-        ? (type == SqlTypeName.TIME ? SQL_TIME : SQL_TIMESTAMP).format(time)
-        : (Object) millis;
-  }
-
-  /** Calcite wraps its own message, and may add a plan or generated code below it. */
-  private static String reason(Throwable thrown) {
-    return String.valueOf(thrown.getMessage())
-        .replaceAll("^([\\w.]+Exception: )+", "")
-        .lines()
-        .findFirst()
-        .orElse(thrown.toString());
+    if (value instanceof LocalTime time) {
+      return json ? SQL_TIME.format(time) : time.getLong(ChronoField.MILLI_OF_DAY);
+    }
+    // JSON has no NaN, and no infinity.
+    return json && value instanceof Number number && !Double.isFinite(number.doubleValue())
+        ? number.toString()
+        : value;
   }
 }

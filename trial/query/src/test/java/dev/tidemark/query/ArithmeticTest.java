@@ -119,6 +119,7 @@ class ArithmeticTest {
       value = {
         "AVG(d) | d | 6 | HALF_UP",
         "AVG(x) | x | 0 | DOWN",
+        "AVG(big) | big | 0 | DOWN",
         "AVG(CAST(big AS DECIMAL(19, 0))) | big | 6 | HALF_UP"
       })
   void anAverageHasFlinksScale(String sql, String field, int scale, RoundingMode mode)
@@ -189,7 +190,6 @@ class ArithmeticTest {
       strings = {
         "SELECT SUM(big) AS v FROM t",
         "SELECT SUM(DISTINCT big) AS v FROM t",
-        "SELECT AVG(big) AS v FROM t",
         "SELECT SUM(big) OVER (ORDER BY n) AS v FROM t",
         "SELECT (SELECT SUM(big) FROM t) AS v FROM t",
         "SELECT big * 10 AS v FROM t",

@@ -1,8 +1,7 @@
-package dev.tidemark.query;
+package dev.tidemark.query.sql;
 
 import java.math.BigDecimal;
 import org.apache.calcite.rel.RelCollations;
-import org.apache.calcite.rel.RelHomogeneousShuttle;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rel.logical.LogicalSort;
@@ -14,16 +13,10 @@ import org.apache.calcite.sql.SqlHopTableFunction;
  * filter asks twice. So its rows go through a sort, which asks once. The limit keeps the planner
  * from dropping that.
  */
-final class Hops extends RelHomogeneousShuttle {
+final class Hops {
   private Hops() {}
 
-  static RelNode mend(RelNode plan) {
-    return plan.accept(new Hops());
-  }
-
-  @Override
-  public RelNode visit(RelNode original) {
-    RelNode step = super.visit(original);
+  static RelNode mend(RelNode step) {
     if (step instanceof TableFunctionScan windows
         && windows.getCall() instanceof RexCall call
         && call.getOperator() instanceof SqlHopTableFunction) {

@@ -1,0 +1,111 @@
+package dev.tidemark.query.sql;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.config.CalciteConnectionConfig;
+import org.apache.calcite.config.CalciteConnectionProperty;
+import org.apache.calcite.config.Lex;
+import org.apache.calcite.jdbc.CalciteSchema;
+import org.apache.calcite.plan.Contexts;
+import org.apache.calcite.plan.ConventionTraitDef;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.plan.volcano.VolcanoPlanner;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelCollationTraitDef;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.schema.Table;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.parser.SqlParseException;
+import org.apache.calcite.sql.parser.SqlParser;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.validate.SqlConformanceEnum;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql2rel.RelDecorrelator;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+
+/** Reads a query as Flink does: backticks, case, Flink's types and functions, nulls first. */
+public final class Dialect {
+  private static final CalciteConnectionConfig SETTINGS =
+      CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "true");
+
+  private static final SqlParser.Config SYNTAX =
+      SqlParser.config().withLex(Lex.JAVA).withConformance(SqlConformanceEnum.LENIENT);
+
+  private final RelDataTypeFactory types = Types.factory();
+  private final CalciteCatalogReader catalog;
+
+  private final CalciteCatalogReader narrowest;
+
+  /**
+   * @param narrowest the same tables, with the fewest digits that a job could declare for them
+   */
+  public Dialect(Map<String, ? extends Table> tables, Map<String, ? extends Table> narrowest) {
+    catalog = catalogOf(tables);
+    this.narrowest = catalogOf(narrowest);
+  }
+
+  private CalciteCatalogReader catalogOf(Map<String, ? extends Table> tables) {
+    CalciteSchema schema = CalciteSchema.createRootSchema(false);
+    tables.forEach(schema::add);
+    for (String name : List.of("STRING", "string")) {
+      schema.add(name, (RelDataTypeFactory each) -> each.createSqlType(SqlTypeName.VARCHAR));
+    }
+    return new CalciteCatalogReader(schema, List.of(), types, SETTINGS);
+  }
+
+  private static SqlNode parse(String sql) {
+    SqlNode parsed;
+    try {
+      parsed = SqlParser.create(sql, SYNTAX).parseStmt();
+    } catch (SqlParseException e) {
+      throw new IllegalArgumentException(e.getMessage(), e);
+    }
+    if (!parsed.isA(SqlKind.QUERY)) {
+      throw new IllegalArgumentException("it must be a SELECT, with no INSERT");
+    }
+    return parsed;
+  }
+
+  public RelNode plan(String sql) {
+    return plan(sql, UnaryOperator.identity());
+  }
+
+  /**
+   * @throws IllegalArgumentException if the query uses something that is not {@link Accepted}
+   */
+  public RelNode plan(String sql, UnaryOperator<SqlNode> edit) {
+    SqlValidator validator = validator(sql);
+    SqlNode valid = validator.validate(edit.apply(parse(sql)));
+    UsedForms.of(valid, validator).forEach(Accepted::require);
+    VolcanoPlanner planner = new VolcanoPlanner(Contexts.of(SETTINGS));
+    RelOptUtil.registerDefaultRules(planner, false, false);
+    planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
+    planner.addRelTraitDef(RelCollationTraitDef.INSTANCE);
+    RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(types));
+    SqlToRelConverter.Config config = SqlToRelConverter.config().withTrimUnusedFields(false);
+    SqlToRelConverter converter =
+        new SqlToRelConverter(null, validator, catalog, cluster, Conversions::of, config);
+    RelRoot root = converter.convertQuery(valid, false, true);
+    RelNode flat = converter.flattenTypes(root.rel, true);
+    return root.withRel(
+            RelDecorrelator.decorrelateQuery(
+                flat, config.getRelBuilderFactory().create(cluster, null)))
+        .project(true);
+  }
+
+  Set<String> formsIn(String sql) {
+    SqlValidator validator = validator(sql);
+    return UsedForms.of(validator.validate(parse(sql)), validator);
+  }
+
+  private SqlValidator validator(String sql) {
+    return new Validator(catalog, () -> Validator.roundedProducts(narrowest, parse(sql)));
+  }
+}

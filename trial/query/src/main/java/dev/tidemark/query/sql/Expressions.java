@@ -1,0 +1,129 @@
+package dev.tidemark.query.sql;
+
+import java.lang.reflect.Method;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.apache.calcite.avatica.util.TimeUnitRange;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
+import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlOperator;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.fun.SqlTrimFunction.Flag;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Rewrites expressions so that they compute as Flink's do, but that an overflow never wraps. */
+final class Expressions extends RexShuttle {
+  private static final Map<SqlKind, SqlOperator> CHECKED =
+      Map.of(
+          SqlKind.PLUS, SqlStdOperatorTable.CHECKED_PLUS,
+          SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
+          SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY,
+          SqlKind.DIVIDE, SqlStdOperatorTable.CHECKED_DIVIDE);
+
+  /** Calcite counts these from the start of the minute. */
+  private static final Map<TimeUnitRange, Integer> PARTS_OF_A_SECOND =
+      Map.of(
+          TimeUnitRange.MILLISECOND,
+          1_000,
+          TimeUnitRange.MICROSECOND,
+          1_000_000,
+          TimeUnitRange.NANOSECOND,
+          1_000_000_000);
+
+  private final RexBuilder rex;
+  private final Calls calls;
+
+  Expressions(RexBuilder rex) {
+    this.rex = rex;
+    calls = new Calls(rex);
+  }
+
+  @Override
+  public RexNode visitOver(RexOver over) {
+    return new Totals(calls).mend((RexOver) super.visitOver(over));
+  }
+
+  @Override
+  public RexNode visitCall(RexCall original) {
+    RexCall call = (RexCall) super.visitCall(original);
+    RelDataType type = call.getType();
+    List<RexNode> operands = call.getOperands();
+    String name = call.getOperator().getName();
+    Optional<Method> own = Functions.methodOf(call.getOperator(), operands.size());
+    if (own.isPresent()) {
+      return calls.of(own.get(), type, argumentsOf(own.get(), operands));
+    }
+    if (call.getKind() == SqlKind.CAST) {
+      return calls.cast(type, operands.get(0));
+    }
+    if (call.getKind() == SqlKind.TRIM) {
+      Flag side = ((RexLiteral) operands.get(0)).getValueAs(Flag.class);
+      return calls.of(
+          Casts.class,
+          "trimmed",
+          type,
+          operands.get(2),
+          operands.get(1),
+          rex.makeLiteral(side != Flag.TRAILING),
+          rex.makeLiteral(side != Flag.LEADING));
+    }
+    if ((call.getKind() == SqlKind.CASE || name.equals("SIGN")) && SqlTypeUtil.isDecimal(type)) {
+      return calls.cast(type, call);
+    }
+    if (name.equals("ROUND") || name.equals("TRUNCATE")) {
+      return exactly(
+          name, type, operands.get(0), operands.size() > 1 ? operands.get(1) : calls.number(0));
+    }
+    if (call.isA(SqlKind.BINARY_ARITHMETIC)
+        && operands.stream().allMatch(each -> SqlTypeUtil.isNumeric(each.getType()))) {
+      return arithmetic(call);
+    }
+    Integer inASecond =
+        call.getKind() == SqlKind.EXTRACT
+            ? PARTS_OF_A_SECOND.get(((RexLiteral) operands.get(0)).getValueAs(TimeUnitRange.class))
+            : null;
+    return inASecond == null
+        ? call
+        : rex.makeCall(type, SqlStdOperatorTable.MOD, List.of(call, calls.number(inASecond)));
+  }
+
+  private List<RexNode> argumentsOf(Method method, List<RexNode> operands) {
+    return IntStream.range(0, operands.size())
+        .mapToObj(
+            place ->
+                method.getParameterTypes()[place] == double.class
+                    ? calls.as(SqlTypeName.DOUBLE, operands.get(place))
+                    : operands.get(place))
+        .toList();
+  }
+
+  private RexNode arithmetic(RexCall call) {
+    RelDataType type = call.getType();
+    List<RexNode> operands = call.getOperands();
+    if (SqlTypeUtil.isApproximateNumeric(type)) {
+      return call.clone(
+          type, operands.stream().map(each -> calls.as(type.getSqlTypeName(), each)).toList());
+    }
+    SqlOperator checked = CHECKED.get(call.getKind());
+    return checked != null && SqlTypeUtil.isIntType(type)
+        ? rex.makeCall(type, checked, operands)
+        : exactly(call.getKind().name(), type, operands.get(0), operands.get(1));
+  }
+
+  /** Computes with one of the {@link Decimals}. */
+  private RexNode exactly(String name, RelDataType type, RexNode left, RexNode right) {
+    RelDataType unbounded = calls.type(SqlTypeName.DECIMAL, type);
+    return calls.cast(
+        type, calls.of(Decimals.class, name.toLowerCase(Locale.ROOT), unbounded, left, right));
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tidemark.query.sql;
+
+import com.google.common.collect.Maps;
+import java.sql.SQLException;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.DataContext;
+import org.apache.calcite.linq4j.Enumerable;
+import org.apache.calcite.linq4j.Linq4j;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.schema.ScannableTable;
+import org.apache.calcite.schema.impl.AbstractTable;
+import org.apache.calcite.sql.type.SqlTypeName;
+import org.jspecify.annotations.Nullable;
+
+/** The engine of a contract's query. */
+final class CalciteEngine implements Engine {
+  private static final class Rows extends AbstractTable implements ScannableTable {
+    private final Map<String, String> columns;
+    private List<List<@Nullable Object>> shown;
+
+    Rows(Table table) {
+      columns = table.types();
+      shown = table.rows();
+    }
+
+    @Override
+    public RelDataType getRowType(RelDataTypeFactory types) {
+      RelDataTypeFactory.Builder row = types.builder();
+      columns.forEach(
+          (name, type) -> row.add(name, typeOf(type, types)).nullable(!type.endsWith("NOT NULL")));
+      return row.build();
+    }
+
+    @Override
+    public Enumerable<@Nullable Object[]> scan(DataContext root) {
+      return Linq4j.asEnumerable(shown)
+          .select(row -> row.stream().map(CalciteEngine::asHeld).toArray());
+    }
+  }
+
+  @Override
+  public List<Answer> answer(List<Question> questions) {
+    return questions.parallelStream().map(CalciteEngine::answer).toList();
+  }
+
+  private static Answer answer(Question question) {
+    Map<String, Rows> tables = tablesOf(question);
+    List<List<@Nullable Object>> rows = new ArrayList<>();
+    Map<Integer, String> failed = new HashMap<>();
+    try {
+      RelNode plan = new Dialect(tables, tables).plan(question.sql());
+      try (Program program = new Program(plan)) {
+        if (question.rowByRow()) {
+          runRowByRow(program, tables.get("t"), rows, failed);
+        } else {
+          program.run(rows::add);
+        }
+      }
+      List<String> types =
+          plan.getRowType().getFieldList().stream()
+              .map(column -> Engine.type(column.getType().toString()))
+              .toList();
+      return new Answer(types, rows, failed, null);
+    } catch (SQLException | RuntimeException | AssertionError e) {
+      return Answer.none(Program.reason(e));
+    }
+  }
+
+  private static void runRowByRow(
+      Program program, Rows table, List<List<@Nullable Object>> rows, Map<Integer, String> failed) {
+    List<List<@Nullable Object>> all = table.shown;
+    while (rows.size() + failed.size() < all.size()) {
+      table.shown = all.subList(rows.size() + failed.size(), all.size());
+      try {
+        program.run(rows::add);
+      } catch (SQLException e) {
+        failed.put(rows.size() + failed.size(), e.getMessage());
+      }
+    }
+  }
+
+  /** The forms that the query's own check finds in it. */
+  static List<String> formsIn(Question question) {
+    Map<String, Rows> tables = tablesOf(question);
+    return List.copyOf(new Dialect(tables, tables).formsIn(question.sql()));
+  }
+
+  private static Map<String, Rows> tablesOf(Question question) {
+    return Map.copyOf(Maps.transformValues(question.tables(), Rows::new));
+  }
+
+  private static RelDataType typeOf(String sql, RelDataTypeFactory types) {
+    String[] parts = sql.replace(" NOT NULL", "").split("[(), ]+");
+    SqlTypeName name =
+        SqlTypeName.valueOf(parts[0].replace("STRING", "VARCHAR").replaceAll("^INT$", "INTEGER"));
+    int[] digits = Arrays.stream(parts).skip(1).mapToInt(Integer::parseInt).toArray();
+    return switch (digits.length) {
+      case 0 -> types.createSqlType(name);
+      case 1 -> types.createSqlType(name, digits[0]);
+      default -> types.createSqlType(name, digits[0], digits[1]);
+    };
+  }
+
+  private static @Nullable Object asHeld(@Nullable Object value) {
+    if (value instanceof LocalDateTime time) {
+      return time.toInstant(ZoneOffset.UTC).toEpochMilli();
+    }
+    if (value instanceof LocalDate date) {
+      return (int) date.toEpochDay();
+    }
+    return value instanceof LocalTime time ? (Object) time.get(ChronoField.MILLI_OF_DAY) : value;
+  }
+}
