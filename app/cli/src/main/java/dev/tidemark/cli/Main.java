@@ -9,6 +9,7 @@ import dev.tidemark.cli.operate.ClusterCommand;
 import dev.tidemark.cli.operate.CoordinatorCommand;
 import dev.tidemark.cli.operate.WorkerCommand;
 import dev.tidemark.cli.run.CancelCommand;
+import dev.tidemark.cli.run.DeployedCommand;
 import dev.tidemark.cli.run.RunCommand;
 import dev.tidemark.cli.run.StatusCommand;
 import dev.tidemark.cli.run.VerdictsCommand;
@@ -62,6 +63,7 @@ public final class Main {
           Map.entry("status", () -> new StatusCommand()),
           Map.entry("verdicts", () -> new VerdictsCommand()),
           Map.entry("cancel", () -> new CancelCommand()),
+          Map.entry("deployed", () -> new DeployedCommand()),
           Map.entry("bugs", () -> new BugsCommand()),
           Map.entry("soak", () -> new SoakCommand()),
           Map.entry("cluster", () -> new ClusterCommand()),

@@ -16,12 +16,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What CI is told, when jobs are retried, repeated under other labels, or stopped. */
 class GateIT {
   private static final String CLUSTER = "--cluster=c/client.yaml";
-  private static final String UPGRADE = "--upgrade-from-last-passed";
+  private static final String UPGRADE = "--upgrade-from-deployed";
 
   @TempDir static Path folder;
   private static Tidemark tidemark;
   private static Path first;
-  private static Path renamed;
+
   private static Path reshaped;
 
   @BeforeAll
@@ -29,7 +29,7 @@ class GateIT {
     tidemark = new Tidemark(folder);
     Releases releases = new Releases(folder, "2.3");
     first = releases.spec("first", false);
-    renamed = releases.spec("window-uid", false);
+
     reshaped = releases.spec("reshaped", false);
     tidemark.startSmallCluster();
   }
@@ -37,18 +37,6 @@ class GateIT {
   @AfterAll
   static void stop() throws Exception {
     tidemark.run("cluster", "down", "--dir=c").expect(0);
-  }
-
-  @Test
-  void aBuildIsNeverUpgradedFromItselfNorFromOneThatFailed() throws Exception {
-    gate("self", first, "--commit=one").expect(0);
-    gate("self", renamed, "--commit=two").expect(0);
-
-    assertThat(gate("self", renamed, "--commit=two", UPGRADE).expect(3).err())
-        .contains("first submitted without");
-    assertThat(gate("self", renamed, UPGRADE).expect(1).err()).contains("Upgrading from one");
-    assertThat(gate("self", reshaped, UPGRADE, "--detach").expect(0).err())
-        .contains("Upgrading from one");
   }
 
   @Test
@@ -65,11 +53,13 @@ class GateIT {
     String deployed = "--set=pipeline.previous.configuration.state.backend.type=rocksdb";
     Path after = new Releases(folder.resolve("named"), "2.3").spec("reshaped", true);
     gate("backend", first, "--commit=one").expect(0);
+    tidemark.run("deployed", CLUSTER, "--pipeline=backend", "--commit=one").expect(0);
 
     assertThat(gate("backend", reshaped, named, UPGRADE, "--commit=two").expect(2).out())
-        .contains("Under --upgrade-from-last-passed, gate this build once");
+        .contains("Under --upgrade-from-deployed, gate this build once");
     assertThat(gate("backend", after, named, deployed, "--commit=two-by-hand").expect(0).out())
         .contains("with-upgrade-from-previous");
+    tidemark.run("deployed", CLUSTER, "--pipeline=backend", "--commit=two-by-hand").expect(0);
     assertThat(gate("backend", first, named, UPGRADE, "--commit=three", "--detach").err())
         .contains("Upgrading from two-by-hand");
   }

@@ -53,6 +53,10 @@ final class Promises {
   private final Map<String, Pipeline> byLabel = new HashMap<>();
   private final Map<String, Submission> accepted = new TreeMap<>();
   private final Map<String, List<Sight>> sights = new HashMap<>();
+
+  /** By commit, when a failure of it was first acknowledged. */
+  private final Map<String, Long> failedAtMillis = new HashMap<>();
+
   private History.@Nullable Breach breach;
 
   Promises(Cluster cluster) {
@@ -122,6 +126,9 @@ final class Promises {
             Math.min(trial.contradictedAtMillis, cluster.events.nowMillis());
       }
       trial.acknowledged.add(verdict);
+      if (verdict.outcome() == Outcome.FAIL) {
+        failedAtMillis.putIfAbsent(report.results().get(i).commit(), cluster.events.nowMillis());
+      }
     }
   }
 
@@ -217,6 +224,11 @@ final class Promises {
             seed);
         rechecked += trial.concludingRunners.size() > 1 ? 1 : 0;
       }
+      require(
+          failedAtMillis.getOrDefault(run.commitId(), Long.MAX_VALUE) >= askedAtMillis,
+          Promise.NO_FALSE_PASS,
+          "A run passes though its commit has a saved failure",
+          run.run());
       double share = requireNonNull(accepted.get(run.run())).options().recheck();
       require(
           rechecked >= share * run.trials(),

@@ -60,6 +60,9 @@ class ReleasedDataTest {
 
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
+  /** In the data of 0.5.0, which showed it as a pass. */
+  private static final String PASS_OF_A_FAILED_COMMIT = "r6-cb65fa";
+
   @Parameter String release;
   @TempDir Path folder;
 
@@ -204,7 +207,13 @@ class ReleasedDataTest {
 
   /** An answer may have gained fields. */
   private static void assertHolds(String where, JsonNode now, JsonNode then) {
-    if (failedInItsQueue(then)) {
+    if (then.path("run").asText().equals(PASS_OF_A_FAILED_COMMIT) && then.has("outcome")) {
+      assertThat(then.get("outcome").asText()).isEqualTo("pass");
+      assertThat(now.get("outcome").asText()).as(where).isEqualTo("fail");
+      assertThat(now.get("reason").asText()).as(where).contains("failed in run r4-cb65fa");
+      assertHolds(
+          where, now, ((ObjectNode) then).deepCopy().without(List.of("outcome", "revision")));
+    } else if (failedInItsQueue(then)) {
       assertThat(sumOfPhases(now)).as(where).isEqualTo(sumOfPhases(then));
       long untilFailure =
           then.get("firstFailureMillis").asLong() - then.get("uploadMillis").asLong();

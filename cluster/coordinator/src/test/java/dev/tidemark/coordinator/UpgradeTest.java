@@ -52,7 +52,8 @@ class UpgradeTest {
             "permit-stop-1[permits]",
             "retain-1[retention]",
             "complete-harness-1[keep, partialSha256]",
-            "version-1[version]");
+            "version-1[version]",
+            "deploy-1[request, nowMillis]");
     assertThat(String.join(" ", fields(Command.Execution.class)))
         .isEqualTo(
             "commit seed verdict coverage worker process wallMillis confirmed alone difference"

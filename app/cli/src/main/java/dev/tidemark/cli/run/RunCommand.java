@@ -14,6 +14,7 @@ import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.RunOptions;
@@ -99,9 +100,9 @@ public final class RunCommand implements Callable<Integer> {
   boolean failedFirst;
 
   @Option(
-      names = "--upgrade-from-last-passed",
+      names = "--upgrade-from-deployed",
       description =
-          "With --cluster: takes the pipeline's last passing commit as the previous release of a"
+          "With --cluster: takes the pipeline's deployed commit as the previous release of a"
               + " Flink job.")
   boolean upgrades;
 
@@ -130,8 +131,7 @@ public final class RunCommand implements Callable<Integer> {
     refuseIf(detach, "--detach needs --cluster: a local run ends with this command.");
     refuseIf(supersede != null, "--supersede needs --cluster, which knows the other runs.");
     refuseIf(failedFirst, "--failed-first needs --cluster, which knows the earlier commits.");
-    refuseIf(
-        upgrades, "--upgrade-from-last-passed needs --cluster, which has the earlier commits.");
+    refuseIf(upgrades, "--upgrade-from-deployed needs --cluster, which knows what is deployed.");
     return runHere();
   }
 
@@ -174,7 +174,7 @@ public final class RunCommand implements Callable<Integer> {
       LoadedSpec loaded =
           scratch == null
               ? own
-              : new LastPassed(client, scratch.resolve("jars")).before(own, label);
+              : new DeployedRelease(client, scratch.resolve("jars")).before(own, label);
       Subject subject = Subject.of(loaded);
       if (detach) {
         checkHere(subject);
@@ -242,8 +242,17 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private RunStatus submit(ClusterClient client, LoadedSpec loaded, Subject subject) {
-    return Runs.submit(
-        client, loaded.spec().pipeline().name(), label, subject, options(loaded.spec()));
+    try {
+      return Runs.submit(
+          client, loaded.spec().pipeline().name(), label, subject, options(loaded.spec()));
+    } catch (ApiException refusal) {
+      throw upgrades && refusal.code() == ApiError.Code.CONFLICT
+          ? new BadInputException(
+              refusal.getMessage()
+                  + " A label is also bound to its previous release, so one that first ran without --upgrade-from-deployed, or before the last deployment, is refused.",
+              refusal)
+          : refusal;
+    }
   }
 
   private static RunStatus announce(RunStatus run) {

@@ -24,17 +24,6 @@ import java.util.function.Function;
 public final class Builds {
   private Builds() {}
 
-  /** Whether one build was held to the same terms twice, if on other input or after a release. */
-  public static boolean sameGate(Commit one, Commit other) {
-    Spec first = SpecJson.read(one.spec());
-    Spec second = SpecJson.read(other.spec());
-    return contents(one, first).equals(contents(other, second))
-        && submittedAlike(first.pipeline(), second.pipeline())
-        && sameContract(one, second, other.harness())
-        && first.faults().equals(second.faults())
-        && first.assume().equals(second.assume());
-  }
-
   /** Whether a commit was held to the contract of a spec that some harness version has read. */
   public static boolean sameContract(Commit commit, Spec spec, String harness) {
     Spec then = SpecJson.read(commit.spec());
@@ -70,10 +59,6 @@ public final class Builds {
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
-  }
-
-  private static List<String> contents(Commit commit, Spec spec) {
-    return spec.pipeline().ownJars(commit.jars()).stream().map(Jar::contentSha256).toList();
   }
 
   public static boolean submittedAlike(PipelineSpec one, PipelineSpec other) {

@@ -6,8 +6,10 @@ import static dev.tidemark.report.html.Page.row;
 import static dev.tidemark.report.html.RunTable.encode;
 
 import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
+import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
@@ -37,8 +39,25 @@ public record DashboardPages(List<String> coordinators) {
     return page(title, true, content);
   }
 
-  public String pipelines(List<RunPage.Summary> latest) {
-    return page("Pipelines", true, List.of(tag("h1", "Each pipeline's newest run"), table(latest)));
+  public String pipelines(Pipelines all) {
+    List<Html> content =
+        new ArrayList<>(List.of(tag("h1", "Each pipeline's newest commit"), table(all.latest())));
+    if (!all.deployed().isEmpty()) {
+      content.add(tag("h2", "Deployed").key("deployed"));
+      content.add(
+          Page.table(
+              List.of("pipeline", "commit", "since"),
+              all.deployed().stream().map(DashboardPages::deployment).toList()));
+    }
+    return page("Pipelines", true, content);
+  }
+
+  private static Html deployment(Deployment each) {
+    return row(
+            link(RunTable.historyOf(each.pipeline()), each.pipeline()),
+            each.commit(),
+            Figures.date(each.atMillis()))
+        .key(each.pipeline());
   }
 
   /** The history has runs of the same pipeline. */

@@ -108,14 +108,11 @@ final class Page {
     return tag("span.badge " + outcome, outcome);
   }
 
-  /** Passed trials are grey if the run did not pass and no other trial shows why. */
+  /** Passed trials are grey unless the run passed: one failure in 20,000 would not show. */
   static Html bar(RunStatus.Result outcome, int trials, int passed, int failed, int inconclusive) {
-    boolean misleads =
-        failed + inconclusive == 0
-            && (outcome == RunStatus.Result.INCONCLUSIVE || outcome == RunStatus.Result.FAIL);
     return tag(
         "div.bar",
-        share(misleads ? "unproven" : "pass", passed, trials),
+        share(outcome == RunStatus.Result.PASS ? "pass" : "unproven", passed, trials),
         share("fail", failed, trials),
         share("inconclusive", inconclusive, trials));
   }

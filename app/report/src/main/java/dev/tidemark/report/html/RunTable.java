@@ -51,7 +51,8 @@ final class RunTable {
             List.of(link(address, Page.badge(run.outcome())), tag("div.faint", scope(run))),
             List.of(
                 tag("div", link(historyOf(run.pipeline()), run.pipeline())),
-                tag("div", link(address, run.commit()))),
+                tag("div", link(address, run.commit())),
+                tag("div.faint", run.deployed() ? "deployed" : null)),
             List.of(
                 Figures.count(saved) + " of " + Figures.count(run.trials()),
                 Page.bar(

@@ -120,6 +120,8 @@ public final class Releases {
                   "uid(\"minute\")",
                   "uid(System.getenv(\"UID\") + System.getProperty(\"uid\") + java.nio.file.Files.readString(java.nio.file.Path.of(\"/uid\")))")),
           Map.entry(
+              "uid-from-environment", Map.of("uid(\"minute\")", "uid(System.getenv(\"UID\"))")),
+          Map.entry(
               "read-twice",
               Map.of(
                   "/*before*/", "events = events.union(Topics.read(flink, \"events\", false));")),

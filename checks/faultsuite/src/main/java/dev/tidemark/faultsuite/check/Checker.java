@@ -113,11 +113,13 @@ public final class Checker {
       }
     }
     trials.values().forEach(trial -> new VerdictRules(trial, sendsKnown, violations).check());
+    boolean commitFails = RunRules.hasFailure(trials.values());
     for (Progress run : runs) {
       new RunRules(
               readsByRun.getOrDefault(run.run(), List.of()),
               listingsByRun.getOrDefault(run.run(), List.of()),
               trials.values().stream().filter(trial -> run.has(trial.seed)).toList(),
+              commitFails,
               recheckByRun.getOrDefault(run.run(), 0.0),
               sendsKnown,
               violations)

@@ -11,8 +11,10 @@ import dev.tidemark.faultsuite.history.Execution;
 import dev.tidemark.faultsuite.history.Progress;
 import dev.tidemark.faultsuite.history.Promise;
 import dev.tidemark.protocol.message.Receipt;
+import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
 import dev.tidemark.verdict.Outcome;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -25,6 +27,7 @@ import java.util.stream.Stream;
  * Holds every read of one run against what workers had sent and been told by then.
  *
  * @param trials those of the run's seeds that anyone sent or saw
+ * @param commitFails whether an execution of any seed of the commit is kept as a failure
  * @param recheck the share of passes that the submission asked to have rechecked
  * @param sendsKnown whether the history has what workers sent
  */
@@ -32,6 +35,7 @@ record RunRules(
     List<Observed> reads,
     List<Event.Listed> listings,
     List<Trial> trials,
+    boolean commitFails,
     double recheck,
     boolean sendsKnown,
     Violations violations) {
@@ -219,12 +223,23 @@ record RunRules(
         "the counts are those of the saved verdicts",
         List.of(counted, read));
     boolean fails =
-        rows().flatMap(RunRules::all).anyMatch(execution -> execution.outcome() == Outcome.FAIL);
+        hasFailure(trials)
+            || (commitFails
+                && shown.state() == RunStatus.State.COMPLETE
+                && shown.passed() == shown.trials());
     require(
         !shown.ended() || fails == (shown.outcome() == Result.FAIL),
         NO_FALSE_PASS,
         "a run fails if and only if an execution did",
         read);
+  }
+
+  static boolean hasFailure(Collection<Trial> trials) {
+    return trials.stream()
+        .map(Trial::settledRow)
+        .filter(Objects::nonNull)
+        .flatMap(RunRules::all)
+        .anyMatch(execution -> execution.outcome() == Outcome.FAIL);
   }
 
   private long count(Outcome outcome) {

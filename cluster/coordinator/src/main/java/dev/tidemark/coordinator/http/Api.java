@@ -20,6 +20,7 @@ import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Chunks;
 import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.KeptHarness;
@@ -106,6 +107,10 @@ public record Api(
             "POST /v1/chunks/expected", call -> work.expect(call.json(Chunks.class)), Right.SUBMIT),
         Route.of("PUT /v1/chunks/*", this::upload, Right.SUBMIT, Right.ADMINISTER).blocking(),
         Route.of("POST /v1/runs", this::submit, Right.SUBMIT).blocking(),
+        Route.of(
+            "POST /v1/deployments",
+            call -> runs.deploy(call.json(Deployment.Request.class)),
+            Right.SUBMIT),
         Route.of(
             "POST /v1/runs/*/cancel",
             call -> runs.cancel(first(call)),

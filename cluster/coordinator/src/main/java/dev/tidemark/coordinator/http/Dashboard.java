@@ -50,9 +50,7 @@ record Dashboard(Api api) {
   }
 
   private CompletableFuture<String> pipelines() {
-    return api.proposer()
-        .read(api.queries()::pipelines)
-        .thenApply(all -> pages().pipelines(all.latest()));
+    return api.proposer().read(api.queries()::pipelines).thenApply(all -> pages().pipelines(all));
   }
 
   private CompletableFuture<String> run(String id) {

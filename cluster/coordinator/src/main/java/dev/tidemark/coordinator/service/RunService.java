@@ -5,12 +5,13 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SubmissionRules;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** Submitting, watching and cancelling runs. */
+/** Submitting, watching and cancelling runs, and marking their commits as deployed. */
 public final class RunService {
   private final Proposer proposer;
   private final Queries queries;
@@ -44,6 +45,17 @@ public final class RunService {
     return change(
         new Command.Stop(
             run, RunStatus.State.CANCELLED, "Cancelled", leadership.clock().epochMillis()));
+  }
+
+  public CompletableFuture<Deployment> deploy(Deployment.Request request) {
+    SubmissionRules.checkName("The pipeline's name", request.pipeline());
+    SubmissionRules.checkName("The commit's label", request.commit());
+    if (request.id() != null) {
+      SubmissionRules.checkName("The request's id", request.id());
+    }
+    return proposer
+        .propose(new Command.Deploy(request, leadership.clock().epochMillis()))
+        .thenApply(reply -> queries.deployment(request.pipeline()));
   }
 
   /** The command went through the log, so it serves as the read's barrier. */

@@ -7,7 +7,7 @@ import java.util.List;
  * What changes about a commit. Its lists only grow.
  *
  * @param content the digest of its spec and its jars' content
- * @param usedAtAgeMillis the cluster's age when its last run was accepted
+ * @param usedAtAgeMillis the cluster's age when its last run was accepted, or its deployment ended
  * @param runs the numbers of its runs
  * @param cells the coverage names that its verdicts' bitmaps refer to
  */

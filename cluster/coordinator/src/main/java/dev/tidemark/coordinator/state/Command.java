@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
@@ -36,7 +37,8 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Count.class, name = "count-1"),
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
   @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
-  @JsonSubTypes.Type(value = Command.Raise.class, name = "version-1")
+  @JsonSubTypes.Type(value = Command.Raise.class, name = "version-1"),
+  @JsonSubTypes.Type(value = Command.Deploy.class, name = "deploy-1")
 })
 public sealed interface Command {
   /** So many bytes of verdicts take some tens of milliseconds to count. */
@@ -121,6 +123,14 @@ public sealed interface Command {
     @Override
     public ClusterVersion needs() {
       return ClusterVersion.NONE;
+    }
+  }
+
+  /** Marks a commit as its pipeline's release in production. */
+  record Deploy(Deployment.Request request, long nowMillis) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return new ClusterVersion(0, 7);
     }
   }
 

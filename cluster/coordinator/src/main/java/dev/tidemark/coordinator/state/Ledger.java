@@ -140,6 +140,10 @@ public final class Ledger implements ReplicatedState {
       change.putJson(Key.retention(), retain.retention());
       return Command.Reply.ofRun(null);
     }
+    if (command instanceof Command.Deploy deploy) {
+      Deployments.mark(change, deploy);
+      return Command.Reply.ofRun(null);
+    }
     if (command instanceof Command.Raise raise) {
       Versions.raise(change, raise.version());
       return Command.Reply.ofRun(null);

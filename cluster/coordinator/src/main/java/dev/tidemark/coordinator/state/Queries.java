@@ -6,6 +6,7 @@ import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RecentCommits;
 import dev.tidemark.protocol.message.RunPage;
@@ -15,6 +16,7 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,7 +88,8 @@ public final class Queries {
 
   public RunStatus status(String id, Function<Run, Optional<String>> waitingFor) {
     Run run = run(id);
-    return new RunView(rows, run, book(run)).status(waitingFor.apply(run).orElse(null));
+    return new RunView(rows, run, book(run), new KnownFailures(rows))
+        .status(waitingFor.apply(run).orElse(null));
   }
 
   /** Read after the rows that refer to its cells, so that it has them all. */
@@ -187,6 +190,7 @@ public final class Queries {
   private RunPage runsBelow(@Nullable String pipeline, long below, int limit) {
     byte[] table = pipeline == null ? Key.runs() : Key.runsOf(pipeline);
     List<RunPage.Summary> page = new ArrayList<>();
+    KnownFailures failures = new KnownFailures(rows);
     rows.scanBack(
         table,
         Key.then(table, below - 1),
@@ -194,7 +198,7 @@ public final class Queries {
           Run run = Run.load(rows, Key.lastNumber(key));
           Book book = run == null ? null : rows.get(Key.book(run.plan.commit()), Book.class);
           if (run != null && book != null) {
-            page.add(new RunView(rows, run, book).summary());
+            page.add(new RunView(rows, run, book, failures).summary());
           }
           return page.size() <= limit;
         });
@@ -209,10 +213,31 @@ public final class Queries {
         Key.pipelines(),
         Key.pipelines(),
         (key, value) -> {
-          latest.addAll(runs(Key.textOf(key), null, 1).runs());
+          latest.addAll(newestCommitsRun(Key.textOf(key)));
           return true;
         });
-    return new Pipelines(latest);
+    return new Pipelines(latest, Deployments.all(rows));
+  }
+
+  /** Running an old commit again does not make it the newest. Empty if all have expired. */
+  private List<RunPage.Summary> newestCommitsRun(String pipeline) {
+    List<RunPage.Summary> found = new ArrayList<>();
+    rows.scanBack(
+        Key.runsOf(pipeline),
+        Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
+        (key, value) -> {
+          Run run = Run.load(rows, Key.lastNumber(key));
+          Book book = run == null ? null : rows.get(Key.book(run.plan.commit()), Book.class);
+          if (book != null && book.runs().get(0) == Key.lastNumber(key)) {
+            found.addAll(runsBelow(pipeline, Collections.max(book.runs()) + 1, 1).runs());
+          }
+          return found.isEmpty();
+        });
+    return found;
+  }
+
+  public Deployment deployment(String pipeline) {
+    return present(Deployments.of(rows, pipeline), "No commit of '" + pipeline + "' is deployed");
   }
 
   public RecentCommits recentCommits() {

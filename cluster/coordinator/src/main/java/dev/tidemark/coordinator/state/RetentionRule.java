@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its label, so
  * that it can never be run again. Age is time under a leader by monotonic clocks, so a wall clock
- * that jumps expires nothing.
+ * that jumps expires nothing. A deployed commit stays.
  */
 final class RetentionRule {
 
@@ -44,8 +44,19 @@ final class RetentionRule {
         });
   }
 
+  /** Writes the book, and counts the commit's age from now. */
+  static void renew(Change change, String id, Book book) {
+    long ageMillis = Counters.load(change).ageMillis();
+    change.delete(Key.expiry(book.usedAtAgeMillis(), book.number()));
+    change.put(Key.expiry(ageMillis, book.number()), id.getBytes(UTF_8));
+    change.putJson(Key.book(id), book.usedAt(ageMillis));
+  }
+
   private static void expire(Change change, String id, Book book) {
     Commit commit = requireNonNull(change.get(Key.commit(id), Commit.class));
+    if (Deployments.isDeployed(change, commit.pipeline(), id)) {
+      return;
+    }
     Jar.digests(commit.jars()).forEach(sha256 -> addUsers(change, sha256, -1));
     for (long run : book.runs()) {
       change.delete(Key.run(run));

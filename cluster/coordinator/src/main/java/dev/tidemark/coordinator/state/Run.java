@@ -15,8 +15,10 @@ import dev.tidemark.protocol.message.RunStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -204,6 +206,17 @@ public final class Run {
         .noneMatch(this::awaitsRecheck);
   }
 
+  Optional<Long> failedSeed() {
+    return Stream.concat(tally.failures.values().stream(), Stream.of(tally.failedReruns))
+        .flatMap(group -> group.seeds.stream())
+        .findFirst();
+  }
+
+  /** Once true, it stays so. */
+  boolean everySeedPassed() {
+    return state == RunStatus.State.COMPLETE && tally.passed == plan.seeds().size();
+  }
+
   private boolean hasFailure() {
     return tally.failed > 0 || tally.failedReruns.trials > 0;
   }
@@ -216,11 +229,7 @@ public final class Run {
     if (hasFailure()) {
       return RunStatus.Result.FAIL;
     }
-    boolean passes =
-        state == RunStatus.State.COMPLETE
-            && tally.passed == plan.seeds().size()
-            && tally.alarms.trials == 0
-            && unverified.isEmpty();
+    boolean passes = everySeedPassed() && tally.alarms.trials == 0 && unverified.isEmpty();
     return passes ? RunStatus.Result.PASS : RunStatus.Result.INCONCLUSIVE;
   }
 

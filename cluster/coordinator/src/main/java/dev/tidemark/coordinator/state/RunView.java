@@ -28,7 +28,11 @@ final class RunView {
   private final Map<String, Integer> coverage = new TreeMap<>();
   private final Scope scope;
 
-  RunView(Rows rows, Run run, Book book) {
+  /** Of its commit, if all of the run's own seeds have passed. */
+  private final KnownFailures.@Nullable Failure failure;
+
+  RunView(Rows rows, Run run, Book book, KnownFailures failures) {
+    failure = run.everySeedPassed() ? failures.of(book).orElse(null) : null;
     this.rows = rows;
     this.run = run;
     plan = run.plan;
@@ -59,7 +63,8 @@ final class RunView {
         scope.assumed(),
         scope.notChecked(),
         scope.size(),
-        plan.options().sets());
+        plan.options().sets(),
+        Deployments.isDeployed(rows, plan.pipeline(), plan.commit()));
   }
 
   RunStatus status(@Nullable String waitingFor) {
@@ -76,7 +81,8 @@ final class RunView {
             .toList();
     return new RunStatus(
         plan.id(),
-        run.revision,
+        // The failure is a change that was saved in another row.
+        run.revision + (failure == null ? 0 : 1),
         plan.pipeline(),
         plan.label(),
         plan.commit(),
@@ -135,6 +141,9 @@ final class RunView {
 
   /** No false pass: every trial may have passed without meeting what the spec asks for. */
   private RunStatus.Result outcome() {
+    if (failure != null) {
+      return RunStatus.Result.FAIL;
+    }
     return untested() ? RunStatus.Result.INCONCLUSIVE : run.outcome();
   }
 
@@ -143,6 +152,10 @@ final class RunView {
   }
 
   private @Nullable String reason() {
+    if (failure != null && tally.failedReruns.trials == 0) {
+      return "These seeds passed, but seed %d of the same commit failed in run %s"
+          .formatted(failure.seed(), failure.run());
+    }
     if (untested()) {
       return scope.shortfall();
     }

@@ -223,9 +223,7 @@ final class SubmitRule {
     effects.runs().add(run);
 
     book.runs().add(number);
-    change.delete(Key.expiry(book.usedAtAgeMillis(), book.number()));
-    change.put(Key.expiry(counters.ageMillis(), book.number()), commit.getBytes(UTF_8));
-    change.putJson(Key.book(commit), book.usedAt(counters.ageMillis()));
+    RetentionRule.renew(change, commit, book);
     change.putJson(Key.pipeline(submission.pipeline()), history);
     change.putJson(
         Key.counters(),

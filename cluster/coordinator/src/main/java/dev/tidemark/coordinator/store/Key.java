@@ -73,6 +73,15 @@ public final class Key {
     return text('H', version);
   }
 
+  public static byte[] deployments() {
+    return new byte[] {'d'};
+  }
+
+  /** To the commit of the pipeline that runs in production. */
+  public static byte[] deployment(String pipeline) {
+    return text('d', pipeline);
+  }
+
   public static byte[] expiries() {
     return new byte[] {'e'};
   }
@@ -144,6 +153,11 @@ public final class Key {
     byte[] prefix = submissionsOf(commitNumber);
     byte[] text = id.getBytes(UTF_8);
     return ByteBuffer.allocate(prefix.length + text.length).put(prefix).put(text).array();
+  }
+
+  /** Among a commit's submissions, whose ids hold no control character. */
+  public static byte[] deploymentRequest(long commitNumber, String id) {
+    return submission(commitNumber, '\0' + id);
   }
 
   public static byte[] then(byte[] prefix, long number) {

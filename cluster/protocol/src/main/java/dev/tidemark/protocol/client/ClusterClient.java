@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.CommitIndex;
+import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.KeptHarness;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
@@ -167,6 +169,19 @@ public final class ClusterClient implements AutoCloseable {
 
   public Pipelines pipelines() {
     return get("/v1/pipelines", Pipelines.class);
+  }
+
+  /** Returns the pipeline's deployment once the mark is safe on a majority. */
+  public Deployment markDeployed(String pipeline, String label) {
+    Deployment.Request request =
+        new Deployment.Request(pipeline, label, UUID.randomUUID().toString());
+    return failover.call(Call.post("/v1/deployments", request)).as(Deployment.class);
+  }
+
+  public Optional<Deployment> deployed(String pipeline) {
+    return pipelines().deployed().stream()
+        .filter(each -> each.pipeline().equals(pipeline))
+        .findFirst();
   }
 
   public Workers workers() {

@@ -16,6 +16,7 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
    * One line of a list of runs.
    *
    * @param reason the run's, or if it is inconclusive without one, that of such a trial
+   * @param deployed whether its commit is the one that runs in production
    */
   public record Summary(
       String run,
@@ -33,5 +34,6 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       List<Scope.Assumed> assumed,
       List<Scope.Gap> notChecked,
       Scope.@Nullable Size size,
-      List<String> sets) {}
+      List<String> sets,
+      boolean deployed) {}
 }

@@ -44,7 +44,7 @@ public record BackendChanges(Assume assume) {
           Assumption.SETTINGS,
           SETTING,
           backends.contains(Backend.EITHER)
-              ? "Only some of the job's versions name a state backend, and only a canonical savepoint restores into another. Name the one that the others run on, in their configuration. Under --upgrade-from-last-passed, gate this build once without the flag and under another label, with the deployed jars and their backend in pipeline.previous."
+              ? "Only some of the job's versions name a state backend, and only a canonical savepoint restores into another. Name the one that the others run on, in their configuration. Under --upgrade-from-deployed, gate this build once without the flag and under another label, with the deployed jars and their backend in pipeline.previous."
               : "The job's versions name different state backends, and only a canonical savepoint restores into another.");
     }
   }

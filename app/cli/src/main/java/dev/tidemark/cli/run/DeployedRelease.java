@@ -1,0 +1,107 @@
+package dev.tidemark.cli.run;
+
+import dev.tidemark.cli.support.Builds;
+import dev.tidemark.cli.support.Console;
+import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.client.JarCache;
+import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecJson;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.verdict.BadInputException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives a spec its pipeline's deployed commit as the previous release.
+ *
+ * @param folder takes that commit's jars
+ */
+record DeployedRelease(ClusterClient client, Path folder) {
+
+  LoadedSpec before(LoadedSpec current, @Nullable String label) throws IOException {
+    PipelineSpec pipeline = current.spec().pipeline();
+    if (pipeline.engine() != PipelineSpec.Engine.FLINK || pipeline.previous() != null) {
+      throw new BadInputException(
+          "--upgrade-from-deployed needs a Flink job whose spec has no pipeline.previous.");
+    }
+    client.requireUpgraded();
+    Optional<Deployment> mark = client.deployed(pipeline.name());
+    if (mark.isEmpty()) {
+      Console.note(
+          "No commit of " + pipeline.name() + " is marked as deployed, so no upgrade is tested.");
+      return alone(current, "no commit of the pipeline was marked by 'tidemark deployed'");
+    }
+    Commit deployed = client.commit(mark.get().commitId());
+    if (deployed.label().equals(label)) {
+      return asBefore(current, deployed);
+    }
+    return isItself(deployed, current)
+        ? alone(current, "this very build is the deployed one")
+        : after(current, deployed);
+  }
+
+  private boolean isItself(Commit deployed, LoadedSpec current) throws IOException {
+    PipelineSpec old = SpecJson.read(deployed.spec()).pipeline();
+    return Builds.submittedAlike(old, current.spec().pipeline())
+        && Builds.sameJars(old.ownJars(fetch(deployed)), current.jars());
+  }
+
+  /** The gate of the deployed commit, run again, keeps the release that it followed. */
+  private LoadedSpec asBefore(LoadedSpec current, Commit itself) throws IOException {
+    PipelineSpec saved = SpecJson.read(itself.spec()).pipeline();
+    if (saved.previous() != null) {
+      List<Path> jars = fetch(itself);
+      return current.after(
+          saved.wholePrevious(), jars.subList(saved.ownJars(jars).size(), jars.size()));
+    }
+    if (saved.whyNoPrevious() == null) {
+      throw new BadInputException(
+          ("Commit '%s' was first submitted without --upgrade-from-deployed, and a label is bound"
+                  + " to what it tested. Give this one a new label with --commit.")
+              .formatted(itself.label()));
+    }
+    return alone(current, saved.whyNoPrevious());
+  }
+
+  /** The old jar is held to today's contract, so it would fail a commit that changes that. */
+  private LoadedSpec after(LoadedSpec current, Commit deployed) throws IOException {
+    Spec old = SpecJson.read(deployed.spec());
+    if (!Builds.sameContract(deployed, current.spec(), Harness.version())) {
+      return alone(current, "the deployed commit,  " + deployed.label() + ", has another contract");
+    }
+    Optional<PipelineSpec.Consumer> version =
+        old.pipeline().consumers().stream()
+            .filter(each -> !old.pipeline().runsPreviousRelease(each) && readsAll(old, each))
+            .reduce((older, newer) -> newer);
+    if (version.isEmpty()) {
+      return alone(current, "no consumer of " + deployed.label() + " reads every version");
+    }
+    Console.note("Upgrading from " + deployed.label() + ", the deployed commit.");
+    return current.after(
+        old.pipeline().asRelease(version.get()), old.pipeline().ownJars(fetch(deployed)));
+  }
+
+  private static boolean readsAll(Spec spec, PipelineSpec.Consumer consumer) {
+    return spec.contract().inputs().values().stream()
+        .flatMap(input -> input.versions().stream())
+        .noneMatch(version -> version.unreadableBy().contains(consumer.name()));
+  }
+
+  private static LoadedSpec alone(LoadedSpec current, String why) {
+    Spec spec = current.spec();
+    return new LoadedSpec(spec.withPipeline(spec.pipeline().afterNone(why)), current.jars());
+  }
+
+  private List<Path> fetch(Commit commit) throws IOException {
+    try (JarCache cache = JarCache.forClient(folder, client)) {
+      return cache.fetch(commit);
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package dev.tidemark.dist;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidemark.dist.flink.Releases;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** On a cluster, a commit is upgraded from the one that is deployed, whatever else has passed. */
+class DeployedIT {
+  private static final String CLUSTER = "--cluster=c/client.yaml";
+  private static final String FLAG = "--upgrade-from-deployed";
+  private static final String NOT_UPGRADED = "the upgrade from the previous release:";
+
+  @TempDir static Path folder;
+  private static Tidemark tidemark;
+  private static Releases releases;
+  private static Path first;
+  private static Path renamed;
+
+  @BeforeAll
+  static void start() throws Exception {
+    tidemark = new Tidemark(folder);
+    releases = new Releases(folder, "2.3");
+    first = releases.spec("first", false);
+    renamed = releases.spec("window-uid", false);
+    tidemark.startSmallCluster();
+  }
+
+  @AfterAll
+  static void stop() throws Exception {
+    tidemark.run("cluster", "down", "--dir=c").expect(0);
+  }
+
+  @Test
+  void aPullRequestThatPassedAloneIsNotTakenForProduction() throws Exception {
+    Path reshaped = releases.spec("reshaped", false);
+    assertThat(gate("pr", first, "main-1", FLAG).expect(0).out()).contains(NOT_UPGRADED);
+    deploy("pr", "main-1").expect(0);
+    gate("pr", renamed, "pull").expect(0);
+
+    Tidemark.Result unrelated = gate("pr", reshaped, "main-2", FLAG).expect(0);
+    assertThat(unrelated.err()).contains("Upgrading from main-1");
+    assertThat(unrelated.out())
+        .contains("with-savepoint", "with-upgrade-from-previous")
+        .doesNotContain(NOT_UPGRADED);
+    assertThat(gate("pr", renamed, "merged", FLAG, "--set=workload.keys=30").expect(1).out())
+        .contains("(uid \"minute\")");
+    assertThat(gate("pr", renamed, "pull", FLAG).expect(3).err()).contains("first ran without");
+    assertThat(
+            gate(
+                    "pr",
+                    renamed,
+                    "other",
+                    FLAG,
+                    "--set=contract.inputs.events.fields.amount=long 1..9")
+                .expect(0)
+                .out())
+        .contains("has another contract");
+
+    // A label's verdict stands only for the release that it followed.
+    deploy("pr", "main-2").expect(0);
+    gate("pr", reshaped, "main-2", FLAG).expect(0);
+    assertThat(gate("pr", renamed, "merged", FLAG, "--set=workload.keys=30").expect(3).err())
+        .contains("before the last deployment");
+    deploy("pr", "main-1").expect(0);
+    gate("pr", reshaped, "main-2", FLAG).expect(0);
+    assertThat(gate("pr", first, "main-1-again", FLAG).expect(0).out())
+        .contains(NOT_UPGRADED + " this very build is the deployed one");
+    assertThat(deploy("pr", "unknown").expect(3).err()).contains("has not run on this cluster");
+  }
+
+  @Test
+  void theDeployedReleaseRunsInItsOwnEnvironment() throws Exception {
+    Path spec = releases.spec("uid-from-environment", false);
+    gate("environment", spec, "one", "--set=pipeline.environment.UID=minute", "--trials=1");
+    deploy("environment", "one").expect(0);
+
+    assertThat(
+            gate("environment", spec, "two", FLAG, "--set=pipeline.environment.UID=renamed")
+                .expect(1)
+                .out())
+        .contains("(uid \"minute\")");
+  }
+
+  @Test
+  void aCaseOfAFailedUpgradeStillFailsUnderASpecThatNamesNoRelease() throws Exception {
+    gate("released", first, "one", "--trials=1");
+    deploy("released", "one").expect(0);
+    JsonNode run = gate("released", renamed, "two", FLAG, "--trials=4", "--json").expect(1).json();
+    tidemark
+        .run(
+            "shrink",
+            CLUSTER,
+            "--run=" + run.get("run").asText(),
+            "--seed=" + run.at("/failures/0/seeds/0").asText(),
+            "--seconds=3",
+            "--out=upgrade.case.json")
+        .expect(0);
+
+    tidemark.run("replay", "upgrade.case.json", "--spec", renamed).expect(1);
+  }
+
+  private static Tidemark.Result deploy(String pipeline, String label) throws Exception {
+    return tidemark.run("deployed", CLUSTER, "--pipeline=" + pipeline, "--commit=" + label);
+  }
+
+  private static Tidemark.Result gate(String pipeline, Path spec, String label, String... more)
+      throws Exception {
+    return tidemark.run(
+        "run",
+        spec,
+        CLUSTER,
+        "--set=pipeline.name=" + pipeline,
+        "--set=run.trials=12",
+        "--commit=" + label,
+        "--seed=1",
+        List.of(more));
+  }
+}

@@ -1,0 +1,80 @@
+package dev.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Deployment;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each pipeline's commit in production. It does not expire, and its retention begins anew when
+ * another replaces it, so that a rollback finds it.
+ */
+final class Deployments {
+  private Deployments() {}
+
+  static @Nullable Deployment of(Rows rows, String pipeline) {
+    return rows.get(Key.deployment(pipeline), Deployment.class);
+  }
+
+  static List<Deployment> all(Rows rows) {
+    List<Deployment> all = new ArrayList<>();
+    rows.scan(
+        Key.deployments(),
+        Key.deployments(),
+        (key, value) -> all.add(Documents.read(value, Deployment.class)));
+    return all;
+  }
+
+  static boolean isDeployed(Rows rows, String pipeline, String commit) {
+    Deployment deployment = of(rows, pipeline);
+    return deployment != null && deployment.commitId().equals(commit);
+  }
+
+  static void mark(Change change, Command.Deploy command) {
+    Deployment.Request request = command.request();
+    String commit = Labels.holder(change, request.pipeline(), request.commit());
+    if (commit == null || Labels.wasOnlyRefused(change, commit)) {
+      throw refusal(ApiError.Code.NOT_FOUND, request, "has not run on this cluster. Run it first");
+    }
+    Book book = change.get(Key.book(commit), Book.class);
+    if (book == null) {
+      throw refusal(
+          ApiError.Code.EXPIRED, request, "has expired. Run that build under a new label");
+    }
+    if (request.id() != null) {
+      byte[] seen = Key.deploymentRequest(book.number(), request.id());
+      if (change.get(seen) != null) {
+        return;
+      }
+      change.put(seen, new byte[0]);
+    }
+    Deployment former = of(change, request.pipeline());
+    if (former != null) {
+      if (former.commitId().equals(commit)) {
+        return;
+      }
+      RetentionRule.renew(
+          change,
+          former.commitId(),
+          requireNonNull(change.get(Key.book(former.commitId()), Book.class)));
+    }
+    change.putJson(
+        Key.deployment(request.pipeline()),
+        new Deployment(request.pipeline(), request.commit(), commit, command.nowMillis()));
+  }
+
+  private static ApiException refusal(ApiError.Code code, Deployment.Request request, String why) {
+    return new ApiException(
+        code,
+        "Commit '%s' of pipeline '%s' %s, and then mark it as deployed."
+            .formatted(request.commit(), request.pipeline(), why));
+  }
+}
