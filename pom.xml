@@ -36,6 +36,7 @@
     <module>engines/native</module>
     <module>engines/flink/host</module>
     <module>engines/flink/release-1.20</module>
+    <module>engines/flink/planners</module>
     <module>engines/flink/kafka</module>
     <module>engines/flink/jdbc</module>
     <module>engines/flink/kafka-overlay</module>

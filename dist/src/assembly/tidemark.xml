@@ -65,6 +65,14 @@
       </includes>
     </fileSet>
     <fileSet>
+      <directory>../engines/flink/planners/2.1/target/runtime</directory>
+      <outputDirectory>flink/2.1</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../engines/flink/planners/2.2/target/runtime</directory>
+      <outputDirectory>flink/2.2</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../engines/flink/release-1.20/target/runtime</directory>
       <outputDirectory>flink/1.20</outputDirectory>
       <excludes>

@@ -21,6 +21,9 @@ final class FlinkReleases {
   /** Newest first, which wins a tie. */
   private static final List<String> HOSTED = List.of("2.3", "1.20");
 
+  /** Their folders hold only Flink's own jars, for a job with SQL. The nearest host runs them. */
+  private static final List<String> PLANNERS = List.of("2.1", "2.2");
+
   private static final int MOST_REMEMBERED = 64;
 
   private final Path hosts;
@@ -39,7 +42,13 @@ final class FlinkReleases {
     boolean usesTables = classes.nameTableEnvironment(jars, pipeline.entryPoint());
     String wanted = pipeline.flinkVersion();
     if (wanted != null) {
-      return classPath(nearest(wanted), usesTables);
+      List<Path> host = classPath(nearest(wanted), usesTables);
+      for (String minor : PLANNERS) {
+        if (usesTables && (wanted + ".").startsWith(minor + ".")) {
+          return replaced(host, jarsIn(hosts.resolve(minor)));
+        }
+      }
+      return host;
     }
     Set<String> named = classes.in(jars, pipeline.entryPoint());
     String release = releaseByClasses.get(named);
@@ -57,6 +66,16 @@ final class FlinkReleases {
     Path host = hosts.resolve(release);
     List<Path> planner = usesTables ? jarsIn(host.resolve("table")) : List.of();
     return Stream.concat(jarsIn(host).stream(), planner.stream()).toList();
+  }
+
+  private static List<Path> replaced(List<Path> host, List<Path> others) {
+    Map<String, Path> byArtifact = new HashMap<>();
+    others.forEach(jar -> byArtifact.put(artifact(jar), jar));
+    return host.stream().map(jar -> byArtifact.getOrDefault(artifact(jar), jar)).toList();
+  }
+
+  private static String artifact(Path jar) {
+    return jar.getFileName().toString().replaceFirst("-[\\d.]+jar$", "");
   }
 
   private String fitting(Set<String> named, boolean usesTables) throws IOException {

@@ -122,6 +122,10 @@ public enum Assumption {
       "the results are the same whenever the collector takes what it holds weakly or softly",
       "The garbage collector may at any time take an object that is only held weakly or softly, as by a `WeakHashMap`. In a trial it never does.",
       "Hold all that a result depends on in state or in a plain collection."),
+  SAME_PLAN(
+      "the release of Flink that the job is deployed on plans its SQL as the host does",
+      "Each minor release of Flink may give the same SQL another plan, with other state and other rows.",
+      "Deploy on a release whose planner Tidemark has: 1.20, 2.1, 2.2 or 2.3."),
   SETTINGS(
       "setting",
       "the setting changes no result",

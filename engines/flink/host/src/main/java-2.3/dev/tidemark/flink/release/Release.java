@@ -7,24 +7,25 @@ import org.apache.flink.api.common.functions.AbstractRichFunction;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.functions.WrappingFunction;
 import org.apache.flink.configuration.Configuration;
-import org.apache.flink.configuration.NettyShuffleEnvironmentOptions;
+import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.InternalTimerService;
 import org.apache.flink.streaming.runtime.operators.asyncprocessing.AsyncKeyOrderedProcessingOperator;
 
-/** The calls that Flink 2.3 spells in its own way. */
+/** The calls that Flink 2 spells in its own way. For SQL they also run on 2.1 and 2.2. */
 public final class Release {
   /** Whether state can be restored into a version that turns its time to live on or off. */
   public static final boolean MIGRATES_TIME_TO_LIVE = true;
 
   /** Whether an operator whose two inputs are idle takes the higher of their watermarks. */
-  public static final boolean ADVANCES_WHILE_ALL_INPUTS_ARE_IDLE = true;
+  public static final boolean ADVANCES_WHILE_ALL_INPUTS_ARE_IDLE =
+      !EnvironmentInformation.getVersion().startsWith("2.1.");
 
   private Release() {}
 
   /** Turns off what only this release has, and a trial lacks. */
   public static void adapt(Configuration job) {
-    job.set(NettyShuffleEnvironmentOptions.ADAPTIVE_PARTITIONER_ENABLED, false);
+    job.setString("taskmanager.network.adaptive-partitioner.enabled", "false");
   }
 
   /** This release has no time characteristic. */

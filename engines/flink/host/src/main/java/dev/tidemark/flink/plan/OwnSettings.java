@@ -33,6 +33,7 @@ import org.apache.flink.configuration.StateRecoveryOptions;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What the job and its cluster ask for, before {@link Settings} fits it to a trial.
@@ -40,6 +41,7 @@ import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
  * @param lookups the names of the asynchronous operators
  * @param stubbed the lookups whose function is replaced, as the spec names them
  * @param hasKeyedState whether the backend can matter
+ * @param otherPlanner a sentence, if another release planned its SQL than it is deployed on
  */
 public record OwnSettings(
     Map<String, String> options,
@@ -48,7 +50,8 @@ public record OwnSettings(
     boolean hasKeyedState,
     boolean dropsUnclaimedState,
     List<String> lookups,
-    List<String> stubbed) {
+    List<String> stubbed,
+    @Nullable String otherPlanner) {
   private static final Pattern KEEPS_OBJECTS =
       Pattern.compile("(?i)hashmap|jobmanager|filesystem|^(Fs|Memory)StateBackend");
 
@@ -71,7 +74,11 @@ public record OwnSettings(
     }
   }
 
-  static OwnSettings of(Map<String, String> options, StreamGraph graph, List<String> stubbed) {
+  static OwnSettings of(
+      Map<String, String> options,
+      StreamGraph graph,
+      List<String> stubbed,
+      @Nullable String release) {
     Configuration job = Configuration.fromMap(options);
     return new OwnSettings(
         options,
@@ -88,7 +95,8 @@ public record OwnSettings(
             .filter(node -> node.getOperatorFactory() instanceof AsyncWaitOperatorFactory<?, ?>)
             .map(Landmarks::nameOf)
             .toList(),
-        stubbed);
+        stubbed,
+        Planners.mismatch(release, graph));
   }
 
   private static long periodMillis(Configuration job) {
@@ -166,6 +174,9 @@ public record OwnSettings(
   }
 
   public void report(Hazards hazards) {
+    if (otherPlanner != null) {
+      hazards.notModelled(Assumption.SAME_PLAN, otherPlanner);
+    }
     FlinkOptions.report(options, hazards);
     for (String lookup : lookups) {
       hazards.exercised(

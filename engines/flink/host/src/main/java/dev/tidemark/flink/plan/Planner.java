@@ -100,7 +100,9 @@ public final class Planner {
             blockers);
     OwnSettings own;
     try {
-      own = OwnSettings.of(capture.ownOptions(), operators, stubs.replaced());
+      own =
+          OwnSettings.of(
+              capture.ownOptions(), operators, stubs.replaced(), spec.pipeline().flinkVersion());
     } catch (IllegalArgumentException e) {
       throw blockers.fatal("Flink rejects the job's configuration: " + e.getMessage());
     }

@@ -17,6 +17,10 @@ final class TableOperators {
     return is(node, "CodeGenOperatorFactory");
   }
 
+  static boolean isPlanned(StreamNode node) {
+    return isFromRuntime(Operators.operator(node));
+  }
+
   static boolean isAssigner(StreamNode node) {
     return is(node, "WatermarkAssignerOperatorFactory");
   }
