@@ -206,8 +206,14 @@
           <configuration>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- The quick tier leaves out long searches, and what waits for time-outs or a browser. -->
+            <excludes>
+              <exclude>**/*$*</exclude>
+              <exclude>**/consensus/node/*</exclude>
+              <exclude>DelaySearchTest, GateSimulationTest, DashboardTest, SickLeaderTest, LandmarkStepsTest</exclude>
+            </excludes>
             <systemPropertyVariables>
-              <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
+              <jqwik.database>${project.build.directory}/jqwik-database-${surefire.forkNumber}</jqwik.database>
               <jqwik.reporting.onlyFailures>true</jqwik.reporting.onlyFailures>
             </systemPropertyVariables>
           </configuration>
@@ -218,6 +224,10 @@
           <configuration>
             <redirectTestOutputToFile>true</redirectTestOutputToFile>
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
+            <!-- The quick tier has only these tests of the packaged product. -->
+            <includes>
+              <include>GoldenDigestsIT, ReleaseLinksIT, LocalRunIT, JsonExampleIT, UpdatesAndZombiesIT</include>
+            </includes>
           </configuration>
           <executions>
             <execution>
@@ -303,6 +313,28 @@
             </executions>
           </plugin>
         </plugins>
+      </build>
+    </profile>
+    <profile>
+      <!-- -Pfull runs every test, as CI does. -Dtest and -Dit.test reach any test without it. -->
+      <id>full</id>
+      <build>
+        <pluginManagement>
+          <plugins>
+            <plugin>
+              <artifactId>maven-surefire-plugin</artifactId>
+              <configuration>
+                <excludes combine.self="override"/>
+              </configuration>
+            </plugin>
+            <plugin>
+              <artifactId>maven-failsafe-plugin</artifactId>
+              <configuration>
+                <includes combine.self="override"/>
+              </configuration>
+            </plugin>
+          </plugins>
+        </pluginManagement>
       </build>
     </profile>
     <profile>

@@ -11,6 +11,11 @@
   <artifactId>tidemark-bench</artifactId>
   <description>Benchmarks, and tests of Tidemark against the real Flink and Kafka.</description>
 
+  <properties>
+    <!-- Each fork has its own broker and MiniCluster. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

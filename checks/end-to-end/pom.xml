@@ -12,8 +12,8 @@
   <description>Tests that drive the packaged product from outside.</description>
 
   <properties>
-    <!-- A test keeps about five cores busy. Maven rounds this down, but not below one fork. -->
-    <forkCount>0.2C</forkCount>
+    <!-- A test keeps two to five cores busy. Maven rounds this down, but not below one fork. -->
+    <forkCount>0.25C</forkCount>
   </properties>
 
   <dependencies>

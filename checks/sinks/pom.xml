@@ -11,6 +11,11 @@
   <artifactId>tidemark-sinks-job</artifactId>
   <description>One Flink job that writes to files, to Iceberg or to a database, and its tests.</description>
 
+  <properties>
+    <!-- Two forks on 32 cores end before the end-to-end tests do. -->
+    <forkCount>0.07C</forkCount>
+  </properties>
+
   <dependencies>
     <!-- The job's libraries, which go to target/lib. -->
     <dependency>

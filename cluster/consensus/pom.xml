@@ -11,6 +11,11 @@
   <artifactId>tidemark-consensus</artifactId>
   <description>A replicated log on Ratis that never answers from an old disk.</description>
 
+  <properties>
+    <!-- The coordinator waits for these tests. Each fork runs four at once. -->
+    <forkCount>0.07C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

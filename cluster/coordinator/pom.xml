@@ -11,6 +11,11 @@
   <artifactId>tidemark-coordinator</artifactId>
   <description>Accepts runs, leases seeds and saves verdicts.</description>
 
+  <properties>
+    <!-- The package, and so every test of it, waits for these tests. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

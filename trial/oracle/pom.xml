@@ -11,6 +11,11 @@
   <artifactId>tidemark-oracle</artifactId>
   <description>The sequential model that judges a trial.</description>
 
+  <properties>
+    <!-- The package, and so every test of it, waits for these tests. -->
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

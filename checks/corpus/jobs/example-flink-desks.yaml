@@ -6,7 +6,7 @@ jobs:
   stages/last-id-only: {seeds: [0, 1], set: [pipeline.options.bug=last-id-only]}
   stages/no-wait-for-marks: {seeds: [0, 1], set: [pipeline.options.bug=no-wait-for-marks]}
   stages/value-truncated: {seeds: [0, 1], set: [pipeline.options.bug=value-truncated]}
-  stages/no-guard: {seeds: [0, 1], set: [pipeline.options.bug=no-guard]}
+  stages/no-guard: {seeds: [0, 5], set: [pipeline.options.bug=no-guard]}
   stages/no-lateness: {seeds: [0, 1], set: [pipeline.options.bug=no-lateness]}
   stages/updates-added: {seeds: [0, 1], set: [pipeline.options.bug=updates-added]}
   stages/updates-ignored: {seeds: [0, 1], set: [pipeline.options.bug=updates-ignored]}

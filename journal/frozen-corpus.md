@@ -1,0 +1,50 @@
+# A frozen corpus of verdicts
+
+**Problem.** The harness's loop of executions and the oracle's rules for outputs were both to be rewritten. The only record of what they did was `GoldenDigestsIT`:
+four passing trials, all under `window`. The end-to-end tests say more, but they take hours on a laptop, and most assert only "some seed fails with this kind".
+
+**Decision.** `checks/corpus` keeps 1,075 verdicts of 566 jobs, frozen from release 0.6.0. [The contributors' page](../docs/contributing.md#the-corpus-of-verdicts) has the commands.
+
+COUNTS
+
+They have 15 of the 16 kinds of finding. No job of the repository ends in a `deadlock`.
+
+## Where the jobs come from
+
+| Option | Verdict |
+|---|---|
+| Write them by hand | Too slow, and it would miss the corners that earlier bugs were found in |
+| Record inside the end-to-end tests on every run | The corpus would cost what those tests cost, could not run on another build, and would change with every test |
+| Record once what those tests run, and keep a choice as data | Chosen |
+
+A throwaway patch to `SpecFile.load` and `Harness.run` logged each spec, override, seed and verdict of 54 test classes, which took 31 minutes in all.
+Of a class's jobs, one was kept for each combination of contract, outcomes, findings and coverage. All were kept in the classes that are about repeated executions, upserts and zombies.
+Each job has one seed for each way in which it ended, and at least two if they are quick. The frozen outcomes were then checked against the recorded ones.
+
+Each planted bug ran on 5 to 40 seeds at 2,000 to 6,000 events, and keeps seeds that fail and, if there is one, a seed that passes. RARE
+
+Left out are jobs that a test compiles from a string, those with a Protobuf descriptor, trials that exhaust the heap, and `BindingsIT`'s jobs.
+
+## How they run
+
+| Option | Cost |
+|---|---|
+| `tidemark run` for each job | Not measured. It starts a coordinator, a worker and a JVM for each of 566 jobs, and cannot take a list of seeds |
+| A few JVMs on the build's own `lib`, which take jobs from one queue | 11 to 13 CPU-minutes: 98 s with seven JVMs, 110 s with six, on a busy machine |
+
+The JVMs have a runner's flags for determinism, and only the first compiler. They use three calls (`SpecFile.load`, `Harness.open`, `run`), and give verdicts as JSON,
+so one command can run two releases.
+
+**A wrong guess: that the order of jobs would not matter.** Two runs of 0.6.0 agreed in every byte of 1,077 verdicts, and differed in three. Once a JVM has run a `query` contract,
+a right job that calls `DriverManager.getConnection` without `Class.forName` fails as a `crash-loop`, with "No suitable driver". Alone it passes. DRIVER
+
+## What counts as a change
+
+A seed's outcome, ending, kinds of finding and five answers fail the comparison. Digests, what is not checked, and a checksum of the whole verdict are only reported:
+a refactoring should keep them, and a new check may rightly change them.
+
+Once the inputs change, a seed is another trial, and a rare bug's frozen seed passes by chance. So `--against` runs both builds, and `--by-job` asks only that a job keeps its
+worst outcome, one of its kinds of finding, and half of its failures. On few seeds that is a noisy test: use it to choose jobs, and run those on more seeds.
+
+For the same reason CI does not compare with the frozen file. A slice that no change of input could turn would have only the bugs that every seed finds, which the end-to-end tests
+already have. CI checks that each job is frozen, and that the command notices an edited verdict.
