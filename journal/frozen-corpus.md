@@ -3,9 +3,15 @@
 **Problem.** The harness's loop of executions and the oracle's rules for outputs were both to be rewritten. The only record of what they did was `GoldenDigestsIT`:
 four passing trials, all under `window`. The end-to-end tests say more, but they take hours on a laptop, and most assert only "some seed fails with this kind".
 
-**Decision.** `checks/corpus` keeps 1,075 verdicts of 566 jobs, frozen from release 0.6.0. [The contributors' page](../docs/contributing.md#the-corpus-of-verdicts) has the commands.
+**Decision.** `checks/corpus` keeps 1,149 verdicts of 614 jobs, frozen from release 0.6.0. [The contributors' page](../docs/contributing.md#the-corpus-of-verdicts) has the commands.
 
-COUNTS
+| Contract | Jobs | Pass | Fail | Inconclusive |
+|---|---|---|---|---|
+| `window` | 282 | 282 | 262 | 25 |
+| `stages` | 87 | 74 | 81 | 2 |
+| `model` | 63 | 59 | 47 | 0 |
+| `compare` | 94 | 114 | 39 | 20 |
+| `query` | 88 | 77 | 60 | 7 |
 
 They have 15 of the 16 kinds of finding. No job of the repository ends in a `deadlock`.
 
@@ -21,7 +27,10 @@ A throwaway patch to `SpecFile.load` and `Harness.run` logged each spec, overrid
 Of a class's jobs, one was kept for each combination of contract, outcomes, findings and coverage. All were kept in the classes that are about repeated executions, upserts and zombies.
 Each job has one seed for each way in which it ended, and at least two if they are quick. The frozen outcomes were then checked against the recorded ones.
 
-Each planted bug ran on 5 to 40 seeds at 2,000 to 6,000 events, and keeps seeds that fail and, if there is one, a seed that passes. RARE
+Each planted bug ran on 5 to 40 seeds at 2,000 to 6,000 events, and keeps seeds that fail and, if there is one, a seed that passes. Three needed a longer search:
+`no-guard` in `flink-desks`, `quiet-offset-forgotten` (1 of 149 seeds at 20,000 events) and `hash-as-key` (1 of 40 at 300,000). `partial-end-commit` cannot change its pipeline's output, so it has only passes.
+
+The generator's jobs are frozen as specs, since a seed gives another job once the grammar grows. Only those that 0.6.0 judged rightly were kept: 48 of 59.
 
 Left out are jobs that a test compiles from a string, those with a Protobuf descriptor, trials that exhaust the heap, and `BindingsIT`'s jobs.
 
@@ -29,14 +38,15 @@ Left out are jobs that a test compiles from a string, those with a Protobuf desc
 
 | Option | Cost |
 |---|---|
-| `tidemark run` for each job | Not measured. It starts a coordinator, a worker and a JVM for each of 566 jobs, and cannot take a list of seeds |
+| `tidemark run` for each job | Not measured. It starts a coordinator, a worker and a JVM for each job, and cannot take a list of seeds |
 | A few JVMs on the build's own `lib`, which take jobs from one queue | 11 to 13 CPU-minutes: 98 s with seven JVMs, 110 s with six, on a busy machine |
 
 The JVMs have a runner's flags for determinism, and only the first compiler. They use three calls (`SpecFile.load`, `Harness.open`, `run`), and give verdicts as JSON,
 so one command can run two releases.
 
 **A wrong guess: that the order of jobs would not matter.** Two runs of 0.6.0 agreed in every byte of 1,077 verdicts, and differed in three. Once a JVM has run a `query` contract,
-a right job that calls `DriverManager.getConnection` without `Class.forName` fails as a `crash-loop`, with "No suitable driver". Alone it passes. DRIVER
+a right job that calls `DriverManager.getConnection` without `Class.forName` fails as a `crash-loop`, with "No suitable driver". Alone it passes. The three jobs, which are `FineTimesIT`'s with a table, were taken out
+until a verdict no longer depends on its runner.
 
 ## What counts as a change
 

@@ -23,6 +23,7 @@ record JobJars(Path root, Path out) {
   String fillIn(String text) {
     return text.replace(JOBS, jar().toString())
         .replace(SINKS, sinks().toString())
+        .replace("${generated}", root.resolve("checks/generator/target/lib").toString())
         .replace("${schemas}", root.resolve("checks/corpus/jobs/schemas").toString());
   }
 
