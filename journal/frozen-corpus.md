@@ -3,12 +3,12 @@
 **Problem.** The harness's loop of executions and the oracle's rules for outputs were both to be rewritten. The only record of what they did was `GoldenDigestsIT`:
 four passing trials, all under `window`. The end-to-end tests say more, but they take hours on a laptop, and most assert only "some seed fails with this kind".
 
-**Decision.** `checks/corpus` keeps 1,149 verdicts of 614 jobs, frozen from release 0.6.0. [The contributors' page](../docs/contributing.md#the-corpus-of-verdicts) has the commands.
+**Decision.** `checks/corpus` keeps 1,152 verdicts of 617 jobs, frozen from release 0.6.0. [The contributors' page](../docs/contributing.md#the-corpus-of-verdicts) has the commands.
 
 | Contract | Jobs | Pass | Fail | Inconclusive |
 |---|---|---|---|---|
 | `window` | 282 | 282 | 262 | 25 |
-| `stages` | 87 | 74 | 81 | 2 |
+| `stages` | 90 | 76 | 82 | 2 |
 | `model` | 63 | 59 | 47 | 0 |
 | `compare` | 94 | 114 | 39 | 20 |
 | `query` | 88 | 77 | 60 | 7 |
@@ -45,8 +45,8 @@ The JVMs have a runner's flags for determinism, and only the first compiler. The
 so one command can run two releases.
 
 **A wrong guess: that the order of jobs would not matter.** Two runs of 0.6.0 agreed in every byte of 1,077 verdicts, and differed in three. Once a JVM has run a `query` contract,
-a right job that calls `DriverManager.getConnection` without `Class.forName` fails as a `crash-loop`, with "No suitable driver". Alone it passes. The three jobs, which are `FineTimesIT`'s with a table, were taken out
-until a verdict no longer depends on its runner.
+a right job that calls `DriverManager.getConnection` without `Class.forName` fails as a `crash-loop`, with "No suitable driver". Alone it passes. That is mended. The three jobs, which are `FineTimesIT`'s with a table, were frozen in a JVM of their own,
+and `--against` release 0.6.0 can still show them as turned.
 
 ## What counts as a change
 
