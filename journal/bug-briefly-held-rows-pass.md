@@ -1,6 +1,6 @@
 # Right rows that are some minutes late pass under a model
 
-Status: open.
+Status: fixed in 0.7.0, as [the page on deadlines](one-deadline.md) tells.
 
 **Found by** a model, mending [late timers](bug-late-timer-passes-model.md). The job's sums fire when the model's do, and a later operator holds each for five minutes of event time.
 It passes 20 of 20 trials under `model`. So does a job whose timers are late by varying times, up to ten minutes.

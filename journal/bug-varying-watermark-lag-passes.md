@@ -1,6 +1,6 @@
 # A watermark that waits under a minute too long passes, if its lag varies
 
-Status: open.
+Status: fixed in 0.7.0, as [the page on deadlines](one-deadline.md) tells.
 
 **Found by** a model, trying what [the fix for a steady lag](bug-watermark-seconds-behind-passes.md) had left. The spec says `disorder: 5s`. The job waits 30 seconds, and its generator heeds
 only events with large amounts. It passes under a query. Its rows are right, and 25 seconds late.

@@ -50,7 +50,8 @@ final class Definition implements Topology {
       throw new IllegalArgumentException(stage + " is not an operator or sink declared so far");
     }
     edges.replaceAll(
-        edge -> edge.to() == to ? new Dataflow.Edge(edge.from(), to, edge.input(), true) : edge);
+        edge ->
+            edge.to() == to ? new Dataflow.Edge(edge.from(), to, edge.input(), true, false) : edge);
   }
 
   Task create(int stage, TaskContext context) {
@@ -110,7 +111,7 @@ final class Definition implements Topology {
         throw new IllegalArgumentException(
             "stage " + name + " reads " + inputs[input] + ", which is not declared before it");
       }
-      edges.add(new Dataflow.Edge(from, names.size(), input, false));
+      edges.add(new Dataflow.Edge(from, names.size(), input, false, false));
     }
   }
 

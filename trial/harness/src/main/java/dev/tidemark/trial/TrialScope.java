@@ -206,13 +206,18 @@ final class TrialScope {
   }
 
   private void leftOutOfResults(String name, Guarantee guarantee) {
+    boolean byKey = Objects.requireNonNull(contract.outputs().get(name)).ordersKeys();
     boolean wholeRows = contract.basis() == Basis.MODEL || contract.basis() == Basis.FAULT_FREE;
-    if (wholeRows && guarantee == Guarantee.EXACTLY_ONCE) {
+    if (wholeRows
+        && guarantee == Guarantee.EXACTLY_ONCE
+        && !(byKey && contract.basis() == Basis.MODEL)) {
       add(
           "the order of rows in " + name,
           contract.basis() == Basis.MODEL
               ? "only a late event's row must follow the one that it replaces"
-              : "they are compared in any order");
+              : byKey
+                  ? "a key's rows must only share a writer and a partition"
+                  : "they are compared in any order");
     } else if (wholeRows && guarantee == Guarantee.UPSERT) {
       add("a key's earlier rows in " + name, "only its last is compared");
     } else if (contract.join() != null && guarantee != Guarantee.EXACTLY_ONCE) {

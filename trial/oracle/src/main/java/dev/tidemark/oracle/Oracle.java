@@ -14,6 +14,8 @@ import dev.tidemark.oracle.checks.SideOutputCheck;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.Reporter;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Partners;
 import dev.tidemark.oracle.model.RunSummaries;
@@ -61,6 +63,7 @@ public final class Oracle implements Judge {
   private final WindowUpserts upsertRecords;
   private final PartnerRecords partnerRecords;
   private final Findings findings;
+  private final Ledger ledger;
   private final boolean cutDown;
   private final boolean forgets;
 
@@ -79,7 +82,9 @@ public final class Oracle implements Judge {
     inputs = new Inputs(spec, scenario);
     LeftOut leftOut = new LeftOut(contract, inputs);
     missedWindows = new MissedWindows(contract, leftOut, hindsight);
-    CheckContext context = new CheckContext(contract, scenario, inputs, findings, hindsight);
+    ledger = new Ledger(spec, scenario, Reporter.to(findings), hindsight.rowsHeld(), spill);
+    CheckContext context =
+        new CheckContext(contract, scenario, inputs, findings, hindsight, ledger);
     RunSummaries summaries = new RunSummaries(spec, scenario, inputs);
     monitor = new JobMonitor(spec, inputs, scenario.workload(), findings, spill, summaries::keep);
     windows = Windows.of(contract.window(), scenario.aggregates(), missedWindows, spill);
@@ -114,11 +119,12 @@ public final class Oracle implements Judge {
 
   @Override
   public void watch(JobTimers timers) {
-    results.watch(timers);
+    ledger.watch(timers);
   }
 
   @Override
   public TaskTap taskStarted(TaskView task) {
+    ledger.taskStarted(task);
     return monitor.taskStarted(task);
   }
 
@@ -129,6 +135,8 @@ public final class Oracle implements Judge {
     router.beginEpoch();
     CheckpointWatermarks reached = monitor.checkpointCompleted(checkpoint, router);
     windows.catchUp();
+    ledger.checkpointCompleted(
+        checkpoint, reached.passed(), Math.max(reached.windowHighest(), reached.joinHighest()));
     results.advance(reached);
 
     commits.revisit();
@@ -181,11 +189,16 @@ public final class Oracle implements Judge {
     partnerRecords.finish();
     sideOutputs.finish();
     audit.finish();
+    ledger.settle();
+    if (findings.list().isEmpty()) {
+      ledger.reportHeld();
+    }
   }
 
   @Override
   public void stopped() {
     commits.rejectWaiting();
+    ledger.settle();
   }
 
   /** An input that calls for no result would let a job pass that writes nothing. */

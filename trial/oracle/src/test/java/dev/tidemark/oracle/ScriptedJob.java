@@ -2,6 +2,7 @@ package dev.tidemark.oracle;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.compare.Observed;
 import dev.tidemark.oracle.findings.Findings;
@@ -60,6 +61,9 @@ public final class ScriptedJob {
               (tap, call, with) -> null);
 
   public final Findings findings = new Findings(() -> 0, first -> {});
+
+  /** Where records go, in an output whose {@code record-key} is one of their fields. */
+  int partition;
 
   final Spec spec;
   final Scenario scenario;
@@ -233,7 +237,13 @@ public final class ScriptedJob {
   private Rows rows(int output, Map<String, ?> row, long lineage, Stretch of) {
     Rows rows = new Rows(output, "transaction", of);
     byte[] json = Json.MAPPER.valueToTree(row).toString().getBytes(UTF_8);
-    rows.add(json, json.length, lineage, sequence++);
+    boolean tombstone = row.containsKey(SequentialModel.Outputs.TOMBSTONE);
+    rows.add(json, tombstone ? 0 : json.length, lineage, sequence++);
+    String keyField = List.copyOf(spec.contract().outputs().values()).get(output).recordKey();
+    if (keyField != null) {
+      byte[] key = String.valueOf(row.get(keyField)).getBytes(UTF_8);
+      rows.wrapLast(new Envelope(partition, key, List.of(), tombstone));
+    }
     return rows;
   }
 
@@ -242,6 +252,7 @@ public final class ScriptedJob {
     sources.forEach(source -> source.snapshot(checkpoints));
     task().snapshot(checkpoints);
     join.snapshot(checkpoints);
+    stretch.end(checkpoints);
     stretch.decide(Stretch.Fate.SURVIVED);
     judge.checkpointCompleted(checkpoints, checkpoints - 1);
     uncommitted.forEach(this::commit);

@@ -4,6 +4,7 @@ import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
 import dev.tidemark.oracle.ScriptedJob.Fact;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -57,6 +58,7 @@ public final class SummingJob {
   boolean zombiesWait = true;
 
   boolean crashes = true;
+  Runnable afterWatermark = () -> {};
 
   /** Whether its watermarks leave every event on time, if the workload has no late ones. */
   private final boolean punctual;
@@ -148,7 +150,9 @@ public final class SummingJob {
         () ->
             panes.values().stream()
                 .filter(pane -> before < pane.start + SIZE - 1 && pane.start + SIZE - 1 <= to)
+                .sorted(Comparator.comparingLong(Pane::start))
                 .forEach(this::fire));
+    afterWatermark.run();
   }
 
   private void fire(Pane pane) {

@@ -81,6 +81,11 @@ record Host(
   }
 
   @Override
+  public boolean isDealtTo() {
+    return dataflow.isDealtTo(stage());
+  }
+
+  @Override
   public boolean rolledBack() {
     return run.taps.rolledBack();
   }

@@ -386,6 +386,8 @@ public record Contract(
    * @param key the fields by which rows replace each other, for an upsert with no window
    * @param recordKey the formula of a Kafka record's key; {@link RecordFields} reads it
    * @param headers the formula of each of its headers
+   * @param order null for the default, as in {@link #ordersKeys}
+   * @param maxDelayMillis how far event time may pass a row before it is written, if that is stated
    */
   public record Output(
       Holds holds,
@@ -398,7 +400,34 @@ public record Contract(
       @Nullable String filter,
       @Nullable String recordKey,
       @Nullable Map<String, String> headers,
-      @Nullable String query) {
+      @Nullable String query,
+      @Nullable Order order,
+      @Nullable Long maxDelayMillis) {
+
+    /** One that states neither an order nor a delay. */
+    public Output(
+        Holds holds,
+        Guarantee guarantee,
+        Wire wire,
+        Map<String, String> fields,
+        Map<String, String> let,
+        double tolerance,
+        @Nullable List<String> key,
+        @Nullable String filter,
+        @Nullable String recordKey,
+        @Nullable Map<String, String> headers,
+        @Nullable String query) {
+      this(
+          holds, guarantee, wire, fields, let, tolerance, key, filter, recordKey, headers, query,
+          null, null);
+    }
+
+    /** Whether the rows of each record key must be committed in order. */
+    public boolean ordersKeys() {
+      return order == null
+          ? recordKey != null && !recordKey.equals(Cell.IGNORED)
+          : order == Order.BY_KEY;
+    }
 
     /** The same, but that some more fields may hold anything. */
     public Output ignoring(List<String> more) {
@@ -409,7 +438,19 @@ public record Contract(
 
     Output withFields(Map<String, String> all) {
       return new Output(
-          holds, guarantee, wire, all, let, tolerance, key, filter, recordKey, headers, query);
+          holds,
+          guarantee,
+          wire,
+          all,
+          let,
+          tolerance,
+          key,
+          filter,
+          recordKey,
+          headers,
+          query,
+          order,
+          maxDelayMillis);
     }
   }
 
@@ -419,6 +460,12 @@ public record Contract(
     LATE,
     UNREADABLE,
     UNCHECKED
+  }
+
+  /** Which of an output's rows must be committed in the order in which they were made. */
+  public enum Order {
+    BY_KEY,
+    ANY
   }
 
   /** How often a row may be committed. */

@@ -260,6 +260,14 @@ final class ContractDefinition {
               "The formula of a Kafka record's key, which is read as UTF-8 text, or `ignored`."),
           optional("headers", TEXTS, "The same, for each header that is named."),
           optional(
+              "order",
+              choice(Contract.Order.class),
+              "Whether a record key's rows must be committed [in order](checks.md#order). By default `by-key` with a `record-key`, and otherwise `any`."),
+          optional(
+              "max-delay",
+              DURATION,
+              "How far event time may pass a row before it is [too late](checks.md#rows-that-come-too-late). By default a timer may be rounded up by five minutes."),
+          optional(
               "holds",
               choice(Contract.Holds.class),
               "Follows from the `late` and `unreadable` keys that name it. Write `unchecked` for a sink that the contract leaves out."));

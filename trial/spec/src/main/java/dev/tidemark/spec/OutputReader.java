@@ -187,7 +187,17 @@ final class OutputReader {
         node.at("filter").textOrNull(),
         node.at("record-key").textOrNull(),
         node.at("headers").entries().isEmpty() ? null : node.at("headers").map(Node::text),
-        query(node.at("query"), holds));
+        query(node.at("query"), holds),
+        order(node.at("order"), read),
+        node.at("max-delay").given() ? node.at("max-delay").asLong() : null);
+  }
+
+  private static Contract.@Nullable Order order(Node order, boolean read) {
+    Contract.Order stated = order.given() ? order.as(Contract.Order.class) : null;
+    if (stated == Contract.Order.BY_KEY && !read) {
+      throw order.error("only results and late rows have their order checked");
+    }
+    return stated;
   }
 
   /** A column with no formula copies what has its name. An opaque one may be a partner's. */

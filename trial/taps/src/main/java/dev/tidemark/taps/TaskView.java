@@ -22,6 +22,11 @@ public interface TaskView {
   /** For each input channel, which of the stage's inputs it belongs to. */
   int[] channelInputs();
 
+  /** Whether its stage's records go to one task or another in turn or by chance, and not by key. */
+  default boolean isDealtTo() {
+    return false;
+  }
+
   /** Whether a restart has replaced it. One of another region alone does not. */
   boolean rolledBack();
 

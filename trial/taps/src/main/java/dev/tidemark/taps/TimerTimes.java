@@ -39,6 +39,11 @@ public final class TimerTimes {
     return earliest.isEmpty() ? Long.MAX_VALUE : earliest.first();
   }
 
+  /** The latest, or {@code Long.MIN_VALUE}. */
+  public long last() {
+    return last;
+  }
+
   /**
    * By how long these are later than a model's, if that is the same for all to the millisecond. It
    * is not for a job that rounds its timers up to save some.

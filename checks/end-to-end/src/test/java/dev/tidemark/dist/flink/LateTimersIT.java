@@ -1,14 +1,11 @@
 package dev.tidemark.dist.flink;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -18,6 +15,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 class LateTimersIT {
   private static final String CALM = "faults.search=none";
   private static final String PLAIN = "workload.edges=never";
+
+  private static final String MAX_DELAY = "contract.outputs.results.max-delay=";
 
   @TempDir Path folder;
 
@@ -47,11 +46,22 @@ class LateTimersIT {
     run(basis, 3, job).assertEachTrialPasses();
   }
 
-  @Test
-  void soDoesALaterOperatorThatHoldsRowsForMinutes() throws Exception {
-    assertThat(run(Basis.MODEL, 1, "then=delay/PT5M", CALM, PLAIN).verdicts())
-        .as("expected to fail: briefly-held-rows-pass")
-        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOW", "STAGES", "MODEL"})
+  void aLaterOperatorThatHoldsRowsForMinutesFails_unlessThatIsStated(Basis basis) throws Exception {
+    TimeRun.of(folder, basis, 1, "workload.events=600", "then=delay/PT5M", CALM, PLAIN)
+        .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
+    TimeRun.of(folder, basis, 1, "workload.events=600", "then=delay/PT5M", MAX_DELAY + "5m")
+        .assertEachTrialPasses();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STAGES, PT10M, ", "MODEL, PT10M, ", "MODEL, PT5M, 1m", "QUERY, PT5M, 1m"})
+  void timersThatAreRoundedUpTooFarFail(Basis basis, String coalesces, @Nullable String stated)
+      throws Exception {
+    String terms = stated == null ? CALM : MAX_DELAY + stated;
+    run(basis, 1, "coalesces=" + coalesces, terms, CALM, PLAIN)
+        .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
   }
 
   private TimeRun run(Basis basis, int seeds, String... settings) throws Exception {

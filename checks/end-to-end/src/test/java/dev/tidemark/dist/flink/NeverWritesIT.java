@@ -162,7 +162,7 @@ class NeverWritesIT {
 
   @Test
   void soDoesOneThatIsHoursLaterThanAStagesModel() throws Exception {
-    modelledStage("PT16H").assertFailsWith(FindingKind.STALLED_RESULT, "due at sum");
+    modelledStage("PT16H").assertFailsWith(FindingKind.STALLED_RESULT, "got to sum only because");
     modelledStage("PT1M").assertPasses();
   }
 
@@ -182,7 +182,17 @@ class NeverWritesIT {
   void soDoesOneThatHoldsAWindowsRows(Basis basis) throws Exception {
     TimeRun.of(folder, basis, 1, "then=delay/PT16H", CALM, PLAIN)
         .assertFailsWith(FindingKind.STALLED_RESULT, "further ahead than a trial is long");
-    TimeRun.of(folder, basis, 2, "then=delay/PT1H", CALM, PLAIN).assertPasses();
+    TimeRun.of(
+            folder,
+            basis,
+            2,
+            "then=delay/PT1H",
+            "contract.outputs.results.max-delay=1h",
+            CALM,
+            PLAIN)
+        .assertPasses();
+    TimeRun.of(folder, basis, 1, "then=delay/PT1H", CALM, PLAIN)
+        .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
     TimeRun.of(folder, basis, 2, "then=heartbeat/P1D", "assume.harmless-expiry=[KeyedProcess]")
         .assertPasses();
   }

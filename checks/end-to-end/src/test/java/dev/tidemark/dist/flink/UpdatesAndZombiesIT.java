@@ -3,8 +3,8 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.jobs.UpdatingJob;
-import dev.tidemark.oracle.checks.UpdateOrder;
 import dev.tidemark.oracle.claims.LostHistory;
+import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
@@ -67,7 +67,7 @@ class UpdatesAndZombiesIT {
     assertThat(run("Tumbling", "spread"))
         .flatMap(Verdict::findings)
         .map(Finding::message)
-        .contains(UpdateOrder.BROKEN);
+        .contains(WriteOrder.OLDER_TOTAL);
   }
 
   @Test

@@ -1,14 +1,11 @@
 package dev.tidemark.dist.flink;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.LagJob;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -61,14 +58,11 @@ class WatermarkLagIT {
 
   /** Both generators heed only some events. The first job's least lag is the longer. */
   @Test
-  void aShortWaitPassesIfTheLagVaries() throws Exception {
+  void aShortWaitFailsThoughTheLagVaries() throws Exception {
     String job = "pipeline.entry-point=" + LagJob.class.getName();
     TimeRun.of(folder, Basis.QUERY, 1, job, "heeds-from=49", CALM, PLAIN).assertPasses();
-    TimeRun wrong =
-        TimeRun.of(folder, Basis.QUERY, 1, job, "heeds-from=46", "waits=PT30S", CALM, PLAIN);
-    assertThat(wrong.verdicts())
-        .as("expected to fail: varying-watermark-lag-passes")
-        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+    assertLags(
+        TimeRun.of(folder, Basis.QUERY, 1, job, "heeds-from=46", "waits=PT30S", CALM, PLAIN));
   }
 
   private static void assertLags(TimeRun run) {

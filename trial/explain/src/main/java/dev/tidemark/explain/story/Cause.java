@@ -214,6 +214,9 @@ public enum Cause {
   MALFORMED_ROWS(
       "The rows are not in the output's format.",
       "Write them with the schema and the framing that the contract names."),
+  ORDER_LOST(
+      "A key's rows take several ways to the topic, or are held and let go in another order.",
+      "Keep them on one way: no rebalance, unordered async I/O or partitioner that ignores the key."),
   THROWS(
       "The pipeline throws on every restart.",
       "Replay the case with --debug, and break on the exception."),

@@ -161,6 +161,7 @@ final class CauseRules {
       case MALFORMED_OUTPUT -> Cause.MALFORMED_ROWS;
       case NOT_RESTARTED -> Cause.RESTARTS_LIMITED;
       case DEADLOCK -> Cause.WAITS_FOR_OWN_LOCK;
+      case OUT_OF_ORDER -> Cause.ORDER_LOST;
       case CRASH_LOOP -> CommitRules.crashLoop(observed);
     };
   }

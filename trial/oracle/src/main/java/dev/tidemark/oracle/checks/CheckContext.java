@@ -3,6 +3,7 @@ package dev.tidemark.oracle.checks;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Rows;
@@ -18,11 +19,18 @@ public final class CheckContext {
   final Inputs inputs;
   final Findings findings;
   final Hindsight hindsight;
+  final Ledger ledger;
   final List<String> outputNames;
   final List<Contract.Output> outputs;
 
   public CheckContext(
-      Contract contract, Scenario scenario, Inputs inputs, Findings findings, Hindsight hindsight) {
+      Contract contract,
+      Scenario scenario,
+      Inputs inputs,
+      Findings findings,
+      Hindsight hindsight,
+      Ledger ledger) {
+    this.ledger = ledger;
     this.hindsight = hindsight;
     this.contract = contract;
     this.scenario = scenario;

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.checks;
 
+import dev.tidemark.oracle.ledger.Account;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Invariant;
@@ -54,6 +55,10 @@ public final class Commits {
       rows.setAside(spill);
       undecided.add(rows);
       return;
+    }
+    Account account = context.ledger.of(rows.output());
+    for (int row = 0; account.ordersKeys() && row < rows.size(); row++) {
+      account.committed(account.write(rows, row));
     }
     for (int from = 0; from < rows.size(); from += Lookups.MOST) {
       judge(check, rows, from, Math.min(rows.size(), from + Lookups.MOST));

@@ -1,7 +1,6 @@
 package dev.tidemark.oracle.checks;
 
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
-import static dev.tidemark.verdict.FindingKind.STALLED_RESULT;
 import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
@@ -9,6 +8,10 @@ import dev.tidemark.oracle.checks.LookAlikes.Fit;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Deadline;
+import dev.tidemark.oracle.ledger.Expected;
+import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners.Partner;
@@ -16,7 +19,7 @@ import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.model.Total;
 import dev.tidemark.oracle.model.Windows;
 import dev.tidemark.spec.Contract;
-import dev.tidemark.taps.JobTimers;
+import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
@@ -52,7 +55,10 @@ public final class ResultCheck implements RowCheck {
   private final LookAlikes lookAlikes;
   private final SharedRows shared;
   private final UsualRows usual;
-  private final Deadlines deadlines;
+  private final Account account;
+  private final Expected terms = new Expected();
+  private final List<CheckpointWatermarks> marksByEpoch =
+      new ArrayList<>(List.of(CheckpointWatermarks.START));
   private final List<Premature> premature = new ArrayList<>();
   private final MissingRows missing;
   private final Lookups lookups = new Lookups();
@@ -75,10 +81,11 @@ public final class ResultCheck implements RowCheck {
     lastRows = new LastRows(context, row, windows, pairing, missedWindows.leftOut);
     undone = new UndoneTotals(context, row, windows, monitor, spill);
     missing = new MissingRows(context, row, windows, pairing);
+    account = context.ledger.of(row.output);
     usual = new UsualRows(context, row, windows, pairing);
     lookAlikes = new LookAlikes(row, pairing);
     shared = new SharedRows(row, pairing);
-    deadlines = new Deadlines(context.contract.window().sizeMillis());
+
     guarantee = context.outputs.get(row.output).guarantee();
     asOf = context.contract.join() != null && !row.interval;
   }
@@ -88,9 +95,9 @@ public final class ResultCheck implements RowCheck {
    * stood then, or stands now if there have been fewer.
    */
   public CheckpointWatermarks committedBefore(int epoch) {
-    committedBefore = Math.min(epoch, deadlines.epoch());
+    committedBefore = Math.min(epoch, marksByEpoch.size() - 1);
     lookAlikes.settleBefore(committedBefore);
-    return deadlines.at(epoch);
+    return marksByEpoch.get(committedBefore);
   }
 
   public void rolledBack() {
@@ -99,14 +106,14 @@ public final class ResultCheck implements RowCheck {
     }
   }
 
-  public void watch(JobTimers timers) {
-    deadlines.watch(timers);
-  }
-
   /** The model has taken in one more checkpoint. */
   public void advance(CheckpointWatermarks reached) {
+    Invariant.check(
+        reached.windowHighest() >= marks.windowHighest(),
+        "event time never goes back, not even in a restore",
+        reached);
     marks = reached;
-    deadlines.add(reached, context.findings.nowMillis());
+    marksByEpoch.add(reached);
     for (Premature early : premature) {
       if (pairing.candidates(early.place.key, early.place.window).stream()
           .noneMatch(candidate -> candidate.id() == early.partner.id())) {
@@ -126,7 +133,7 @@ public final class ResultCheck implements RowCheck {
     }
     long due = asOf ? Math.min(marks.windowHighest(), marks.joinHighest()) : marks.windowHighest();
     return usual.accept(
-        rows, from, lookups, due, Deadlines.firstInTime(rows.stretch().checkpointsBefore()));
+        rows, from, lookups, due, Deadline.firstInTime(rows.stretch().checkpointsBefore()));
   }
 
   @Override
@@ -165,7 +172,7 @@ public final class ResultCheck implements RowCheck {
       }
       if (total.sequence(row.slot(partner)) < 0) {
         markInOrder(rows, index, pane, place, row.slot(partner));
-        checkTiming(rows, index, pane, partner, overdue(rows, pane, place, partner));
+        pay(rows, index, pane, partner, termsOf(pane, place, partner));
         return true;
       }
       repeated = new Fit(place, partner);
@@ -200,20 +207,41 @@ public final class ResultCheck implements RowCheck {
     }
     if (!ordered(rows) || !lookAlikes.inOneSlot(fits)) {
       markInOrder(rows, index, pane, fit.place(), slot);
-    } else if (!lookAlikes.placeInOrder(pane, fits, rows.sequence(index), deadlines.epoch())) {
-      report(WRONG_TOTAL, rows, index, UpdateOrder.BROKEN);
+    } else if (!lookAlikes.placeInOrder(
+        pane, fits, rows.sequence(index), marksByEpoch.size() - 1)) {
+      report(WRONG_TOTAL, rows, index, WriteOrder.OLDER_TOTAL);
       markInOrder(rows, index, pane, fit.place(), slot);
     }
-    boolean overdue =
-        fits.stream().allMatch(any -> overdue(rows, pane, any.place(), any.partner()));
-    checkTiming(rows, index, pane, fit.partner(), overdue);
+    pay(rows, index, pane, fit.partner(), termsOfAny(pane, fits));
     return true;
   }
 
-  private boolean overdue(Rows rows, Pane pane, int place, Partner partner) {
-    long waitsFor = Math.max(waitsFor(pane), partner.time());
-    return partner.firm()
-        && deadlines.overdue(pane.total(place), waitsFor, rows.stretch().checkpointsBefore());
+  /** Only a total that was complete when its window closed has a place among its key's windows. */
+  private Expected termsOf(Pane pane, int place, Partner partner) {
+    int epoch = pane.total(place).epoch();
+    long time = Math.max(waitsFor(pane), partner.time());
+    boolean punctual = place == 0 && pane.onTime() && !row.interval;
+    long due = punctual ? time : Math.max(time, context.ledger.timeline.highestAt(epoch));
+    terms.of(time, partner.firm() ? due : Expected.NEVER_DUE, epoch);
+    terms.lane = punctual ? pane.key() + 1 : Expected.UNORDERED;
+    terms.rank = pane.window().end();
+    return terms;
+  }
+
+  /** The kindest terms, for a row that may be any of several. */
+  private Expected termsOfAny(Pane pane, List<Fit> fits) {
+    long time = Long.MIN_VALUE;
+    long due = Long.MIN_VALUE;
+    int epoch = 0;
+    for (Fit fit : fits) {
+      termsOf(pane, fit.place(), fit.partner());
+      time = Math.max(time, terms.time);
+      due = Math.max(due, terms.due);
+      epoch = Math.max(epoch, terms.epoch);
+    }
+    return fits.stream().allMatch(fit -> fit.place() == 0) && due == time
+        ? terms
+        : terms.of(time, due, epoch);
   }
 
   /** An interval join may hold a result until its last possible partner. */
@@ -221,18 +249,12 @@ public final class ResultCheck implements RowCheck {
     return pane.window().end() + pairing.reachAheadMillis();
   }
 
-  private void checkTiming(Rows rows, int index, Pane pane, Partner partner, boolean overdue) {
+  private void pay(Rows rows, int index, Pane pane, Partner partner, Expected expected) {
     if (asOf && pane.window().stamp() > marks.joinHighest()) {
       String message = "A result was joined before a newer partner for it had arrived.";
       premature.add(new Premature(new Place(pane), partner, row.about(rows, index, message)));
     }
-    if (overdue && !context.hindsight.rowsHeld()) {
-      report(
-          STALLED_RESULT,
-          rows,
-          index,
-          "A result came too late. Its window had closed, yet two more checkpoints passed before the row was written.");
-    }
+    account.paid(expected, account.write(rows, index), message -> row.about(rows, index, message));
   }
 
   private void repeat(Rows rows, int index, Pane pane, int place, Partner partner) {
@@ -261,14 +283,14 @@ public final class ResultCheck implements RowCheck {
     }
     long sequence = rows.sequence(index);
     pane.total(place).markCommitted(slot, sequence);
-    if (UpdateOrder.isBroken(
+    if (WriteOrder.isBroken(
         nearestSequence(pane, place, -1, slot), sequence, nearestSequence(pane, place, 1, slot))) {
-      report(WRONG_TOTAL, rows, index, UpdateOrder.BROKEN);
+      report(WRONG_TOTAL, rows, index, WriteOrder.OLDER_TOTAL);
     }
   }
 
   private boolean ordered(Rows rows) {
-    return UpdateOrder.binds(guarantee, rows);
+    return WriteOrder.bindsUpdates(guarantee, rows.stretch(), rows.isUnordered());
   }
 
   private static long nearestSequence(Pane pane, int place, int direction, long slot) {
@@ -332,7 +354,8 @@ public final class ResultCheck implements RowCheck {
   private boolean mayGoOn(Pane pane) {
     return !row.windowLineage
         && pane.totals() > 1
-        && !deadlines.overdue(pane, waitsFor(pane), committedBefore);
+        && !account.deadline.isStalled(
+            terms.of(waitsFor(pane), waitsFor(pane), pane.epoch()), committedBefore);
   }
 
   public void finish() {

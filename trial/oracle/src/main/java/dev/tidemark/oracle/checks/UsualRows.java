@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.checks;
 
+import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Deadline;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.RunningPanes;
 import dev.tidemark.oracle.model.Windows;
@@ -17,6 +19,7 @@ final class UsualRows {
   final boolean applies;
 
   private final ResultRow row;
+  private final Deadline deadline;
   private final Windows windows;
   private final Pairing pairing;
   private final FactColumns facts;
@@ -24,8 +27,11 @@ final class UsualRows {
   private final long[] partnerLineages = new long[Lookups.MOST];
 
   UsualRows(CheckContext context, ResultRow row, Windows windows, Pairing pairing) {
+    Account account = context.ledger.of(row.output);
+    deadline = account.deadline;
     applies =
-        row.windowLineage
+        !account.ordersKeys()
+            && row.windowLineage
             && !row.interval
             && row.shape.hasColumns()
             && context.contract.window().kind() != Contract.WindowKind.SESSION;
@@ -52,12 +58,15 @@ final class UsualRows {
       facts.windowStart = row.shape.windowStart();
       facts.windowEnd = row.shape.windowEnd();
       long running =
-          to == from + 1 || facts.windowEnd - 1 > dueUpTo
+          to == from + 1
+                  || facts.windowEnd - 1 > dueUpTo
+                  || deadline.hasWaited(facts.windowEnd, rows.stretch())
               ? 0
               : windows.findRunning(lookups, from, to, facts, panes);
       if (running == 0) {
         continue;
       }
+      deadline.expects(facts.windowEnd);
       pairing.showFirst(lookups, from, to, facts, partnerLineages);
       long usual = running & row.shape.agreeing(facts, from, to);
       for (; usual != 0; usual &= usual - 1) {

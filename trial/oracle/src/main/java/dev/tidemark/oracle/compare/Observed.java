@@ -4,6 +4,8 @@ import dev.tidemark.oracle.Judge;
 import dev.tidemark.oracle.claims.SentWatermarks;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.Reporter;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.rows.CommittedRows;
 import dev.tidemark.oracle.rows.RowTexts;
@@ -35,12 +37,15 @@ public final class Observed implements Judge {
   final Findings own = new Findings(this::endMillis, first -> {});
 
   final Timetable timetable;
-  final DueWindows due;
+  final Ledger ledger;
   final Workload workload;
   private final Spec spec;
   private final Inputs inputs;
   private final WatermarkLag lag;
   private final List<Source> sources = new ArrayList<>();
+  private final SentWatermarks watermarks = new SentWatermarks();
+  private JobTimers timers = JobTimers.NONE;
+  private long newestRead = Long.MIN_VALUE;
   private @Nullable String lateness;
   private @Nullable TaskView clock;
   private boolean finished;
@@ -53,12 +58,13 @@ public final class Observed implements Judge {
     rows = new CommittedRows(spec, scenario.rows(), texts, own);
     timetable = new Timetable(workload, inputs.count());
     lag = new WatermarkLag(spec, workload.endBeginsAtMillis());
-    due = new DueWindows(spec, workload.endBeginsAtMillis());
+    ledger = new Ledger(spec, scenario, Reporter.to(own), false, null);
   }
 
   @Override
-  public void watch(JobTimers timers) {
-    due.timers = timers;
+  public void watch(JobTimers jobs) {
+    timers = jobs;
+    ledger.watch(jobs);
   }
 
   /** Whether the job ran to its end. */
@@ -76,9 +82,12 @@ public final class Observed implements Judge {
     return overtaken && goesByEventTime();
   }
 
+  boolean shiftsTime() {
+    return lag.anyShift();
+  }
+
   private boolean goesByEventTime() {
-    return due.timers.eventTimes().stream()
-        .anyMatch(each -> each.firedInTime() || each.wasSilent());
+    return timers.eventTimes().stream().anyMatch(each -> each.firedInTime() || each.wasSilent());
   }
 
   long endMillis() {
@@ -88,6 +97,7 @@ public final class Observed implements Judge {
   @Override
   public TaskTap taskStarted(TaskView task) {
     clock = task;
+    ledger.taskStarted(task);
     Source tap = new Source(task);
     if (task.channelInputs().length == 0) {
       sources.add(tap);
@@ -97,18 +107,20 @@ public final class Observed implements Judge {
 
   @Override
   public void checkpointCompleted(long checkpoint, int oldestUncommitted) {
-    due.checkpointCompleted(checkpoint, endMillis());
+    // A watermark that is ahead of the true events closes none of their windows.
+    long passed = Math.min(newestRead, watermarks.passedAt(checkpoint));
+    ledger.checkpointCompleted(checkpoint, passed, Long.MIN_VALUE);
   }
 
   @Override
   public void rolledBack() {
-    due.sent.rolledBack();
+    watermarks.rolledBack();
     sources.removeIf(source -> source.task.rolledBack());
   }
 
   @Override
   public void committed(Rows batch) {
-    due.timely.committed(batch, rows.of(batch.output()).size());
+
     rows.committed(batch);
   }
 
@@ -120,7 +132,8 @@ public final class Observed implements Judge {
   @Override
   public void finish() {
     finished = true;
-    if (due.timers.isEndless() && goesByEventTime()) {
+    rows.postTo(ledger);
+    if (timers.isEndless() && goesByEventTime()) {
       lag.report(own);
     }
   }
@@ -150,7 +163,7 @@ public final class Observed implements Judge {
 
     Source(TaskView task) {
       this.task = task;
-      sent = due.sent.taskStarted(task);
+      sent = watermarks.taskStarted(task);
       maker = lag.taskStarted(task);
     }
 
@@ -165,7 +178,7 @@ public final class Observed implements Judge {
       for (int index = from; index < to; index++) {
         timetable.read(run.firstId + index, task.nowMillis());
         if (reader.read(run, index)) {
-          due.read(run.times[index]);
+          newestRead = Math.max(newestRead, run.times[index]);
           if (run.flaws[index] == 0 && !dropsRecords) {
             maker.took(run.firstId + index, run.times[index]);
           }

@@ -1,13 +1,16 @@
 package dev.tidemark.oracle.compare;
 
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.rows.Difference;
+import dev.tidemark.oracle.rows.Postings;
 import dev.tidemark.oracle.rows.RowFindings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Spec;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +42,30 @@ public final class QueriedRows {
       doubt = doubt == null ? own : doubt;
     }
     if (findings.list().isEmpty() && doubt == null) {
-      for (String name : right.keySet()) {
-        run.due.report(
-            names.indexOf(name),
-            run.rows,
-            watermark -> windows.closedBy(name, watermark),
-            findings);
-      }
+      right.forEach(
+          (name, rows) -> postDueRows(name, names.indexOf(name), rows.size(), run, windows));
+      run.ledger.reportStranded();
+      run.ledger.reportHeld();
+      findings.addAll(run.own);
     }
     return new Comparison.Result(findings.list(), findings.list().isEmpty() ? doubt : null);
+  }
+
+  /** A query says only which rows a watermark has made final, and each answer is a run of it. */
+  private static void postDueRows(
+      String name, int output, int rows, Observed run, Windows windows) {
+    Postings postings = new Postings(run.rows, output, run.ledger);
+    Expected terms = new Expected();
+    // A job that shifts its timestamps has timers in another time than the query's.
+    LongPredicate allDueBy =
+        watermark ->
+            !run.shiftsTime()
+                && windows.closedBy(name, watermark).filter(due -> due.size() == rows).isPresent();
+    for (long watermark : run.ledger.of(output).deadline.watermarksToAsk(allDueBy).toArray()) {
+      windows
+          .closedBy(name, watermark)
+          .ifPresent(due -> postings.post(due, row -> terms.of(watermark, watermark, 0)));
+    }
   }
 
   private static @Nullable String judge(

@@ -2,6 +2,7 @@ package dev.tidemark.oracle.compare;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.text.Quantities;
@@ -10,9 +11,11 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.EventIds;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * Finds an input whose watermarks always trail those of the contract. The rows are then right, but
@@ -22,7 +25,8 @@ import java.util.Map;
  * is no wait, so each watermark is measured in the job's own time.
  *
  * <p>A comparison does not know all that drops a record or holds a watermark up. So a single
- * watermark that comes near the contract's clears its input.
+ * watermark that comes near the contract's clears its input. An output's {@code max-delay} says how
+ * near that is.
  */
 final class WatermarkLag {
   private static final long PATIENCE_MILLIS = 60_000;
@@ -36,7 +40,8 @@ final class WatermarkLag {
   /** A timestamp that is further from its event is missing, or in another unit. */
   private static final long LONGEST_SHIFT_MILLIS = 366 * 86_400_000L;
 
-  private static final class Input {
+  private final class Input {
+    final OwnBound bound = new OwnBound();
     final String name;
     final Contract.Input terms;
     long leastMillis = Long.MAX_VALUE;
@@ -66,11 +71,23 @@ final class WatermarkLag {
       return stepsAtLeast >= MANY_STEPS && stepsAtLeast > steps / 2;
     }
 
+    boolean isCleared() {
+      return leastMillis <= steadyPatienceMillis;
+    }
+
+    /** By how much the job's own bound is longer than the contract's, if that shows. */
+    long excessMillis() {
+      return isSteady()
+          ? leastMillis
+          : bound.millis().orElse(0) - terms.watermarks().disorderMillis();
+    }
+
     boolean lags() {
       return terms.time() != null
           && steps >= MANY_STEPS
-          && leastMillis
-              > (isSteady() ? STEADY_PATIENCE_MILLIS : PATIENCE_MILLIS + steppedMillis / steps);
+          && !isCleared()
+          && (excessMillis() > steadyPatienceMillis
+              || leastMillis > patienceMillis + steppedMillis / steps);
     }
   }
 
@@ -84,6 +101,9 @@ final class WatermarkLag {
     /** As {@link #shiftsOfAnyTask}. */
     private final Map<Input, Long> shifts = new HashMap<>();
 
+    /** The times of the events that its next watermark may stem from. */
+    private final LongArrayList ahead = new LongArrayList();
+
     private long claimed = Long.MIN_VALUE;
 
     private Maker(TaskView task) {
@@ -94,6 +114,9 @@ final class WatermarkLag {
     void took(long id, long time) {
       long partition = EventIds.of(EventIds.input(id), EventIds.partition(id), 0);
       newest.put(partition, Math.max(time, newest.get(partition)));
+      if (!inputOf(id).isCleared() && inputOf(id).bound.wantsMore()) {
+        ahead.add(time);
+      }
     }
 
     /** The job has given that timestamp to an event of that time. */
@@ -124,13 +147,31 @@ final class WatermarkLag {
       }
       // In doubles, since a generator may send nearly the lowest long.
       long behind = (long) ((double) allowed - watermark);
-      for (Input input : newest.keySet().longStream().mapToObj(this::inputOf).distinct().toList()) {
+      List<Input> read = newest.keySet().longStream().mapToObj(this::inputOf).distinct().toList();
+      for (Input input : read) {
         input.trailed(behind);
         if (claimed != Long.MIN_VALUE) {
           input.stepped((double) watermark - claimed, behind);
         }
       }
       claimed = watermark;
+      if (read.size() == 1) {
+        measureBound(read.get(0));
+      }
+    }
+
+    private void measureBound(Input input) {
+      long inEventTime =
+          claimed - Objects.requireNonNull(shifts.getOrDefault(input, shiftsOfAnyTask.get(input)));
+      ahead.removeIf(time -> time <= inEventTime);
+      if (!input.isCleared() && input.bound.wantsMore()) {
+        long longest = input.leastMillis + input.terms.watermarks().disorderMillis();
+        input.bound.add(
+            ahead
+                .longStream()
+                .map(time -> time - inEventTime - 1)
+                .filter(millis -> millis <= longest));
+      }
     }
 
     private Input inputOf(long id) {
@@ -140,17 +181,26 @@ final class WatermarkLag {
 
   private final List<Input> inputs;
   private final long endMillis;
+  private final long patienceMillis;
+  private final long steadyPatienceMillis;
 
   /** The least by which a timestamp was ahead of its event's time. It is negative west of UTC. */
   private final Map<Input, Long> shiftsOfAnyTask = new HashMap<>();
 
   WatermarkLag(Spec spec, long endMillis) {
     this.endMillis = endMillis;
+    Long stated = Ledger.statedDelay(spec.contract());
+    patienceMillis = Objects.requireNonNullElse(stated, PATIENCE_MILLIS);
+    steadyPatienceMillis = Math.max(STEADY_PATIENCE_MILLIS, stated == null ? 0 : stated);
     inputs = spec.contract().inputs().entrySet().stream().map(Input::new).toList();
   }
 
   Maker taskStarted(TaskView task) {
     return new Maker(task);
+  }
+
+  boolean anyShift() {
+    return shiftsOfAnyTask.values().stream().anyMatch(millis -> millis != 0);
   }
 
   void report(Findings findings) {
@@ -161,13 +211,14 @@ final class WatermarkLag {
 
   private Evidence evidence(Input input) {
     long disorder = input.terms.watermarks().disorderMillis();
+    long excess =
+        input.excessMillis() > steadyPatienceMillis ? input.excessMillis() : input.leastMillis;
     return new Evidence(
             "Every watermark of '%s' was further behind its events than the input's 'watermarks' allow, so rows come late. Check the job's bound on disorder, and if it is meant, give it as the input's 'disorder'."
                 .formatted(input.name))
         .at(endMillis)
         .expected(Quantities.spellDuration(disorder) + " behind")
         .actual(
-            "at least "
-                + Quantities.spellDuration((input.leastMillis / 1_000 + disorder / 1_000) * 1_000));
+            "at least " + Quantities.spellDuration((excess / 1_000 + disorder / 1_000) * 1_000));
   }
 }

@@ -1,7 +1,6 @@
 package dev.tidemark.oracle.findings;
 
 import dev.tidemark.spec.Contract;
-import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Lineage;
@@ -54,13 +53,5 @@ public final class Words {
   public static String longTimer(OperatorTime waiting) {
     return " \"%s\" sets an event-time timer further ahead than a trial is long. If rows are meant to wait for it, raise workload.span well above that wait."
         .formatted(waiting.operator());
-  }
-
-  public static Evidence lateTimer(String operator, long millis) {
-    return new Evidence(
-            "Records that a timer of the model gave came from a later timer of \"%s\". Check the time of the job's timer. If the wait is meant, the model must wait too."
-                .formatted(operator))
-        .expected("the time of the model's timer")
-        .actual(Quantities.spellDuration(millis) + " later");
   }
 }

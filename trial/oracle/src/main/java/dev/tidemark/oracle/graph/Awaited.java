@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Expected;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayList;
@@ -11,15 +12,14 @@ import org.jspecify.annotations.Nullable;
 /** The records that are on their way to one operator or output, by their lineage or a hash. */
 final class Awaited {
   /** One of them. Those with one address are linked in the order in which they were made. */
-  static final class Expected {
+  static final class Entry {
     final long address;
     final TrueRecord record;
     final String stage;
     final long serial;
     Need need;
 
-    /** The {@link Overdue#epoch} in which it was made. */
-    int since;
+    final Expected terms = new Expected();
 
     /** The place of its stream in a union. */
     int source;
@@ -27,12 +27,12 @@ final class Awaited {
     /** Whether a row has fitted another record as well, so that it is unknown which is its own. */
     boolean hasTwin;
 
-    @Nullable Expected next;
+    @Nullable Entry next;
 
     /** Only the first's is kept up. */
-    private Expected last = this;
+    private Entry last = this;
 
-    private Expected(long address, TrueRecord record, Need need, String stage, long serial) {
+    private Entry(long address, TrueRecord record, Need need, String stage, long serial) {
       this.address = address;
       this.record = record;
       this.need = need;
@@ -41,8 +41,7 @@ final class Awaited {
     }
   }
 
-  private final Long2ObjectOpenHashMap<Expected> byAddress =
-      new Long2ObjectOpenHashMap<>(1024, 0.5f);
+  private final Long2ObjectOpenHashMap<Entry> byAddress = new Long2ObjectOpenHashMap<>(1024, 0.5f);
 
   /** The next entry's serial at each complete checkpoint. */
   private final List<Long> serialByEpoch = new ArrayList<>();
@@ -50,28 +49,28 @@ final class Awaited {
   private final LongOpenHashSet forgotten = new LongOpenHashSet();
   private long serial;
 
-  Expected add(long address, TrueRecord record, Need need, String stage) {
-    Expected entry = new Expected(address, record, need, stage, serial++);
+  Entry add(long address, TrueRecord record, Need need, String stage) {
+    Entry entry = new Entry(address, record, need, stage, serial++);
     link(entry);
     return entry;
   }
 
-  private void link(Expected entry) {
-    Expected first = byAddress.putIfAbsent(entry.address, entry);
+  private void link(Entry entry) {
+    Entry first = byAddress.putIfAbsent(entry.address, entry);
     if (first != null) {
       first.last.next = entry;
       first.last = entry;
     }
   }
 
-  @Nullable Expected first(long address) {
+  @Nullable Entry first(long address) {
     return byAddress.get(address);
   }
 
   @SuppressWarnings("ReferenceEquality")
-  void remove(Expected first, Expected entry) {
+  void remove(Entry first, Entry entry) {
     if (entry != first) {
-      Expected before = first;
+      Entry before = first;
       while (before.next != entry && before.next != null) {
         before = before.next;
       }
@@ -92,7 +91,7 @@ final class Awaited {
       return;
     }
     long bound = serialByEpoch.get(Math.min(forgetBefore, serialByEpoch.size() - 1));
-    for (Expected entry : select(each -> each.need != Need.OWED && each.serial < bound)) {
+    for (Entry entry : select(each -> each.need != Need.OWED && each.serial < bound)) {
       remove(byAddress.get(entry.address), entry);
       forgotten.add(entry.address);
     }
@@ -103,14 +102,14 @@ final class Awaited {
   }
 
   /** In the order in which they were made. */
-  List<Expected> owed() {
+  List<Entry> owed() {
     return select(entry -> entry.need == Need.OWED);
   }
 
-  private List<Expected> select(Predicate<Expected> test) {
-    List<Expected> selected = new ArrayList<>();
-    for (Expected first : byAddress.values()) {
-      for (Expected entry = first; entry != null; entry = entry.next) {
+  private List<Entry> select(Predicate<Entry> test) {
+    List<Entry> selected = new ArrayList<>();
+    for (Entry first : byAddress.values()) {
+      for (Entry entry = first; entry != null; entry = entry.next) {
         if (test.test(entry)) {
           selected.add(entry);
         }

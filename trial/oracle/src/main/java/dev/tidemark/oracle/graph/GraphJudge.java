@@ -5,9 +5,9 @@ import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.checks.CheckContext;
 import dev.tidemark.oracle.checks.Commits;
 import dev.tidemark.oracle.checks.Hindsight;
-import dev.tidemark.oracle.claims.DueMarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.oracle.model.Spill;
@@ -27,7 +27,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -64,9 +63,7 @@ public final class GraphJudge implements Judge {
   private final Commits commits;
   private final boolean cutDown;
   private final boolean forgets;
-  private final long spanMillis;
-  private final DueMarks marks;
-  private LongSupplier clock = () -> 0;
+  private final Ledger ledger;
   private int checkpoints;
 
   public GraphJudge(
@@ -80,22 +77,23 @@ public final class GraphJudge implements Judge {
     cutDown = spec.workload().cutDown();
     forgets = !hindsight.secondExecution();
     workload = scenario.workload();
-    spanMillis = spec.workload().spanMillis();
-    marks = new DueMarks(workload.endBeginsAtMillis());
+
     inputs = new Inputs(spec, scenario);
     monitor = new JobMonitor(spec, inputs, workload, findings, spill, events -> {});
 
-    run = new GraphRun(contract, scenario, inputs, findings, spill, listener);
+    run = new GraphRun(spec, scenario, inputs, findings, spill, listener, hindsight.rowsHeld());
+    ledger = run.wiring.ledger;
     run.routes.overtaken = monitor.overtaken;
     silentRuns =
         () ->
             new GraphRun(
-                contract,
+                spec,
                 scenario,
                 new Inputs(spec, scenario),
                 findings.aside(),
                 spill,
-                RouteListener.NOBODY);
+                RouteListener.NOBODY,
+                hindsight.rowsHeld());
     lost = new LostHistories(contract, monitor, spill);
     reports = run.reports;
     routes = run.routes;
@@ -107,7 +105,7 @@ public final class GraphJudge implements Judge {
     }
     commits =
         new Commits(
-            new CheckContext(contract, scenario, inputs, findings, hindsight),
+            new CheckContext(contract, scenario, inputs, findings, hindsight, ledger),
             output -> Objects.requireNonNull(outputs.get(names.get(output))),
             spill.rows);
     if (hindsight.secondExecution()) {
@@ -135,7 +133,14 @@ public final class GraphJudge implements Judge {
         new OutputFindings(name, output.holds(), stream, row, wiring, hindsight.secondExecution());
     StreamCheck check =
         new StreamCheck(
-            name, output, stream, wiring, row, findings, topics, contract.upsertsSessions(name));
+            ledger.of(place),
+            output,
+            stream,
+            wiring,
+            row,
+            findings,
+            topics,
+            contract.upsertsSessions(name));
     outputs.put(name, check);
     run.addOutput(name, check);
   }
@@ -143,11 +148,12 @@ public final class GraphJudge implements Judge {
   @Override
   public void watch(JobTimers timers) {
     run.wiring.timers = timers;
+    ledger.watch(timers);
   }
 
   @Override
   public TaskTap taskStarted(TaskView task) {
-    clock = task::nowMillis;
+    ledger.taskStarted(task);
     return monitor.taskStarted(task);
   }
 
@@ -156,10 +162,9 @@ public final class GraphJudge implements Judge {
     int forgetBefore = forgets ? Math.min(checkpoints++, oldestUncommitted) - CHECKPOINTS_KEPT : -1;
     run.beginEpoch(forgetBefore);
     outputs.values().forEach(output -> output.beginEpoch(forgetBefore));
-    Overdue overdue = run.wiring.overdue;
-    overdue.beginEpoch(clock.getAsLong() >= workload.endBeginsAtMillis());
+
     long passed = monitor.checkpointCompleted(checkpoint, lost.before(run)).passed();
-    marks.add(clock.getAsLong(), overdue.epoch(), passed);
+    ledger.checkpointCompleted(checkpoint, passed, Long.MIN_VALUE);
     for (int stage = 0; stage < run.stages(); stage++) {
       String chain = run.chainOf(stage);
       if (chain != null) {
@@ -202,14 +207,13 @@ public final class GraphJudge implements Judge {
                   workload, inputs, graph.upstreamOf(graph.outputs().getOrDefault(name, ""))));
           output.finish(routes.anyLeftOut());
         });
-    JobTimers timers = run.wiring.timers;
-    if (timers.isEndless()) {
-      marks
-          .lastDue(timers.longestHoldMillis())
-          .ifPresent(due -> run.wiring.overdue.report(due, timers, spanMillis, reports));
-      if (!reports.anyFound()) {
-        run.wiring.rules.forEach(rule -> rule.reportLateTimers(spanMillis));
-      }
+    ledger.settle();
+    ledger.reportStranded();
+    if (!reports.anyFound()) {
+      run.wiring.rules.forEach(Rule::reportLateTimers);
+    }
+    if (!reports.anyFound()) {
+      ledger.reportHeld();
     }
     reports.sort();
   }
@@ -217,6 +221,7 @@ public final class GraphJudge implements Judge {
   @Override
   public void stopped() {
     commits.rejectWaiting();
+    ledger.settle();
     reports.sort();
   }
 

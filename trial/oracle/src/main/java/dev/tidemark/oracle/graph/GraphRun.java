@@ -3,9 +3,11 @@ package dev.tidemark.oracle.graph;
 import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.claims.StepListener;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Scenario;
@@ -29,14 +31,17 @@ final class GraphRun implements StepListener {
   private final Sources sources;
 
   GraphRun(
-      Contract contract,
+      Spec spec,
       Scenario scenario,
       Inputs inputs,
       Findings findings,
       Spill spill,
-      RouteListener listener) {
+      RouteListener listener,
+      boolean rowsHeld) {
+    Contract contract = spec.contract();
     reports = new Reports(contract, scenario.workload(), inputs, findings);
-    wiring = new Wiring(Objects.requireNonNull(scenario.stages()), reports, spill);
+    Ledger ledger = new Ledger(spec, scenario, reports::add, rowsHeld, spill);
+    wiring = new Wiring(Objects.requireNonNull(scenario.stages()), reports, ledger, spill);
     rules = wiring.rules.toArray(Rule[]::new);
     chains = new String[rules.length];
     takesEvents = new boolean[rules.length];
@@ -68,6 +73,7 @@ final class GraphRun implements StepListener {
   public void stepped(TaskView task, Seen seen) {
     Rule rule = rules[seen.stage];
     chains[seen.stage] = task.stageName();
+    wiring.step.stepped(task, seen);
     switch (seen.step) {
       case ARRIVED -> routes.arrived(rule, seen, takesEvents[seen.stage], rule.arrived(seen), task);
       case PARTNER_ARRIVED -> routes.arrived(rule, seen, true, rule.partnerArrived(seen), task);

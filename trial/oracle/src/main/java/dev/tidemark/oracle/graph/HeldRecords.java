@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Timeline;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,7 +19,7 @@ final class HeldRecords {
     /** The watermark that it met. */
     final long met;
 
-    /** The {@link Overdue#epoch} in which it was taken. */
+    /** The {@link Timeline#epoch} in which it was taken. */
     final int since;
 
     /** What to report if it is emitted. */
@@ -36,14 +37,14 @@ final class HeldRecords {
   }
 
   private final Long2ObjectOpenHashMap<Held> byLineage = new Long2ObjectOpenHashMap<>();
-  private final Overdue overdue;
+  private final Timeline timeline;
 
-  HeldRecords(Overdue overdue) {
-    this.overdue = overdue;
+  HeldRecords(Timeline timeline) {
+    this.timeline = timeline;
   }
 
   void add(TrueRecord record, long place, long met, @Nullable Runnable objection) {
-    Held held = new Held(record, place, met, overdue.epoch(), objection);
+    Held held = new Held(record, place, met, timeline.playing(), objection);
     Held before = byLineage.putIfAbsent(record.lineage(), held);
     while (before != null && before.next != null) {
       before = before.next;

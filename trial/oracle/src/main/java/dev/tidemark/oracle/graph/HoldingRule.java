@@ -5,21 +5,29 @@ import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.graph.HeldRecords.Held;
+import dev.tidemark.oracle.ledger.Deadline;
+import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.taps.Step;
 
 /** An operator that emits each record at most once, at the time or after holding it for a while. */
 abstract class HoldingRule extends Rule {
   final HeldRecords held;
-  private final Overdue overdue;
+  private final Deadline deadline;
+  private final Expected terms = new Expected();
+
+  /** A join that goes by no event time may hold a record until it has a partner. */
+  private final boolean waitsAtWill;
+
   long arrivals;
   private long lastEmitted;
   private boolean lastWentAside;
 
   HoldingRule(StageCode code, Wiring wiring) {
     super(code, wiring);
-    overdue = wiring.overdue;
-    held = new HeldRecords(overdue);
+    deadline = wiring.ledger.deadlineAt(name, false);
+    held = new HeldRecords(wiring.ledger.timeline);
+    waitsAtWill = code.stage().join() != null && !code.stage().usesEventTime();
   }
 
   /** The operator emits a record that it must. */
@@ -33,7 +41,9 @@ abstract class HoldingRule extends Rule {
     Held next = held.take(emission.lineage, emission.time);
     boolean aside = emission.step == Step.EMITTED_ASIDE;
     if (next != null && next.objection == null) {
-      overdue.stepped(name, next.since, next.record.time());
+      long time = next.record.time();
+      deadline.met(
+          terms.of(time, waitsAtWill ? Expected.AT_ONCE : Math.max(time, next.met), next.since));
       released(next.record, emission);
     } else if (aside || (next == null && lastWentAside && emission.lineage == lastEmitted)) {
       // A copy for a side output. Whoever reads that is held to the stream that it names.

@@ -5,7 +5,8 @@ import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
 import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
-import dev.tidemark.oracle.graph.Awaited.Expected;
+import dev.tidemark.oracle.graph.Awaited.Entry;
+import dev.tidemark.oracle.ledger.Deadline;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Symptom;
 import java.util.Arrays;
@@ -18,7 +19,8 @@ final class Inlet {
   private final boolean takesAnything;
   private final boolean tellsSources;
   private final Reports reports;
-  private final Overdue overdue;
+  private final StepInHand step;
+  private final Deadline deadline;
   private final Awaited awaited = new Awaited();
   private final Recent taken = new Recent();
   private Need need = Need.OWED;
@@ -35,16 +37,18 @@ final class Inlet {
     this.sender = sender;
     this.takesAnything = takesAnything;
     reports = wiring.reports;
-    overdue = wiring.overdue;
+    step = wiring.step;
+    deadline = wiring.ledger.deadlineAt(name, false);
     blamed = sender;
   }
 
   /** For the stream at one place among those that the stage reads. */
   Reader readerOf(int place) {
     return (record, wanted, stage) -> {
-      Expected entry = awaited.add(record.lineage(), record, wanted, stage);
+      Entry entry = awaited.add(record.lineage(), record, wanted, stage);
       entry.source = place;
-      entry.since = overdue.epoch();
+      step.predict(record, entry.terms);
+      deadline.expects(record.time());
     };
   }
 
@@ -55,7 +59,7 @@ final class Inlet {
    * @param likely tells it from others with its lineage and timestamp, if it can
    */
   TrueRecord take(Seen arrival, Predicate<TrueRecord> likely) {
-    Expected first = awaited.first(arrival.lineage);
+    Entry first = awaited.first(arrival.lineage);
     if (awaited.hasForgotten(arrival.lineage)
         && (first == null || first.record.time() != arrival.time)) {
       reports.forgotTooSoon();
@@ -63,11 +67,11 @@ final class Inlet {
     if (first == null) {
       return stranger(arrival);
     }
-    Expected entry = first.next == null ? first : choose(first, arrival.time, likely);
+    Entry entry = first.next == null ? first : choose(first, arrival.time, likely);
     awaited.remove(first, entry);
     taken.add(arrival.lineage);
     if (entry.need == Need.OWED) {
-      overdue.stepped(name, entry.since, entry.record.time());
+      deadline.met(entry.terms);
     }
     need = entry.need;
     blamed = entry.stage;
@@ -75,11 +79,11 @@ final class Inlet {
     return entry.record;
   }
 
-  private Expected choose(Expected first, long time, Predicate<TrueRecord> likely) {
-    Expected best = first;
+  private Entry choose(Entry first, long time, Predicate<TrueRecord> likely) {
+    Entry best = first;
     boolean tied = false;
     int bestScore = -1;
-    for (Expected entry = first; entry != null; entry = entry.next) {
+    for (Entry entry = first; entry != null; entry = entry.next) {
       int score =
           (entry.need.allowed() ? 4 : 0)
               + (entry.record.time() == time ? 2 : 0)
@@ -163,7 +167,7 @@ final class Inlet {
 
   /** Reports what has not arrived, but for what the operator may not have needed. */
   void finish(Predicate<TrueRecord> outranked) {
-    for (Expected entry : awaited.owed()) {
+    for (Entry entry : awaited.owed()) {
       if (outranked.test(entry.record)) {
         reports.undecided(
             "a record never reached stage '%s', but others may outrank it in each minimum and maximum there. The job may have lost it, or may pass on only the records that matter. If it means to, put a stage with 'filter: unknown' before the window"

@@ -6,6 +6,9 @@ import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 import dev.tidemark.oracle.claims.OvertakenArrivals;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.ledger.Deadline;
+import dev.tidemark.oracle.ledger.Expected;
+import dev.tidemark.oracle.ledger.ModelTimers;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.workload.StageModel;
@@ -32,7 +35,9 @@ final class ModelRule extends Rule {
   private final Wiring wiring;
   private final long horizon;
   private final OvertakenArrivals overtaken = new OvertakenArrivals();
-  private final LateTimers lateTimers = new LateTimers();
+  private final ModelTimers timers = new ModelTimers();
+  private final Deadline deadline;
+  private final Expected terms = new Expected();
   private final Long2ObjectLinkedOpenHashMap<StageModel.Key> keys =
       new Long2ObjectLinkedOpenHashMap<>();
 
@@ -48,6 +53,7 @@ final class ModelRule extends Rule {
     super(code, wiring);
     values = wiring.values;
     this.wiring = wiring;
+    deadline = wiring.ledger.deadlineAt(name, true);
     horizon = wiring.reports.horizon();
     sessions = wiring.graph.holdsSessions(name) ? new GivenSessions() : null;
     keyPairs = new KeyPairs(Objects.requireNonNull(code.key()));
@@ -71,7 +77,7 @@ final class ModelRule extends Rule {
       StageModel.Key key =
           keys.computeIfAbsent(arrival.key, first -> history.newKey(keyText(fields)));
       fireTimers(key, arrival.passed, false);
-      key.lastGiven = wiring.overdue.epoch();
+      key.lastGiven = wiring.ledger.timeline.playing();
       model.arrive(key, inlet.source(), record.time(), fields, arrival.watermark);
       if (sessions != null) {
         sessions.add(arrival.key, record);
@@ -118,9 +124,10 @@ final class ModelRule extends Rule {
     if (key != null && next != null) {
       // What a timer emits has its time.
       if (next.ofATimer() && emission.time == key.lastFired) {
-        lateTimers.emitted(next, emission.time);
+        timers.gave(next.time());
+        timers.emitted(next.dueTime(), emission.time);
       }
-      wiring.overdue.emittedForModel(name, next.since(), next.time());
+      deadline.met(terms.of(next.time(), next.dueTime(), next.since()));
       send(
           new TrueRecord(
               emission.lineage,
@@ -150,8 +157,8 @@ final class ModelRule extends Rule {
   }
 
   @Override
-  void reportLateTimers(long spanMillis) {
-    lateTimers.report(name, spanMillis, reports);
+  void reportLateTimers() {
+    wiring.ledger.reportLate(timers, name);
   }
 
   @Override

@@ -10,9 +10,8 @@ import static dev.tidemark.verdict.FindingKind.PHANTOM;
 import static dev.tidemark.verdict.FindingKind.UNREADABLE_DROPPED;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
-import dev.tidemark.oracle.checks.UpdateOrder;
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.graph.Awaited.Expected;
+import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.graph.TrueRecord.Suspect;
 import dev.tidemark.spec.Contract.Holds;
 import dev.tidemark.spec.stages.Layout;
@@ -90,10 +89,6 @@ final class OutputFindings {
     add(WRONG_TOTAL, name, rows, () -> withRow(new Evidence(message)).expected("no such row"));
   }
 
-  void outOfOrder(Rows rows, TrueRecord.Total total) {
-    add(WRONG_TOTAL, name, rows, () -> withRow(total.window().about(total, UpdateOrder.BROKEN)));
-  }
-
   void forgotTooSoon() {
     reports.forgotTooSoon();
   }
@@ -130,7 +125,7 @@ final class OutputFindings {
     }
   }
 
-  void unwanted(Rows rows, Expected entry) {
+  void unwanted(Rows rows, Entry entry) {
     boolean repeated = entry.need == Need.REPEATED;
     String what =
         repeated
@@ -188,7 +183,7 @@ final class OutputFindings {
     return last < 0 || cell.startsWith("@") ? name : stages.get(last);
   }
 
-  void missing(Expected entry, @Nullable String transaction) {
+  void missing(Entry entry, @Nullable String transaction) {
     FindingKind kind =
         transaction != null || holds == Holds.RESULTS
             ? LOST

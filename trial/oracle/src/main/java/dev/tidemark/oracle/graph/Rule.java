@@ -60,7 +60,7 @@ abstract class Rule {
   /** Reports what the operator still owes. */
   void finish() {}
 
-  void reportLateTimers(long spanMillis) {}
+  void reportLateTimers() {}
 
   final void reportOtherKey(TrueRecord record) {
     reports.add(

@@ -23,6 +23,7 @@ final class Sources {
   private final Inputs inputs;
   private final Reports reports;
   private final Routes routes;
+  private final StepInHand step;
   private final Readers[] streams;
   private final Readers[] deadLetters;
 
@@ -47,6 +48,7 @@ final class Sources {
     this.inputs = inputs;
     this.routes = routes;
     reports = wiring.reports;
+    step = wiring.step;
     streams = contract.inputs().keySet().stream().map(wiring::stream).toArray(Readers[]::new);
     deadLetters =
         contract.inputs().values().stream()
@@ -76,7 +78,9 @@ final class Sources {
       run.get(index, event);
       Need need = read.add(id) ? Need.OWED : Need.REPEATED;
       long lineage = inputs.lineage.of(id);
-      if (!inputs.readable(event, consumer)) {
+      boolean readable = inputs.readable(event, consumer);
+      step.read(id, readable ? event.time : Long.MIN_VALUE);
+      if (!readable) {
         TrueRecord unreadable = TrueRecord.unknown(lineage, event.time);
         deadLetters[input].offer(unreadable, need, name);
         streams[input].offer(unreadable, Need.FILTERED, name);

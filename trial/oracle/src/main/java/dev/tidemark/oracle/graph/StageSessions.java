@@ -4,7 +4,7 @@ import static dev.tidemark.verdict.FindingKind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.graph.Awaited.Expected;
+import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
 import dev.tidemark.oracle.records.StandingSessions;
 import dev.tidemark.oracle.records.StandingSessions.Fate;
@@ -38,7 +38,7 @@ final class StageSessions {
     long deletedAt = Long.MIN_VALUE;
 
     /** The newest record of the surviving history whose row it has held. */
-    @Nullable Expected newest;
+    @Nullable Entry newest;
 
     boolean newestRowSurvived;
   }
@@ -78,7 +78,7 @@ final class StageSessions {
   }
 
   /** A row is that of a record of the surviving history. */
-  void matched(Rows rows, Envelope record, Expected entry) {
+  void matched(Rows rows, Envelope record, Entry entry) {
     Slot slot = slotOf(record);
     if (slot.newest == null || entry.serial >= slot.newest.serial) {
       slot.newest = entry;

@@ -1,8 +1,9 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.checks.RowCheck;
-import dev.tidemark.oracle.checks.UpdateOrder;
-import dev.tidemark.oracle.graph.Awaited.Expected;
+import dev.tidemark.oracle.graph.Awaited.Entry;
+import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Contract.Guarantee;
@@ -18,24 +19,27 @@ import org.jspecify.annotations.Nullable;
  *
  * <table>
  *   <caption>What else is allowed</caption>
- *   <tr><td>exactly-once<td>Nothing. See also {@link FiringOrder}
+ *   <tr><td>exactly-once<td>Nothing
  *   <tr><td>at-least-once<td>A row again, and {@link UndoneRecords}
  *   <tr><td>upsert<td>The same, and no row for a record that a later one replaces. See {@link
  *       UpsertOrder}
  * </table>
  */
 final class StreamCheck implements RowCheck, Reader {
-  private final String name;
-  private final Overdue overdue;
+  private final Account account;
+  private final StepInHand step;
   private final OutputRow row;
   private final OutputFindings findings;
-  private final Guarantee guarantee;
+
   private final boolean exactlyOnce;
   private final boolean takesAnything;
   private final @Nullable UpsertOrder upserts;
   private final Awaited awaited = new Awaited();
   private final Recent written = new Recent();
-  private final @Nullable FiringOrder order;
+
+  /** Whether a window may have several totals, and a row shows which it is. */
+  private final boolean hasUpdates;
+
   final UndoneRecords undone;
 
   /** The transactions of surviving rows that were never committed. */
@@ -43,7 +47,7 @@ final class StreamCheck implements RowCheck, Reader {
       new Long2ObjectLinkedOpenHashMap<>();
 
   StreamCheck(
-      String name,
+      Account account,
       Contract.Output output,
       @Nullable String stream,
       Wiring wiring,
@@ -51,17 +55,17 @@ final class StreamCheck implements RowCheck, Reader {
       OutputFindings findings,
       Supplier<UpsertTopic> topic,
       boolean ofSessions) {
-    this.name = name;
-    overdue = wiring.overdue;
+    this.account = account;
+    step = wiring.step;
     this.row = row;
     this.findings = findings;
     takesAnything = stream != null && wiring.graph.unchecked(stream);
-    guarantee = output.guarantee();
+
     boolean updated =
         stream != null
             && output.holds() == Contract.Holds.RESULTS
             && wiring.graph.hasUpdates(stream);
-    order = updated && (row.hasLineage() || row.fields != null) ? new FiringOrder() : null;
+    hasUpdates = updated && (row.hasLineage() || row.fields != null);
     exactlyOnce = output.guarantee() == Guarantee.EXACTLY_ONCE;
     upserts =
         output.key() == null || stream == null
@@ -78,8 +82,9 @@ final class StreamCheck implements RowCheck, Reader {
 
   @Override
   public void offer(TrueRecord record, Need need, String stage) {
-    Expected entry = awaited.add(row.addressOf(record), record, need, stage);
-    entry.since = overdue.epoch();
+    Entry entry = awaited.add(row.addressOf(record), record, need, stage);
+    step.predict(record, entry.terms);
+    account.deadline.expects(record.time());
     if (upserts != null) {
       upserts.offered(entry);
     }
@@ -105,10 +110,10 @@ final class StreamCheck implements RowCheck, Reader {
       return true;
     }
     boolean survived = rows.stretch().fate() == Stretch.Fate.SURVIVED;
-    Expected first = awaited.first(row.address(rows, index));
-    Expected entry = agreeing(first);
+    Entry first = awaited.first(row.address(rows, index));
+    Entry entry = agreeing(first);
     if (first != null && entry != null) {
-      checkOrder(first, entry, rows, index);
+      account.paid(termsOf(first, entry), account.write(rows, index));
       pay(first, entry, rows, index, survived);
       return true;
     }
@@ -120,26 +125,31 @@ final class StreamCheck implements RowCheck, Reader {
     return survived && matchOtherwise(rows, index, first);
   }
 
-  private void checkOrder(Expected first, Expected entry, Rows rows, int index) {
-    TrueRecord.Total total = entry.record.total();
-    if (order == null || total == null || !UpdateOrder.binds(guarantee, rows)) {
-      return;
-    }
-    for (Expected other = first; other != null; other = other.next) {
+  /** The terms of the row in hand. If it could be another record too, its place is unknown. */
+  private Expected termsOf(Entry first, Entry entry) {
+    Expected terms = entry.terms;
+    for (Entry other = first;
+        other != null && (hasUpdates || account.ordersKeys());
+        other = other.next) {
       if (other.serial != entry.serial && other.need.allowed() && row.agrees(other.record)) {
         other.hasTwin = true;
         entry.hasTwin = true;
       }
     }
-    if (!entry.hasTwin && !order.isKeptBy(total, rows.sequence(index))) {
-      findings.outOfOrder(rows, total);
+    TrueRecord.Total total = entry.record.total();
+    if (hasUpdates && total != null && total.firing().records == 1) {
+      // A session that has grown is another window.
+      terms.window = Keys.mix(Keys.mix(total.id(), total.start()), total.end());
+      terms.update = total.firing().number;
     }
+    terms.due = entry.need == Need.OWED ? terms.due : Expected.NEVER_DUE;
+    return entry.hasTwin ? terms.unordered() : terms;
   }
 
   /** Of the records that the row in hand could be, one that is owed comes first. */
-  private @Nullable Expected agreeing(@Nullable Expected first) {
-    Expected optional = null;
-    for (Expected entry = first; entry != null; entry = entry.next) {
+  private @Nullable Entry agreeing(@Nullable Entry first) {
+    Entry optional = null;
+    for (Entry entry = first; entry != null; entry = entry.next) {
       if (entry.need.allowed() && row.agrees(entry.record)) {
         if (entry.need == Need.OWED) {
           return entry;
@@ -151,10 +161,8 @@ final class StreamCheck implements RowCheck, Reader {
   }
 
   /** Where rows may repeat, the replay writes its own beside one from a rolled-back history. */
-  private void pay(Expected first, Expected entry, Rows rows, int index, boolean survived) {
-    if (entry.need == Need.OWED && !rows.writtenBeforeTheEnd(index)) {
-      overdue.writtenAfterTheEnd(name, entry.since, entry.record.time());
-    }
+  private void pay(Entry first, Entry entry, Rows rows, int index, boolean survived) {
+
     if (survived || exactlyOnce) {
       awaited.remove(first, entry);
       written.add(row.fingerprint(rows, index));
@@ -166,7 +174,7 @@ final class StreamCheck implements RowCheck, Reader {
     }
   }
 
-  private boolean matchOtherwise(Rows rows, int index, @Nullable Expected first) {
+  private boolean matchOtherwise(Rows rows, int index, @Nullable Entry first) {
     long fingerprint = row.fingerprint(rows, index);
     if (takesAnything) {
       written.add(fingerprint);
@@ -175,7 +183,7 @@ final class StreamCheck implements RowCheck, Reader {
         findings.writtenTwice(rows, index);
       }
     } else if (first != null) {
-      Expected entry = nearest(first);
+      Entry entry = nearest(first);
       awaited.remove(first, entry);
       written.add(fingerprint);
       if (entry.need.allowed()) {
@@ -190,9 +198,9 @@ final class StreamCheck implements RowCheck, Reader {
   }
 
   /** An event is in several sliding windows, so several records may have the row's lineage. */
-  private Expected nearest(Expected first) {
-    Expected nearest = first;
-    for (Expected entry = first.next; entry != null; entry = entry.next) {
+  private Entry nearest(Entry first) {
+    Entry nearest = first;
+    for (Entry entry = first.next; entry != null; entry = entry.next) {
       if (entry.need.allowed()
           && (!nearest.need.allowed()
               || row.distance(entry.record) < row.distance(nearest.record))) {
@@ -242,14 +250,11 @@ final class StreamCheck implements RowCheck, Reader {
 
   void beginEpoch(int forgetBefore) {
     awaited.beginEpoch(forgetBefore);
-    if (order != null) {
-      order.beginEpoch(forgetBefore);
-    }
   }
 
   /** As {@link UpsertOrder#finish}. */
   void finish(boolean leftOut) {
-    for (Expected entry : awaited.owed()) {
+    for (Entry entry : awaited.owed()) {
       findings.missing(entry, stranded.get(entry.address));
     }
     if (takesAnything) {

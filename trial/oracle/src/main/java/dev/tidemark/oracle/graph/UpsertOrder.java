@@ -1,8 +1,8 @@
 package dev.tidemark.oracle.graph;
 
-import dev.tidemark.oracle.checks.UpdateOrder;
-import dev.tidemark.oracle.graph.Awaited.Expected;
+import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
+import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
@@ -37,7 +37,7 @@ final class UpsertOrder {
   private static final class Slot {
     final int number;
     @Nullable Write last;
-    @Nullable Expected newest;
+    @Nullable Entry newest;
     String newestText = "no row";
 
     /** Whether all of its records are totals of one window. */
@@ -52,11 +52,12 @@ final class UpsertOrder {
   private final OutputRow row;
   private final StreamRows fields;
   private final UpsertTopic topic;
+
   private final OutputFindings findings;
   private final boolean variesWithOrder;
   private final @Nullable StageSessions sessions;
   private final Map<String, Slot> slots = new LinkedHashMap<>();
-  private final Long2ObjectOpenHashMap<Expected> owedByKey = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<Entry> owedByKey = new Long2ObjectOpenHashMap<>();
   private final LongOpenHashSet offered = new LongOpenHashSet();
 
   /**
@@ -79,7 +80,7 @@ final class UpsertOrder {
     sessions = ofSessions ? new StageSessions(key, fields, findings) : null;
   }
 
-  void offered(Expected entry) {
+  void offered(Entry entry) {
     if (sessions != null) {
       sessions.offered(entry.record, entry.need);
     }
@@ -92,7 +93,7 @@ final class UpsertOrder {
     }
   }
 
-  private static void excuse(@Nullable Expected replaced) {
+  private static void excuse(@Nullable Entry replaced) {
     if (replaced != null) {
       replaced.need = Need.OPTIONAL;
     }
@@ -111,6 +112,7 @@ final class UpsertOrder {
         record,
         message -> findings.ofRecord(rows, message, UpsertTopic.describe("a tombstone", record)));
     sessions.deleted(record, rows.sequence(index));
+
     return true;
   }
 
@@ -156,7 +158,7 @@ final class UpsertOrder {
   }
 
   /** It is that of a record. Records are numbered in the order in which they were made. */
-  void matched(Rows rows, int index, Expected entry) {
+  void matched(Rows rows, int index, Entry entry) {
     explained(entry.record);
     Envelope record = rows.envelope(index);
     if (sessions != null && record != null) {
@@ -175,7 +177,7 @@ final class UpsertOrder {
       slot.newestText = actual.toString();
     }
     long[] values = entry.record.values();
-    Expected owed = values == null ? null : owedByKey.get(fields.keyOf(values));
+    Entry owed = values == null ? null : owedByKey.get(fields.keyOf(values));
     excuse(owed != null && owed.serial < entry.serial ? owed : null);
   }
 
@@ -195,14 +197,14 @@ final class UpsertOrder {
   }
 
   private void finish(String name, Slot slot, Write last, boolean leftOut) {
-    Expected newest = slot.newest;
+    Entry newest = slot.newest;
     if (last.text.equals(slot.newestText) || (newest != null && last.serial == newest.serial)) {
       return;
     }
     Rows rolledBack = last.rolledBack;
     if (rolledBack == null || last.serial >= 0) {
       if (newest != null) {
-        findings.overwritten(UpdateOrder.BROKEN, name, slot.newestText, last.text);
+        findings.overwritten(WriteOrder.OLDER_TOTAL, name, slot.newestText, last.text);
       }
       return;
     }
@@ -232,7 +234,7 @@ final class UpsertOrder {
   }
 
   /** Whether the rolled-back row in hand is as good as the newest record's. */
-  private boolean standsFor(Expected newest, Write last) {
+  private boolean standsFor(Entry newest, Write last) {
     return row.agrees(newest.record)
         || (row.hasLineage() && variesWithOrder && last.address == newest.address);
   }

@@ -34,6 +34,7 @@ final class WindowRule extends Rule {
   private final KeyedWindows keys;
   private final WindowTotals totals;
   private final Readers late;
+  private final StepInHand step;
   private final @Nullable Extremes extremes;
 
   /** What the last firing made, while the job may still emit records for it. */
@@ -42,7 +43,6 @@ final class WindowRule extends Rule {
   private int emitted;
   private boolean emittedAside;
   private boolean anyMissed;
-  private long closedBy = Long.MIN_VALUE;
 
   WindowRule(StageCode code, Wiring wiring) {
     super(code, wiring);
@@ -51,6 +51,7 @@ final class WindowRule extends Rule {
     keys = new KeyedWindows(code.key());
     totals = new WindowTotals(this, wiring);
     late = wiring.stream(name + Graph.LATE);
+    step = wiring.step;
     extremes = Extremes.of(code);
   }
 
@@ -298,7 +299,7 @@ final class WindowRule extends Rule {
       return;
     }
     if (emittedAside || !outlet.wants(record)) {
-      send(record);
+      step.belatedly(() -> send(record));
     } else {
       reports.add(
           LOST, name, () -> reports.about(record, "was not emitted when its window fired."));
@@ -309,8 +310,7 @@ final class WindowRule extends Rule {
   void passed(long watermark) {
     settle();
     if (watermark != Long.MIN_VALUE && watermark != Long.MAX_VALUE) {
-      closedBy = watermark - window.latenessMillis() + 1;
-      keys.forget(closedBy);
+      keys.forget(watermark - window.latenessMillis() + 1);
     }
   }
 
@@ -338,11 +338,6 @@ final class WindowRule extends Rule {
   /** Of several records for one firing, it is unknown which replaces which. */
   boolean hasOneRow() {
     return window.rows() == Stage.Rows.ONE;
-  }
-
-  /** Whether a window with this end may have another total. */
-  boolean mayFireAgain(long end) {
-    return end > closedBy;
   }
 
   Evidence about(TrueRecord.Total total, String message) {

@@ -2,6 +2,7 @@ package dev.tidemark.oracle.graph;
 
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
@@ -25,7 +26,8 @@ final class Wiring {
   final StageValues values;
   final Reports reports;
   final Spill spill;
-  final Overdue overdue = new Overdue();
+  final Ledger ledger;
+  final StepInHand step;
 
   /** In the order of {@link Graph#tapped}, which is the graph's. */
   final List<Rule> rules = new ArrayList<>();
@@ -37,7 +39,9 @@ final class Wiring {
   private long lastId;
   JobTimers timers = JobTimers.NONE;
 
-  Wiring(StageValues values, Reports reports, Spill spill) {
+  Wiring(StageValues values, Reports reports, Ledger ledger, Spill spill) {
+    this.ledger = ledger;
+    step = new StepInHand(ledger.timeline);
     this.spill = spill;
     this.values = values;
     this.reports = reports;
@@ -123,16 +127,16 @@ final class Wiring {
           .add(
               code.picks().size() == 1 && Arrays.equals(picks, all)
                   ? reader
-                  : new Picked(source, picks, reader));
+                  : new Picked(source, picks, reader, step));
     }
   }
 
   /** One stream of a union, with the fields that all of them have. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Picked(int source, int[] picks, Reader next) implements Reader {
+  private record Picked(int source, int[] picks, Reader next, StepInHand step) implements Reader {
     @Override
     public void offer(TrueRecord record, Need need, String stage) {
-      next.offer(picked(record), need, stage);
+      step.onBranch(source, () -> next.offer(picked(record), need, stage));
     }
 
     @Override

@@ -4,6 +4,9 @@ import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Batch;
+import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Rows;
@@ -13,6 +16,7 @@ import dev.tidemark.workload.RowShape;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** All that one execution committed, and what it left in transactions, by output. */
 public final class CommittedRows {
@@ -21,6 +25,7 @@ public final class CommittedRows {
   private final List<RowShape> shapes;
   private final List<RowTable> committed = new ArrayList<>();
   private final List<RowTable> stranded = new ArrayList<>();
+  private final List<WriteLog> writes = new ArrayList<>();
   private final List<RecordRows> records = new ArrayList<>();
   private final List<String> names;
   private final Findings findings;
@@ -36,21 +41,22 @@ public final class CommittedRows {
             (name, output) -> {
               records.add(new RecordRows(spec, output, FieldNames.of(spec, name), findings));
               committed.add(new RowTable(spec, name, texts));
+              writes.add(new WriteLog());
               stranded.add(new RowTable(spec, name, texts));
             });
   }
 
   public void committed(Rows rows) {
-    add(rows, committed.get(rows.output()));
+    add(rows, committed.get(rows.output()), writes.get(rows.output()));
   }
 
   public void neverCommitted(Rows rows) {
     if (rows.stretch().fate() == Stretch.Fate.SURVIVED) {
-      add(rows, stranded.get(rows.output()));
+      add(rows, stranded.get(rows.output()), null);
     }
   }
 
-  private void add(Rows rows, RowTable table) {
+  private void add(Rows rows, RowTable table, @Nullable WriteLog log) {
     if (table.output.holds() == Contract.Holds.UNCHECKED) {
       return;
     }
@@ -60,12 +66,7 @@ public final class CommittedRows {
           "at most " + MAX_ROWS + " rows of a trial can be compared; lower workload.events");
     }
     RowShape shape = shapes.get(rows.output());
-    var origin =
-        new RowTable.Origin(
-            rows.transaction(),
-            rows.committedAtMillis(),
-            rows.stretch(),
-            rows.committedAfterRestart());
+    Batch origin = Batch.of(rows, table::fields);
     for (int row = 0; row < rows.size(); row++) {
       if (!rows.read(row, shape) && rows.isCommitted()) {
         findings.add(
@@ -78,6 +79,9 @@ public final class CommittedRows {
               : withRecord(rows, shape.actual(), record),
           rows.sequence(row),
           origin);
+      if (log != null) {
+        log.add(origin, rows, row);
+      }
     }
   }
 
@@ -108,6 +112,22 @@ public final class CommittedRows {
 
   public RowTable of(int output) {
     return committed.get(output);
+  }
+
+  /** By the numbers of their rows. */
+  public WriteLog writesOf(int output) {
+    return writes.get(output);
+  }
+
+  /** Shows the ledger all writes, for the rules that need no prediction. */
+  public void postTo(Ledger ledger) {
+    for (int output = 0; output < writes.size(); output++) {
+      if (ledger.of(output).ordersKeys()) {
+        for (int row : writes.get(output).inOrder()) {
+          ledger.of(output).committed(writes.get(output).get(row));
+        }
+      }
+    }
   }
 
   /** The rows that a checkpoint covers, in transactions that were never committed. */

@@ -145,7 +145,11 @@ public final class Difference {
   }
 
   private boolean near(double truth, double value) {
-    return Math.abs(value - truth) <= expected.output.tolerance() * Math.max(1, Math.abs(truth));
+    return near(truth, value, expected.output.tolerance());
+  }
+
+  static boolean near(double truth, double value, double tolerance) {
+    return Math.abs(value - truth) <= tolerance * Math.max(1, Math.abs(truth));
   }
 
   public boolean isEmpty() {

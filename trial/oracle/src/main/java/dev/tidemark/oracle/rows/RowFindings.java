@@ -7,6 +7,7 @@ import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Batch;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Workload;
@@ -132,7 +133,7 @@ public final class RowFindings {
   }
 
   private Evidence stranded(String output, RowTable stranded, int row) {
-    RowTable.Origin origin = stranded.origin(row);
+    Batch origin = stranded.origin(row);
     return keyed(
             new Evidence("A row was written to a transaction that was never committed."),
             stranded.fields(row))
@@ -144,7 +145,7 @@ public final class RowFindings {
 
   private Evidence about(String output, RowTable table, int row, String message) {
     Evidence evidence = keyed(new Evidence(message), table.fields(row)).output(output);
-    RowTable.Origin origin = table.origin(row);
+    Batch origin = table.origin(row);
     return origin == null
         ? evidence
         : evidence.at(origin.committedAtMillis()).transaction(origin.transaction());

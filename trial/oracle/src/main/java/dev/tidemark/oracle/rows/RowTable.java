@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.rows;
 
 import dev.tidemark.api.contract.SequentialModel;
+import dev.tidemark.oracle.ledger.Batch;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FloatDigits;
@@ -33,16 +34,11 @@ import org.jspecify.annotations.Nullable;
  * values of those that have a tolerance. Numbers are equal by value, however they are written.
  */
 public final class RowTable {
-  /**
-   * Where a committed row came from.
-   *
-   * @param afterRestart whether its history had been rolled back already, as a zombie's has
-   */
-  public record Origin(
-      String transaction, long committedAtMillis, Stretch stretch, boolean afterRestart) {}
-
   /** What is known of a field by its name: its number among the texts, and its hash. */
   private record Name(String text, int number, long hash, boolean inKey) {}
+
+  /** That of a tombstone whose record key has never had a row. */
+  private static final long NO_KEY = 0;
 
   final Contract.Output output;
   private final FieldNames naming;
@@ -52,7 +48,7 @@ public final class RowTable {
   private final List<String> keyFieldsUnseen;
   private final LongArrayList identities = new LongArrayList();
   private final LongArrayList positions = new LongArrayList();
-  private final List<@Nullable Origin> origins = new ArrayList<>();
+  private final List<@Nullable Batch> origins = new ArrayList<>();
   private final Floats floats = new Floats();
 
   /** Only for an upsert. */
@@ -117,7 +113,7 @@ public final class RowTable {
   }
 
   /** Adds a flat row. Of two with one key, the one with the higher sequence stands. */
-  public void add(Map<String, Object> fields, long sequence, @Nullable Origin origin) {
+  public void add(Map<String, Object> fields, long sequence, @Nullable Batch origin) {
     long identity = 0;
     long key = 0;
     positions.add(texts.begin());
@@ -275,7 +271,10 @@ public final class RowTable {
     return Arrays.stream(sorted, first, sorted.length).takeWhile(row -> identity(row) == identity);
   }
 
-  /** The tombstones that delete what another history, which was rolled back, has left behind. */
+  /**
+   * The tombstones that delete nothing, or what another history, which was rolled back, has left
+   * behind.
+   */
   public BitSet cleanUps() {
     BitSet found = new BitSet();
     int[] rows = IntStream.range(0, tombstones.isEmpty() ? 0 : size()).toArray();
@@ -284,7 +283,10 @@ public final class RowTable {
     for (int row : rows) {
       int before = last.getOrDefault(keys.getLong(row), row);
       found.set(
-          row, tombstones.get(row) && rolledBack(before) && undoneBy(before) != undoneBy(row));
+          row,
+          tombstones.get(row)
+              && (keys.getLong(row) == NO_KEY
+                  || (rolledBack(before) && undoneBy(before) != undoneBy(row))));
       last.put(keys.getLong(row), row);
     }
     return found;
@@ -321,19 +323,19 @@ public final class RowTable {
     return floats.get(row, index);
   }
 
-  @Nullable Origin origin(int row) {
+  @Nullable Batch origin(int row) {
     return origins.get(row);
   }
 
   boolean rewound(int row) {
-    Origin origin = origin(row);
-    return origin != null && origin.stretch.fate() == Stretch.Fate.REWOUND;
+    Batch origin = origin(row);
+    return origin != null && origin.stretch().fate() == Stretch.Fate.REWOUND;
   }
 
   /** The restart that rolled back the row's history, or -1. */
   public int undoneBy(int row) {
-    Origin origin = origin(row);
-    return origin == null ? -1 : origin.stretch.undoneBy().orElse(-1);
+    Batch origin = origin(row);
+    return origin == null ? -1 : origin.stretch().undoneBy().orElse(-1);
   }
 
   /** Those of another table's rows whose key has a row here, for an upsert. */
@@ -342,18 +344,22 @@ public final class RowTable {
     return rows.filter(row -> own.contains(other.keyOf(row)));
   }
 
+  boolean isTombstone(int row) {
+    return tombstones.get(row);
+  }
+
   long keyOf(int row) {
     return keys.getLong(row);
   }
 
   public boolean afterRestart(int row) {
-    Origin origin = origin(row);
-    return origin != null && origin.afterRestart;
+    Batch origin = origin(row);
+    return origin != null && origin.afterRestart();
   }
 
   public boolean rolledBack(int row) {
-    Origin origin = origin(row);
-    return origin != null && origin.stretch.fate() == Stretch.Fate.ROLLED_BACK;
+    Batch origin = origin(row);
+    return origin != null && origin.stretch().fate() == Stretch.Fate.ROLLED_BACK;
   }
 
   /** A row's fields in words, for evidence. */

@@ -63,6 +63,11 @@ final class Arrivals implements SurvivorListener {
   private final LongArrayList ids = new LongArrayList();
   private final LongArrayList watermarks = new LongArrayList();
 
+  /** Only of the surviving history: each arrival's subtask, and how many each checkpoint covers. */
+  private final IntArrayList tasks = new IntArrayList();
+
+  private final IntArrayList sizeByEpoch = IntArrayList.of(0);
+
   /** By the first arrival after each. */
   private final NavigableMap<Integer, Restore> restores = new TreeMap<>();
 
@@ -105,6 +110,7 @@ final class Arrivals implements SurvivorListener {
       }
       ids.add(id);
       watermarks.add(watermark);
+      tasks.add(task.subtask());
       listener.routed(event, Route.TAKEN, task.name(), watermark);
     }
   }
@@ -145,6 +151,7 @@ final class Arrivals implements SurvivorListener {
   void saved(CheckpointWatermarks marks) {
     passedMillis = Math.max(passedMillis, marks.passed());
     highestMillis = marks.windowHighest();
+    sizeByEpoch.add(size());
   }
 
   void restored() {
@@ -208,6 +215,19 @@ final class Arrivals implements SurvivorListener {
     return watermarks.getLong(place);
   }
 
+  int taskAt(int place) {
+    return tasks.getInt(place);
+  }
+
+  /** That of the first checkpoint that covers an arrival. */
+  int epochAt(int place) {
+    int epoch = 0;
+    while (sizeByEpoch.getInt(epoch) <= place) {
+      epoch++;
+    }
+    return epoch;
+  }
+
   boolean isLate(int place) {
     workload.load(ids.getLong(place), event);
     return event.time <= watermarkAt(place);
@@ -249,8 +269,7 @@ final class Arrivals implements SurvivorListener {
   }
 
   /** Plays the arrivals at some places, and returns the races that the model met. */
-  List<Race> playTo(
-      UserModel.Run model, IntIterator places, Set<Race> reversed, Runnable onStep, boolean ends) {
+  List<Race> playTo(UserModel.Run model, IntIterator places, Set<Race> reversed, Runnable onStep) {
     List<Race> races = new ArrayList<>();
     Predicate<Race> note = race -> races.add(race) && reversed.contains(race);
     while (places.hasNext()) {
@@ -258,9 +277,7 @@ final class Arrivals implements SurvivorListener {
       play(model, arrival, watermarkAt(arrival), note);
       onStep.run();
     }
-    if (ends) {
-      end(model, note);
-    }
+    end(model, note);
     return races;
   }
 

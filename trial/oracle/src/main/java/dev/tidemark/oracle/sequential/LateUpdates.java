@@ -1,12 +1,13 @@
 package dev.tidemark.oracle.sequential;
 
+import dev.tidemark.oracle.ledger.WriteLog;
+import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.workload.UserModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,10 +20,10 @@ import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
- * Holds an exactly-once output to the {@link UpdateOrder}. The model itself tells which row
- * replaces which: the row of a late event replaces an earlier one if, had the event come just
- * before that was emitted, the model would have given the later row and not the earlier. It is
- * asked only about rows that the job wrote the other way round.
+ * Holds an exactly-once output to the {@link WriteOrder}. The model itself tells which row replaces
+ * which: the row of a late event replaces an earlier one if, had the event come just before that
+ * was emitted, the model would have given the later row and not the earlier. It is asked only about
+ * rows that the job wrote the other way round.
  */
 final class LateUpdates {
   /** An update, and the number of the job's row that it replaces but was written before. */
@@ -61,12 +62,9 @@ final class LateUpdates {
     eventsLeft = predictor.runs() * arrivals.size();
   }
 
-  /**
-   * @param sequences the place of each committed row among all writes
-   */
-  Optional<Breach> firstBreach(LongList sequences) {
+  Optional<Breach> firstBreach() {
     Map<Integer, IntList> rowsByArrival = predict();
-    pair(sequences);
+    pair(predictor.committed.writesOf(output));
     for (IntList places : arrivals.byKey().values()) {
       IntList earlier = new IntArrayList();
       long latest = Long.MIN_VALUE;
@@ -107,7 +105,7 @@ final class LateUpdates {
     return rowsByArrival;
   }
 
-  private void pair(LongList sequences) {
+  private void pair(WriteLog log) {
     firstWrites = new long[rows.size()];
     lastWrites = new long[rows.size()];
     written = new int[rows.size()];
@@ -116,7 +114,7 @@ final class LateUpdates {
       difference.forEachPair(
           (expected, actual) -> {
             LongSummaryStatistics writes =
-                IntStream.of(actual).mapToLong(sequences::getLong).summaryStatistics();
+                IntStream.of(actual).mapToLong(log::sequence).summaryStatistics();
             for (int row : expected) {
               firstWrites[row] = writes.getMin();
               lastWrites[row] = writes.getMax();

@@ -6,11 +6,14 @@ import dev.tidemark.oracle.checks.CheckContext;
 import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.checks.SideOutputCheck;
-import dev.tidemark.oracle.checks.UpdateOrder;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.Reporter;
+import dev.tidemark.oracle.ledger.WriteLog;
+import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.rows.CommittedRows;
@@ -29,13 +32,10 @@ import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.UserModel;
 import it.unimi.dsi.fastutil.ints.IntIterators;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,13 +62,10 @@ public final class ModelJudge implements Judge {
   private final UndonePredictions undone;
   private final List<Rows> deadLetters = new ArrayList<>();
   private final List<String> leftOut = new ArrayList<>();
-  private final DueRows due;
-
-  /** By output, the place among all writes of each row whose order counts. */
-  private final List<LongList> writes = new ArrayList<>();
+  private final Ledger ledger;
 
   private JobTimers timers = JobTimers.NONE;
-  private LongSupplier clock = () -> 0;
+
   private @Nullable String doubt;
 
   /**
@@ -91,25 +88,26 @@ public final class ModelJudge implements Judge {
     inputs = new Inputs(spec, scenario);
     badWatermarks = findings.aside();
     monitor = new JobMonitor(spec, inputs, scenario.workload(), badWatermarks, spill, run -> {});
-    CheckContext context = new CheckContext(spec.contract(), scenario, inputs, findings, hindsight);
+    ledger = new Ledger(spec, scenario, Reporter.to(findings), hindsight.rowsHeld(), spill);
+    CheckContext context =
+        new CheckContext(spec.contract(), scenario, inputs, findings, hindsight, ledger);
     audit = new EventAudit(context);
     unreadable = new SideOutputCheck(context);
     arrivals = new Arrivals(scenario.workload(), inputs, audit, unreadable, routes);
     arrivals.excuses = monitor.overtaken;
     committed = new CommittedRows(spec, scenario.rows(), texts, findings);
     undone = new UndonePredictions(spec.contract(), monitor);
-    outputs.forEach(each -> writes.add(new LongArrayList()));
-    due = new DueRows(spec.contract(), scenario.workload().endBeginsAtMillis());
   }
 
   @Override
   public void watch(JobTimers jobs) {
     timers = jobs;
+    ledger.watch(jobs);
   }
 
   @Override
   public TaskTap taskStarted(TaskView task) {
-    clock = task::nowMillis;
+    ledger.taskStarted(task);
     return monitor.taskStarted(task);
   }
 
@@ -118,7 +116,7 @@ public final class ModelJudge implements Judge {
 
     CheckpointWatermarks reached = monitor.checkpointCompleted(checkpoint, arrivals);
     arrivals.saved(reached);
-    due.checkpointCompleted(clock.getAsLong(), arrivals.size(), reached);
+    ledger.checkpointCompleted(checkpoint, reached.passed(), Long.MIN_VALUE);
   }
 
   @Override
@@ -134,13 +132,7 @@ public final class ModelJudge implements Judge {
     if (outputs.get(rows.output()).holds() == Contract.Holds.UNREADABLE) {
       deadLetters.add(rows);
     } else {
-      if (UpdateOrder.binds(outputs.get(rows.output()).guarantee(), rows)
-          && outputs.get(rows.output()).holds() == Contract.Holds.RESULTS) {
-        IntStream.range(0, rows.size())
-            .mapToLong(rows::sequence)
-            .forEach(writes.get(rows.output())::add);
-      }
-      due.committed(rows, committed.of(rows.output()).size());
+
       committed.committed(rows);
     }
   }
@@ -153,6 +145,7 @@ public final class ModelJudge implements Judge {
   @Override
   public void finish() {
     judgeRows();
+    committed.postTo(ledger);
     for (Rows rows : deadLetters) {
       for (int row = 0; row < rows.size(); row++) {
         if (unreadable.match(rows, row)) {
@@ -183,14 +176,27 @@ public final class ModelJudge implements Judge {
       if (settled) {
         report(search.nearest(), predictor);
 
-        if (timers.isEndless() && findings.list().isEmpty() && doubt == null) {
-          due.report(predictor, search.nearest().reversed, timers, findings);
+        if (findings.list().isEmpty() && doubt == null) {
+          post(predictor, search.nearest());
         }
       } else {
         reportUnsettled(search.nearest());
       }
     } catch (UserModel.Broken broken) {
       doubt = broken.getMessage();
+    }
+  }
+
+  /** The rows are the right ones. The ledger says whether they came in order and in time. */
+  private void post(Predictor predictor, Prediction nearest) {
+    ModelRows rows = new ModelRows(predictor, nearest.reversed);
+    rows.postTo(ledger, nearest.races);
+    ledger.reportStranded();
+    if (findings.list().isEmpty()) {
+      ledger.reportLate(rows.timers, null);
+    }
+    if (findings.list().isEmpty()) {
+      ledger.reportHeld();
     }
   }
 
@@ -204,7 +210,7 @@ public final class ModelJudge implements Judge {
     }
     UserModel.Run model =
         predictor.start((row, output) -> untold.get(output).removeAll(row.keySet()));
-    arrivals.playTo(model, IntIterators.fromTo(0, arrivals.size()), Set.of(), onStep, true);
+    arrivals.playTo(model, IntIterators.fromTo(0, arrivals.size()), Set.of(), onStep);
     List<String> names = List.copyOf(spec.contract().outputs().keySet());
     for (int output = 0; output < outputs.size(); output++) {
       for (String field : untold.get(output)) {
@@ -250,21 +256,18 @@ public final class ModelJudge implements Judge {
             committed.of(output),
             undone.judge(predictor, output, difference),
             report);
-      } else if (arrivals.anyLate()
-          && predictor.usedWatermarks()
-          && !writes.get(output).isEmpty()
-          && writes.get(output).size() == committed.of(output).size()) {
+      } else if (arrivals.anyLate() && predictor.usedWatermarks() && keepsUpdatesInOrder(output)) {
         String name = names.get(output);
         RowTable rows = committed.of(output);
         new LateUpdates(predictor, output, nearest.reversed)
-            .firstBreach(writes.get(output))
+            .firstBreach()
             .ifPresent(
                 breach ->
                     report.reportWrong(
                         name,
                         rows,
                         breach.written(),
-                        UpdateOrder.BROKEN,
+                        WriteOrder.OLDER_TOTAL,
                         "that row before " + breach.newer()));
       }
     }
@@ -274,6 +277,17 @@ public final class ModelJudge implements Judge {
       doubt =
           "the model emitted no row, so there was nothing to compare. Describe fields whose values make it emit some";
     }
+  }
+
+  private boolean keepsUpdatesInOrder(int output) {
+    WriteLog writes = committed.writesOf(output);
+    return writes.size() > 0
+        && IntStream.range(0, writes.size())
+            .mapToObj(writes::batch)
+            .allMatch(
+                batch ->
+                    WriteOrder.bindsUpdates(
+                        outputs.get(output).guarantee(), batch.stretch(), batch.unordered()));
   }
 
   private void reportRolledBack(

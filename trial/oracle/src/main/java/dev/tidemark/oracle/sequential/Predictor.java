@@ -4,7 +4,6 @@ import dev.tidemark.oracle.rows.CommittedRows;
 import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Contract;
-import dev.tidemark.taps.TimerTimes;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.UserModel;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -14,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.LongFunction;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -90,51 +88,10 @@ final class Predictor {
 
   /** Adds the rows that the arrivals at some places give, and returns the races that they met. */
   List<Race> play(IntIterator places, Set<Race> reversed, List<RowTable> into) {
-    return play(places, reversed, into, true);
-  }
 
-  /** The rows that the first arrivals give while the input goes on. */
-  List<RowTable> rowsBy(int arrivalCount, Set<Race> reversed) {
-    List<RowTable> rows = newTables();
-    play(IntIterators.fromTo(0, arrivalCount), reversed, rows, false);
-    return rows;
-  }
-
-  /** Of those, the ones that the model's timers give. */
-  List<RowTable> rowsOfTimersBy(int arrivalCount, Set<Race> reversed) {
-    List<RowTable> rows = newTables();
-    UserModel.Run model =
-        startForTimers(
-            time -> (row, output) -> rows.get(output).add(row, rows.get(output).size(), null));
-    arrivals.playTo(model, IntIterators.fromTo(0, arrivalCount), reversed, onStep, false);
-    return rows;
-  }
-
-  /** Of all the model's timers that give rows. */
-  TimerTimes timerTimes(Set<Race> reversed) {
-    TimerTimes times = new TimerTimes();
-    UserModel.Run model = startForTimers(time -> (row, output) -> times.add(time));
-    arrivals.playTo(model, IntIterators.fromTo(0, arrivals.size()), reversed, onStep, true);
-    return times;
-  }
-
-  private UserModel.Run startForTimers(LongFunction<ObjIntConsumer<Map<String, Object>>> rowsAt) {
-    UserModel.Run[] model = new UserModel.Run[1];
-    model[0] =
-        start(
-            (row, output) -> {
-              if (model[0].inTimer()) {
-                rowsAt.apply(model[0].time()).accept(row, output);
-              }
-            });
-    return model[0];
-  }
-
-  private List<Race> play(
-      IntIterator places, Set<Race> reversed, List<RowTable> into, boolean ends) {
     UserModel.Run model =
         start((row, output) -> into.get(output).add(row, into.get(output).size(), null));
-    List<Race> races = arrivals.playTo(model, places, reversed, onStep, ends);
+    List<Race> races = arrivals.playTo(model, places, reversed, onStep);
     usedWatermarks |= model.usedWatermarks();
     return races;
   }

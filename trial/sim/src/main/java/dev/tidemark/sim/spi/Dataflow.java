@@ -19,12 +19,20 @@ public record Dataflow(List<Stage> stages, List<Edge> edges) {
    */
   public record Stage(String name, Set<Role> roles, int parallelism, boolean rescalable) {}
 
+  /** Whether a stage's records were dealt to its tasks, or to those that forward them to it. */
+  public boolean isDealtTo(int stage) {
+    return edges.stream()
+        .anyMatch(
+            edge -> edge.to == stage && (edge.dealt || (edge.pointwise && isDealtTo(edge.from))));
+  }
+
   /**
    * Channels between two stages, by their places in {@link #stages}.
    *
    * @param input which of the receiver's logical inputs it feeds; the edges of a union share one
    * @param pointwise whether each task of the wider stage is linked to just one of the other, and
    *     not to all
+   * @param dealt whether a record's channel is chosen in turn or by chance, whatever it holds
    */
-  public record Edge(int from, int to, int input, boolean pointwise) {}
+  public record Edge(int from, int to, int input, boolean pointwise, boolean dealt) {}
 }

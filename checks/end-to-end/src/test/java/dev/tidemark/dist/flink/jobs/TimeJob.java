@@ -49,6 +49,8 @@ public final class TimeJob {
     }
     if (options.has("commits")) {
       LastCommits.write(totals, options.get("commits", ""));
+    } else if (options.has("keyed")) {
+      Topics.keyed(totals, "results", options.get("keyed", ""));
     } else if (options.has("holds")) {
       Topics.upsert(totals, "results");
     } else {

@@ -207,6 +207,22 @@ final class Topics {
     return write(rows, topic, guarantee, settings, KafkaRecordSerializationSchema.<Row>builder());
   }
 
+  /** With each row's key as its record's, after one of some ways to the sink. */
+  static void keyed(DataStream<Row> rows, String topic, String way) {
+    SerializationSchema<Row> key = row -> row.key.getBytes(StandardCharsets.UTF_8);
+    write(
+        switch (way) {
+          case "rebalanced" -> rows.rebalance();
+          case "shuffled" -> rows.shuffle().map(Row::copy).keyBy(row -> row.key);
+          case "by-key" -> rows.keyBy(row -> row.key);
+          default -> rows;
+        },
+        topic,
+        DeliveryGuarantee.EXACTLY_ONCE,
+        Map.of(),
+        KafkaRecordSerializationSchema.<Row>builder().setKeySerializationSchema(key));
+  }
+
   /** With each row's key and start as its record's key. */
   static void upsert(DataStream<Row> rows, String topic) {
     SerializationSchema<Row> key =

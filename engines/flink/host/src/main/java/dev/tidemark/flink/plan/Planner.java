@@ -37,6 +37,9 @@ import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
+import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
+import org.apache.flink.streaming.runtime.partitioner.RescalePartitioner;
+import org.apache.flink.streaming.runtime.partitioner.ShufflePartitioner;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.jspecify.annotations.Nullable;
 
@@ -235,10 +238,17 @@ public final class Planner {
                 vertices.indexOf(edge.getSource().getProducer()),
                 stages.size() - 1,
                 Math.max(0, chain.inputs.get(gate).getTypeNumber() - 1),
-                edge.getDistributionPattern() == DistributionPattern.POINTWISE));
+                edge.getDistributionPattern() == DistributionPattern.POINTWISE,
+                isDealt(chain.inputs.get(gate))));
       }
     }
     return new Dataflow(stages, links);
+  }
+
+  private static boolean isDealt(StreamEdge edge) {
+    return edge.getPartitioner() instanceof RebalancePartitioner
+        || edge.getPartitioner() instanceof RescalePartitioner
+        || edge.getPartitioner() instanceof ShufflePartitioner;
   }
 
   private String name(Chain chain) {

@@ -1,0 +1,49 @@
+package dev.tidemark.oracle.ledger;
+
+/** What a contract predicts of one row, beside its values. It is a cursor, and is reused. */
+public final class Expected {
+  /** In place of a lane or a window: the row has no place in that order. */
+  public static final long UNORDERED = 0;
+
+  /** In place of a due time: the row waits for no watermark. */
+  public static final long AT_ONCE = Long.MIN_VALUE;
+
+  /** In place of a due time: the row may wait for as long as it likes. */
+  public static final long NEVER_DUE = Long.MAX_VALUE;
+
+  /** Its own event time, such as its window's end. */
+  public long time;
+
+  /** The watermark by which a job can have made it. That is after its time if an event was late. */
+  public long due;
+
+  /** The {@link Timeline#epoch} of the checkpoint that covers its last cause. */
+  public int epoch;
+
+  /** Stands for the one way that it shares with other rows: one key of one task, say. */
+  public long lane;
+
+  /** Its place on that way. Rows of equal rank may come in any order. */
+  public long rank;
+
+  /** Stands for the window whose earlier totals it replaces. */
+  public long window;
+
+  /** How many totals that window had before. */
+  public long update;
+
+  /** Begins another row, which has no order yet. */
+  public Expected of(long eventTime, long dueAt, int madeIn) {
+    time = eventTime;
+    due = dueAt;
+    epoch = madeIn;
+    return unordered();
+  }
+
+  /** For a row that looks like another, so that it is unknown which was written when. */
+  public Expected unordered() {
+    lane = UNORDERED;
+    window = UNORDERED;
+    return this;
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tidemark.oracle.rows;
+
+import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Expected;
+import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.WriteLog;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.taps.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.Arrays;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/**
+ * Tells the ledger which predicted row each surviving write of one output is. Rows that look alike
+ * cannot be told apart, so they are paired in the way that is kindest to the job.
+ */
+public final class Postings {
+  private final RowTable actual;
+  private final WriteLog writes;
+  private final Account account;
+  private final Expected kindest = new Expected();
+
+  public Postings(CommittedRows committed, int output, Ledger ledger) {
+    actual = committed.of(output);
+    writes = committed.writesOf(output);
+    account = ledger.of(output);
+    Invariant.check(actual.size() == writes.size(), "each row has its write", actual.size());
+  }
+
+  /**
+   * @param terms by the number of a predicted row
+   */
+  public void post(RowTable predicted, IntFunction<Expected> terms) {
+    predicted.alignWith(actual);
+    int[] wanted = predicted.sorted(IntStream.range(0, predicted.size()).toArray());
+    int[] found =
+        actual.sorted(
+            IntStream.range(0, actual.size())
+                .filter(row -> writes.batch(row).survived())
+                .toArray());
+    int next = 0;
+    for (int from = 0, to = 1; from < wanted.length; to++) {
+      if (to < wanted.length && order(predicted, wanted[to - 1], predicted, wanted[to], 2) == 0) {
+        continue;
+      }
+      while (next < found.length && order(predicted, wanted[from], actual, found[next], 1) > 0) {
+        next++;
+      }
+      int first = next;
+      while (next < found.length && order(predicted, wanted[to - 1], actual, found[next], 1) >= 0) {
+        next++;
+      }
+      pair(Arrays.copyOfRange(wanted, from, to), Arrays.copyOfRange(found, first, next), terms);
+      from = to;
+    }
+  }
+
+  /**
+   * The order of the tables' sort, but 0 wherever the first floats are within so many tolerances.
+   */
+  private static int order(RowTable one, int row, RowTable other, int otherRow, int tolerances) {
+    int order = Long.compare(one.identity(row), other.identity(otherRow));
+    if (order != 0 || one.floatCount(row) == 0) {
+      return order;
+    }
+    double truth = one.floatOf(row, 0);
+    double value = other.floatOf(otherRow, 0);
+    return Difference.near(truth, value, tolerances * one.output.tolerance())
+        ? 0
+        : Double.compare(truth, value);
+  }
+
+  private void pair(int[] wanted, int[] found, IntFunction<Expected> terms) {
+    writes.inOrder(found);
+    Arrays.sort(wanted);
+    long lane = terms.apply(wanted[0]).lane;
+    if (wanted.length == found.length
+        && IntStream.of(wanted).allMatch(row -> terms.apply(row).lane == lane)
+        && (wanted.length == 1 || lane != Expected.UNORDERED)) {
+      for (int at = 0; at < wanted.length; at++) {
+        account.paid(terms.apply(wanted[at]), writes.get(found[at]));
+      }
+      return;
+    }
+    // An upsert may skip any but the last. Otherwise the nth write is owed once n rows are due.
+    boolean upsert = actual.output.guarantee() == Contract.Guarantee.UPSERT;
+    IntArrays.mergeSort(
+        wanted, (one, other) -> Long.compare(terms.apply(one).due, terms.apply(other).due));
+    kindest.of(Long.MIN_VALUE, Expected.AT_ONCE, 0);
+    for (int at = 0; at < wanted.length; at++) {
+      Expected row = terms.apply(wanted[at]);
+      kindest.of(Math.max(kindest.time, row.time), row.due, Math.max(kindest.epoch, row.epoch));
+      int write = upsert ? wanted.length - 1 - at : at;
+      if (write < (upsert ? Math.min(1, found.length) : found.length)) {
+        account.paid(kindest, writes.get(found[write]));
+      }
+    }
+  }
+
+  /**
+   * Holds an upsert's deletes to the predicted ones.
+   *
+   * @param spare how many more each key may have, if any is predicted at all
+   */
+  public void postDeletes(RowTable predicted, int spare) {
+
+    long[] deleted =
+        IntStream.range(0, actual.size())
+            .filter(actual::isTombstone)
+            .mapToLong(actual::keyOf)
+            .distinct()
+            .toArray();
+    if (deleted.length == 0) {
+      return;
+    }
+    LongOpenHashSet gone = new LongOpenHashSet();
+    boolean any = false;
+    for (int row = 0; row < predicted.size(); row++) {
+      if (!predicted.isTombstone(row)) {
+        gone.remove(predicted.keyOf(row));
+      } else if (gone.add(predicted.keyOf(row))) {
+        account.deletes.allow(predicted.keyOf(row), 1);
+        any = true;
+      }
+    }
+    for (long key : deleted) {
+      account.deletes.allow(key, any ? spare : 0);
+    }
+    for (int row : writes.inOrder()) {
+      if (actual.isTombstone(row)) {
+        account.deletes.deleted(actual.keyOf(row), writes.get(row));
+      } else {
+        account.deletes.written(actual.keyOf(row), writes.get(row));
+      }
+    }
+  }
+}
