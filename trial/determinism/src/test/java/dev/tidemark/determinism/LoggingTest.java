@@ -32,10 +32,8 @@ class LoggingTest {
         jar(
             "System.setProperty(\"level\", \"\" + System.currentTimeMillis());",
             "System.getProperty(\"level\", \"INFO\")");
-    try (Sandbox used = commit(jar, "");
-        Sandbox fresh = commit(jar, "")) {
-      run(used, 1);
-      assertThat(run(used, 2)).isEqualTo(run(fresh, 2));
+    try (Sandbox sandbox = commit(jar, "")) {
+      assertThat(List.of(run(sandbox, 1), run(sandbox, 2))).containsOnly("INFO");
     }
   }
 
