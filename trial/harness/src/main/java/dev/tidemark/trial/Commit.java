@@ -4,6 +4,7 @@ import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Scenarios;
+import java.util.Map;
 
 /** What all trials of one spec and its jars share. */
 record Commit(
@@ -17,7 +18,7 @@ record Commit(
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
     Queries queries = new Queries(written.contract());
     Spec spec = queries.settle(written);
-    Scenarios scenarios = Scenarios.of(spec, queries.copied());
+    Scenarios scenarios = Scenarios.of(spec, queries.copied(), Map.of());
     return new Commit(
         spec, scenarios, queries, FineTimes.of(spec, scenarios, queries), engines, sandbox);
   }
@@ -25,6 +26,6 @@ record Commit(
   Scenarios scenariosOf(Plan plan) {
     return plan.spanFactor() == 1
         ? scenarios
-        : Scenarios.of(plan.appliedTo(spec), queries.copied());
+        : Scenarios.of(plan.appliedTo(spec), queries.copied(), Map.of());
   }
 }

@@ -119,7 +119,7 @@ record CopyTrial(Path folder, long seed) {
       Spec settled =
           spec.withContract(spec.contract().withOutputs(Map.of("out", compiled.output())));
       Scenario scenario =
-          Scenarios.of(settled, Map.of("out", compiled.copied()))
+          Scenarios.of(settled, Map.of("out", compiled.copied()), Map.of())
               .create(seed, getClass().getClassLoader());
       compiled.run(
           new TrueEvents(spec.contract(), scenario.workload(), () -> {}),

@@ -126,6 +126,11 @@ public enum Assumption {
       "the release of Flink that the job is deployed on plans its SQL as the host does",
       "Each minor release of Flink may give the same SQL another plan, with other state and other rows.",
       "Deploy on a release whose planner Tidemark has: 1.20, 2.1, 2.2 or 2.3."),
+  UNREACHED_BOUNDARIES(
+      "comparison or rounding",
+      "no input in production makes its sides equal, or gives it a tie",
+      "A job with `>=` for `>`, or with another rounding mode, is wrong only at a few values.",
+      "Give the fields ranges, and the trial enough events, to reach those values."),
   SETTINGS(
       "setting",
       "the setting changes no result",

@@ -27,7 +27,11 @@ public enum Edge {
   LATE_PARTITION(12, "One partition gets its first event well after the others."),
   EARLY_END(12, "One partition ends well before the others."),
   CALENDAR_TURNS(
-      25, "The trial crosses a new year, the end of a leap day, or a change of summer time.");
+      25, "The trial crosses a new year, the end of a leap day, or a change of summer time."),
+  BOUNDARY_VALUES(
+      100,
+      "A few events make the sides of each comparison in the contract equal, or as near as they"
+          + " can be, and give each rounding a tie.");
 
   private final int defaultPercent;
   private final String doc;

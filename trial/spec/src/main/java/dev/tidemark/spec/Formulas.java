@@ -107,7 +107,8 @@ public record Formulas(
     return read;
   }
 
-  private static Map<String, Layout> layouts(Contract contract) {
+  /** The fields of each input, as stages get them. */
+  public static Map<String, Layout> layouts(Contract contract) {
     Map<String, Layout> layouts = new LinkedHashMap<>();
     contract.inputs().forEach((name, input) -> layouts.put(name, layoutOf(name, input)));
     return layouts;

@@ -8,6 +8,7 @@ import dev.tidemark.spec.CopiedItem;
 import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.RowFormula;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.expression.Value;
 import dev.tidemark.workload.draw.KeyParts;
@@ -57,7 +58,8 @@ final class CheckedRows implements RowShape {
       RowFormula formula,
       Formats formats,
       @Nullable BusinessLogic logic,
-      Workload workload) {
+      Workload workload,
+      BoundaryWatch watch) {
     Contract contract = model.spec().contract();
     Contract.Output output = Objects.requireNonNull(contract.outputs().get(name));
     cells = formula.cells();
@@ -69,7 +71,7 @@ final class CheckedRows implements RowShape {
     reader = formats.reader(name, output.wire(), row);
     expectation =
         new Expectation(
-            name, result, contract.window().sizeMillis(), formula, keySpace, texts, logic);
+            name, result, contract.window().sizeMillis(), formula, keySpace, texts, logic, watch);
     registers = cells.stream().mapToInt(cell -> cell.value().register()).toArray();
     flags =
         cells.stream()

@@ -1,18 +1,21 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.EventFormula;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Program;
 
 /** Runs a formula over events, in registers of its own. */
 final class Evaluator {
   private final Program program;
+  private final BoundaryWatch.Watcher watcher;
   private final long[] registers;
   private final Loads fields;
   private final int[] results;
   private long[][] columns = {};
 
-  Evaluator(EventFormula formula) {
+  Evaluator(EventFormula formula, BoundaryWatch watch) {
     program = formula.program();
+    watcher = watch.of(program);
     registers = program.newRegisters();
     fields = new Loads(formula.fields());
     results = formula.terms().stream().mapToInt(term -> term.value().register()).toArray();
@@ -22,6 +25,7 @@ final class Evaluator {
   long[] run(Event event) {
     fields.copy(event.values, 0, registers);
     program.run(registers);
+    watcher.look(registers);
     return registers;
   }
 
@@ -32,6 +36,7 @@ final class Evaluator {
     }
     fields.lend(events.values, columns);
     program.run(columns, 0, events.size);
+    watcher.look(columns, 0, events.size);
     return columns;
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec.Resends;
+import dev.tidemark.workload.aim.Events;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.draw.KeyParts;
@@ -12,6 +13,7 @@ import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Lanes;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class EventSource {
   final Lane[] lanes;
   final @Nullable Resender resender;
+  final long disorderMillis;
+  final AimedEvents aimed = new AimedEvents();
 
   private final KeyRanks ranks;
   private final KeySpace keySpace;
@@ -32,7 +36,6 @@ final class EventSource {
   private final Event event;
   private final int[] hottestKeys;
   private final long salt;
-  private final long disorderMillis;
   private final int keySlot;
   private final int timeSlot;
   private final @Nullable KeyParts keyParts;
@@ -84,6 +87,16 @@ final class EventSource {
     timeSlot = input.time() == null ? input.fields().size() : input.indexOf(input.time());
   }
 
+  Events.Input forAiming(InputModel model) {
+    return new Events.Input(
+        model.input(),
+        fields,
+        List.of(lanes),
+        disorderMillis,
+        homes > 1,
+        id -> resender != null && resender.originalOf(id) != Resender.NONE);
+  }
+
   /** The first id is even, so that no pair is split. */
   void make(long firstId, int count, EventRun run) {
     run.firstId = firstId;
@@ -117,5 +130,6 @@ final class EventSource {
       keyParts.fill(event.key, keyPartSlots, event.values);
       run.set(i, event, false);
     }
+    aimed.putInto(run);
   }
 }

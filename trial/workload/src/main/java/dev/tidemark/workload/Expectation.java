@@ -4,6 +4,7 @@ import dev.tidemark.api.contract.BusinessLogic;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.RowFormula;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.KeyParts;
@@ -17,6 +18,7 @@ final class Expectation {
   private final boolean result;
   private final KeySpace keySpace;
   private final Program program;
+  private final BoundaryWatch.Watcher watcher;
   private final int[] keyRegisters;
   private final long[] registers;
   private long[][] columns = {};
@@ -34,12 +36,14 @@ final class Expectation {
       RowFormula formula,
       KeySpace keySpace,
       Texts texts,
-      @Nullable BusinessLogic logic) {
+      @Nullable BusinessLogic logic,
+      BoundaryWatch watch) {
     this.output = output;
     this.result = result;
     this.gapMillis = gapMillis;
     this.keySpace = keySpace;
     program = formula.program();
+    watcher = watch.of(program);
     keyRegisters = formula.keyRegisters();
     registers = program.newRegisters();
     totals = new Loads(formula.totals());
@@ -76,6 +80,7 @@ final class Expectation {
       eventFields.copy(event.values, 0, registers);
     }
     program.run(registers);
+    watcher.look(registers);
     if (logic != null) {
       runLogic(logic);
     }
@@ -108,6 +113,7 @@ final class Expectation {
     totals.lend(facts.totals, columns);
     eventFields.lend(facts.partnerValues, columns);
     program.run(columns, from, to);
+    watcher.look(columns, from, to);
     return columns;
   }
 

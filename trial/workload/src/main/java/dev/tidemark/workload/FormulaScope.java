@@ -1,27 +1,117 @@
 package dev.tidemark.workload;
 
-import dev.tidemark.spec.Formulas;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.expression.Boundary;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.UncomparedFormulas;
 import dev.tidemark.verdict.Scope.Gap;
 import dev.tidemark.verdict.Target;
+import dev.tidemark.workload.aim.Aim;
+import dev.tidemark.workload.aim.Aimer.Result;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** How far one trial has put the contract's formulas to the test. */
 public final class FormulaScope {
-  private final Formulas formulas;
+  /** As a line of {@code assume} can name it. */
+  private static final int LONGEST_NAME = 120;
 
-  FormulaScope(Formulas formulas) {
-    this.formulas = formulas;
+  private final Model model;
+  private final BoundaryWatch watch;
+  private final Map<Aim, Result> aimed;
+
+  FormulaScope(Model model, BoundaryWatch watch, Map<Aim, Result> aimed) {
+    this.model = model;
+    this.watch = watch;
+    this.aimed = aimed;
+  }
+
+  /** The boundaries that the spec does not assume away. */
+  static List<Aim> aimsOf(Model model) {
+    return model.aims().all().stream()
+        .filter(aim -> !model.spec().assume().has(Assumption.UNREACHED_BOUNDARIES, textOf(aim)))
+        .toList();
   }
 
   /** What a run must meet in some trial. */
   public List<Target> targets() {
-    return formulas.uncompared().stream().map(FormulaScope::targetOf).toList();
+    return Stream.concat(
+            model.formulas().uncompared().stream().map(FormulaScope::targetOf),
+            aimsOf(model).stream().filter(this::isOwed).map(this::targetOf))
+        .toList();
   }
 
   /** What was not put to the test, and need not be. */
   public List<Gap> gaps() {
-    return List.of();
+    return model.spec().workload().cutDown()
+        ? List.of()
+        : aimsOf(model).stream()
+            .filter(aim -> !isMet(aim))
+            .filter(aim -> !isOwed(aim) || isExcused(aim))
+            .map(aim -> new Gap(nameOf(aim), missed(aim) + whyNot(aim), false))
+            .toList();
+  }
+
+  private boolean isMet(Aim aim) {
+    return aim.isSketched() ? aimed.get(aim) == Result.FOUND : watch.hasMet(aim.boundary());
+  }
+
+  /**
+   * A query is only sketched, so where that gives no record, the query itself may well have one.
+   */
+  private boolean isExcused(Aim aim) {
+    Result result = aimed.get(aim);
+    return result == Result.BEHIND_A_FILTER || (result == Result.NO_RECORD && aim.isSketched());
+  }
+
+  private boolean isOwed(Aim aim) {
+    return aim.reach() == Aim.Reach.EXPECTED && isAimed();
+  }
+
+  private boolean isAimed() {
+    return model.spec().workload().edges().getOrDefault(Edge.BOUNDARY_VALUES.toString(), 0.0) > 0;
+  }
+
+  private String whyNot(Aim aim) {
+    if (aim.reach() == Aim.Reach.NONE) {
+      return ", since the fields' ranges rule that out";
+    }
+    if (!isAimed()) {
+      return ", and the edge " + Edge.BOUNDARY_VALUES + " is off";
+    }
+    return aimed.get(aim) == Result.BEHIND_A_FILTER
+        ? ", since an earlier filter drops such records"
+        : "";
+  }
+
+  private Target targetOf(Aim aim) {
+    return new Target(
+        nameOf(aim),
+        missed(aim)
+            + " (give the fields ranges that reach it, raise workload.events, or have your generator"
+            + " make it; if production never does, say assume: {%s: [\"%s\"]})"
+                .formatted(Assumption.UNREACHED_BOUNDARIES, textOf(aim)),
+        isMet(aim) || isExcused(aim));
+  }
+
+  private static String missed(Aim aim) {
+    Boundary.Kind kind = aim.boundary().kind();
+    return switch (kind) {
+      case EQUALITY -> "its sides were never equal";
+      case TIE -> "it never had a tie";
+      case WHOLE -> "it always had something to take off";
+    };
+  }
+
+  private static String nameOf(Aim aim) {
+    return textOf(aim) + " in " + aim.place();
+  }
+
+  private static String textOf(Aim aim) {
+    String text = aim.boundary().toString();
+    return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME) + "...";
   }
 
   private static Target targetOf(UncomparedFormulas.Formula formula) {

@@ -3,30 +3,41 @@ package dev.tidemark.workload;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.workload.aim.Aims;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Registry;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 
 /** All that follows from a spec alone. No trial changes it, so none can learn from another. */
 record Model(
-    Spec spec, Formulas formulas, List<InputModel> inputs, KeySpace keySpace, Registry registry) {
-  static Model of(Spec spec) {
+    Spec spec,
+    Formulas formulas,
+    List<InputModel> inputs,
+    KeySpace keySpace,
+    Registry registry,
+    Aims aims) {
+  static Model of(Spec spec, Map<String, Graph> sketches) {
     Formulas formulas = Formulas.of(spec.contract());
     var main =
         Objects.requireNonNull(spec.contract().inputs().get(spec.contract().window().input()));
+    List<InputModel> inputs = InputModel.of(spec, formulas.texts());
     return new Model(
         spec,
         formulas,
-        InputModel.of(spec, formulas.texts()),
+        inputs,
         new KeySpace(main, spec.workload().keys(), formulas.texts()),
-        new Registry(spec.contract()));
+        new Registry(spec.contract()),
+        new Aims(
+            spec.contract(), formulas, sketches, inputs.stream().map(InputModel::fields).toList()));
   }
 
   Model forSeed(long seed) {
     Contract contract = spec.contract();
     Spec aimed =
         spec.withContract(contract.withWindow(contract.windowOn(contract.window().input(), seed)));
-    return new Model(aimed, formulas, inputs, keySpace.forSeed(seed), registry);
+    return new Model(aimed, formulas, inputs, keySpace.forSeed(seed), registry, aims);
   }
 }

@@ -7,6 +7,8 @@ import dev.tidemark.spec.RowFormula;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.StreamRowFormula;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.format.Copies;
@@ -40,15 +42,17 @@ public final class Scenarios {
   }
 
   public static Scenarios of(Spec spec) {
-    return of(spec, Map.of());
+    return of(spec, Map.of(), Map.of());
   }
 
   /**
    * @param copied by output, the fields that its query copies from opaque ones
+   * @param sketches by output, its query as stages, at whose boundaries the events are aimed
    */
-  public static Scenarios of(Spec spec, Map<String, List<String>> copied) {
+  public static Scenarios of(
+      Spec spec, Map<String, List<String>> copied, Map<String, Graph> sketches) {
     try {
-      return new Scenarios(Model.of(spec), spec.workload().only(), copied, false);
+      return new Scenarios(Model.of(spec, sketches), spec.workload().only(), copied, false);
     } catch (Mistake mistake) {
       throw new BadInputException("the contract cannot be used: " + mistake.reason(), mistake);
     }
@@ -65,7 +69,11 @@ public final class Scenarios {
   }
 
   private RowShape withoutWindow(
-      String name, Contract.Output output, Formats formats, Workload workload) {
+      String name,
+      Contract.Output output,
+      Formats formats,
+      Workload workload,
+      BoundaryWatch watch) {
     StreamRowFormula formula = model.formulas().streamRows().get(name);
     if (formula != null) {
       return new StreamRows(
@@ -73,7 +81,8 @@ public final class Scenarios {
           output,
           formula,
           formats,
-          new OpaqueCells(model.spec().contract(), name, formula.opaque(), formats, workload));
+          new OpaqueCells(model.spec().contract(), name, formula.opaque(), formats, workload),
+          watch);
     }
     Contract contract = model.spec().contract();
     if (contract.basis() == Contract.Basis.WINDOW || contract.basis() == Contract.Basis.STAGES) {
@@ -121,27 +130,32 @@ public final class Scenarios {
     Texts texts = new Texts(model.formulas().texts());
     Registry registry = new Registry(model.registry(), seed);
     Formats formats = new Formats(texts, registry, user::codec, seed);
-    Workload whole = new SeededWorkload(model, seed, 0, formats, user);
+    BoundaryWatch watch = new BoundaryWatch();
+    SeededWorkload whole = new SeededWorkload(model, seed, 0, formats, user, watch);
     Workload workload = only == null ? whole : new Excerpt(whole, model.inputs().size(), only);
     List<RowShape> rows = new ArrayList<>();
     for (Map.Entry<String, Contract.Output> output : model.spec().contract().outputs().entrySet()) {
       RowFormula formula = model.formulas().rows().get(output.getKey());
       rows.add(
           formula == null
-              ? withoutWindow(output.getKey(), output.getValue(), formats, workload)
-              : new CheckedRows(model, output.getKey(), formula, formats, user.logic(), workload));
+              ? withoutWindow(output.getKey(), output.getValue(), formats, workload, watch)
+              : new CheckedRows(
+                  model, output.getKey(), formula, formats, user.logic(), workload, watch));
     }
     return new Scenario(
         workload,
         Upstream.of(
-            model.spec(), seed, variant -> new SeededWorkload(model, seed, variant, formats, user)),
+            model.spec(),
+            seed,
+            variant ->
+                new SeededWorkload(model, seed, variant, formats, user, new BoundaryWatch())),
         new Lineage(seed),
         new Producers(model, formats, fineDigits),
-        new Totals(model.formulas().totals()),
+        new Totals(model.formulas().totals(), watch),
         List.copyOf(rows),
         user.model(whole, texts),
-        user.stages(model.formulas().graph(), texts),
-        new FormulaScope(model.formulas()),
+        user.stages(model.formulas().graph(), texts, watch),
+        new FormulaScope(model, watch, whole.aimed),
         user::restarted);
   }
 

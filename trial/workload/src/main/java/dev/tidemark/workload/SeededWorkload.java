@@ -6,6 +6,9 @@ import dev.tidemark.spec.EventFormula;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
+import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.workload.aim.Aim;
+import dev.tidemark.workload.aim.Aimer;
 import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Boxing;
@@ -27,6 +30,8 @@ import org.jspecify.annotations.Nullable;
 final class SeededWorkload implements Workload {
   private static final int RECENT_RUNS = 8;
 
+  final Map<Aim, Aimer.Result> aimed;
+
   private final List<InputModel> models;
   private final KeySpace keySpace;
   private final Texts texts;
@@ -45,7 +50,8 @@ final class SeededWorkload implements Workload {
   private final RunCache<EventRun> recent;
 
   /** A variant other than 0 has the same partitions and batches, with other events in them. */
-  SeededWorkload(Model model, long seed, long variant, Formats formats, UserCode user) {
+  SeededWorkload(
+      Model model, long seed, long variant, Formats formats, UserCode user, BoundaryWatch watch) {
     this.formats = formats;
     texts = formats.texts();
     models = model.inputs();
@@ -62,11 +68,24 @@ final class SeededWorkload implements Workload {
     for (InputModel input : models) {
       sources[input.index()] =
           new EventSource(model.spec(), input, keySpace, timeline, newEvent(), variant);
+    }
+    userEvents = UserEvents.ifAny(model, seed ^ variant, texts, user);
+    recent = new RunCache<>(this, RECENT_RUNS, () -> new EventRun(finishing), this::load);
+    // There are no filters yet, which would take what is only tried for what the job was sent.
+    aimed =
+        variant == 0 && timeline.has(Edge.BOUNDARY_VALUES)
+            ? Aimer.aim(
+                model.aims(),
+                FormulaScope.aimsOf(model),
+                new Aiming(this, model, sources, userEvents),
+                timeline.dice(900))
+            : Map.of();
+    for (InputModel input : models) {
       if (timing != null && timing.sooner() > 1) {
         sendSooner(input.index(), timing.sooner(), timeline.originMillis());
       }
       EventFormula filter = model.formulas().filters().get(input.name());
-      filters[input.index()] = filter == null ? null : new Evaluator(filter);
+      filters[input.index()] = filter == null ? null : new Evaluator(filter, watch);
     }
     LongSummaryStatistics ends =
         Arrays.stream(sources)
@@ -78,8 +97,6 @@ final class SeededWorkload implements Workload {
     endBeginsAtMillis = Math.min(durationMillis, ends.getMin());
     Contract.Window window = model.spec().contract().window();
     horizon = timeline.horizon() + window.sizeMillis() + window.latenessMillis();
-    userEvents = UserEvents.ifAny(model, seed ^ variant, texts, user);
-    recent = new RunCache<>(this, RECENT_RUNS, () -> new EventRun(finishing), this::load);
   }
 
   private void sendSooner(int input, long factor, long zeroTime) {

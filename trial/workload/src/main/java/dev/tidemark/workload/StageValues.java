@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Layout;
@@ -17,9 +18,12 @@ import org.jspecify.annotations.Nullable;
 public final class StageValues {
   private final GraphCode code;
   private final Texts texts;
+  private final BoundaryWatch watch;
   private final Function<String, SequentialModel> models;
 
-  StageValues(GraphCode code, Texts texts, Function<String, SequentialModel> models) {
+  StageValues(
+      GraphCode code, Texts texts, Function<String, SequentialModel> models, BoundaryWatch watch) {
+    this.watch = watch;
     this.code = code;
     this.texts = texts;
     this.models = models;
@@ -27,6 +31,11 @@ public final class StageValues {
 
   public GraphCode code() {
     return code;
+  }
+
+  /** For the formulas of records that the job has made. */
+  public BoundaryWatch watch() {
+    return watch;
   }
 
   /** A new instance of the user's class. */

@@ -6,6 +6,7 @@ import dev.tidemark.spec.CopiedItem;
 import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.StreamRowFormula;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.workload.draw.Dice;
@@ -40,14 +41,15 @@ public final class StreamRows extends UnreadRows {
       Contract.Output output,
       StreamRowFormula formula,
       Formats formats,
-      OpaqueCells opaque) {
+      OpaqueCells opaque,
+      BoundaryWatch watch) {
     this.opaque = opaque;
     this.formula = formula;
     cells = formula.cells();
     texts = formats.texts();
     row = new Row(cells, formula.ignored(), output.tolerance(), texts);
     reader = formats.reader(name, output.wire(), row);
-    formulas = formula.formulas().start();
+    formulas = formula.formulas().start(watch);
     registers = cells.stream().mapToInt(cell -> cell.value().register()).toArray();
     resolutions = cells.stream().mapToLong(cell -> cell.style().resolutionMillis()).toArray();
     List<String> key = Objects.requireNonNullElse(output.key(), List.of());

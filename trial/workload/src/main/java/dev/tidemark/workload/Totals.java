@@ -4,6 +4,7 @@ import static dev.tidemark.spec.expression.Type.NULL;
 import static java.lang.Double.longBitsToDouble;
 
 import dev.tidemark.spec.EventFormula;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Type;
 import java.util.Arrays;
@@ -26,8 +27,8 @@ final class Totals implements Aggregates {
   private final boolean onlyExtremes;
   private @Nullable EventRun blanked;
 
-  Totals(EventFormula formula) {
-    terms = new Evaluator(formula);
+  Totals(EventFormula formula, BoundaryWatch watch) {
+    terms = new Evaluator(formula, watch);
     onlyExtremes = formula.onlyExtremes();
     folds = formula.terms().stream().map(Totals::foldOf).toArray(Fold[]::new);
     empty = new long[folds.length];

@@ -7,6 +7,7 @@ import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.BadInputException;
@@ -112,7 +113,7 @@ final class UserCode {
   }
 
   /** As {@link #model}. */
-  @Nullable StageValues stages(@Nullable GraphCode code, Texts texts) {
+  @Nullable StageValues stages(@Nullable GraphCode code, Texts texts, BoundaryWatch watch) {
     if (code == null) {
       return null;
     }
@@ -121,7 +122,7 @@ final class UserCode {
         create(stage.model().type(), SequentialModel.class);
       }
     }
-    return new StageValues(code, texts, name -> create(name, SequentialModel.class));
+    return new StageValues(code, texts, name -> create(name, SequentialModel.class), watch);
   }
 
   private <T> T create(String name, Class<T> type) {

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.spec.stages.WindowProjection;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -24,7 +25,8 @@ final class Extremes {
   /** Null unless the stage is such a window. */
   static @Nullable Extremes of(StageCode code) {
     return code.formulas() instanceof WindowProjection formulas && formulas.onlyExtremes()
-        ? new Extremes(code.key() == null ? new int[0] : code.key(), new Folds(formulas))
+        ? new Extremes(
+            code.key() == null ? new int[0] : code.key(), new Folds(formulas, new BoundaryWatch()))
         : null;
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.spec.expression.Type.NULL;
 import static java.lang.Double.longBitsToDouble;
 
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Projection;
@@ -31,8 +32,8 @@ final class Folds {
   private final boolean ordered;
   private final long[] ofOne;
 
-  Folds(WindowProjection formulas) {
-    terms = formulas.terms().start();
+  Folds(WindowProjection formulas, BoundaryWatch watch) {
+    terms = formulas.terms().start(watch);
     functions = new Function[formulas.folds().size()];
     floating = new boolean[functions.length];
     for (int i = 0; i < functions.length; i++) {

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
@@ -14,10 +15,10 @@ final class StageOutlet implements Reader {
   private final boolean filterIsUnknown;
   private final Readers stream;
 
-  StageOutlet(StageCode code, Readers stream) {
+  StageOutlet(StageCode code, BoundaryWatch watch, Readers stream) {
     this.stream = stream;
     name = code.stage().name();
-    formulas = code.formulas() == null ? null : code.formulas().start();
+    formulas = code.formulas() == null ? null : code.formulas().start(watch);
     filter = code.filter();
     filters = code.stage().filter() != null;
     filterIsUnknown = Stage.UNKNOWN.equals(code.stage().filter());

@@ -15,6 +15,7 @@ import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
+import dev.tidemark.spec.stages.WindowBounds;
 import dev.tidemark.taps.Step;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Symptom;

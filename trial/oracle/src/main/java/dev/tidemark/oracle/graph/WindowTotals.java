@@ -37,7 +37,7 @@ final class WindowTotals {
     values = wiring.values;
     incoming = code.incoming();
     key = code.key() == null ? new int[0] : code.key();
-    folds = new Folds((WindowProjection) Objects.requireNonNull(code.formulas()));
+    folds = new Folds((WindowProjection) Objects.requireNonNull(code.formulas()), values.watch());
     purges = window.purges();
     ofSessions = window.shape() == Stage.Shape.SESSION;
     replacesUpdates =

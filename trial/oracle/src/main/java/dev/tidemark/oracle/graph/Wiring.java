@@ -73,7 +73,7 @@ final class Wiring {
   }
 
   StageOutlet outletOf(StageCode code) {
-    return new StageOutlet(code, stream(code.stage().name()));
+    return new StageOutlet(code, values.watch(), stream(code.stage().name()));
   }
 
   Inlet inletOf(StageCode code) {

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.stages.WindowBounds;
 import java.time.Duration;
 import java.time.Instant;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 public final class Assembler {
   private final List<Step> steps = new ArrayList<>();
   private final List<Long> initial = new ArrayList<>();
+  private final List<Boundary> boundaries = new ArrayList<>();
 
   /** A register that the program's caller fills. */
   public Value input(Type type, boolean usesPartner) {
@@ -24,7 +25,17 @@ public final class Assembler {
   }
 
   public Program build() {
-    return new Program(steps, initial.stream().mapToLong(Long::longValue).toArray());
+    return new Program(steps, initial.stream().mapToLong(Long::longValue).toArray(), boundaries);
+  }
+
+  /** A step whose first two operands meet at a boundary. Of two that read alike, one is noted. */
+  Value stepAt(Expression source, Boundary.Kind kind, Op op, Type type, Value... operands) {
+    Value result = step(op, type, operands);
+    String text = source.text();
+    if (boundaries.stream().noneMatch(known -> known.toString().equals(text))) {
+      boundaries.add(new Boundary(text, kind, operands[0], operands[1], result));
+    }
+    return result;
   }
 
   Value constant(long value, Type type) {

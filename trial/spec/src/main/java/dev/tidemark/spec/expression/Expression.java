@@ -14,6 +14,17 @@ public sealed interface Expression {
     return this instanceof Name name ? Stream.of(name.name()) : Stream.of();
   }
 
+  /** As a formula spells it, with no more brackets than it needs. */
+  default String text() {
+    if (this instanceof Call call) {
+      return Parser.spell(call);
+    }
+    if (this instanceof Numeral numeral) {
+      return numeral.value().toPlainString();
+    }
+    return this instanceof Quoted quoted ? "'" + quoted.value() + "'" : ((Name) this).name();
+  }
+
   /** A number, which is exact. */
   record Numeral(BigDecimal value) implements Expression {}
 

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Parses an expression by precedence, which is SQL's. Java's signs mean the same as SQL's. */
 public final class Parser {
@@ -58,6 +59,46 @@ public final class Parser {
     Expression expression = parser.binary(0);
     parser.expect(END, "an operator");
     return expression;
+  }
+
+  /** The inverse of {@link #parse}. */
+  static String spell(Call call) {
+    List<Expression> arguments = call.arguments();
+    int level = levelOf(call);
+    if (level == LOOSEST_FIRST.size()) {
+      return isNegation(call)
+          ? "-" + spell(arguments.get(1), level)
+          : arguments.stream()
+              .map(Expression::text)
+              .collect(Collectors.joining(", ", call.function() + "(", ")"));
+    }
+    return arguments.size() == 1
+        ? "not " + spell(arguments.get(0), level)
+        : String.join(
+            " ",
+            spell(arguments.get(0), level),
+            call.function(),
+            spell(arguments.get(1), level + 1));
+  }
+
+  private static String spell(Expression operand, int level) {
+    return operand instanceof Call call && levelOf(call) < level
+        ? "(" + operand.text() + ")"
+        : operand.text();
+  }
+
+  private static int levelOf(Call call) {
+    int level = 0;
+    while (level < LOOSEST_FIRST.size()
+        && (isNegation(call) || !LOOSEST_FIRST.get(level).contains(call.function()))) {
+      level++;
+    }
+    return call.function().equals("not") ? COMPARISON : level;
+  }
+
+  private static boolean isNegation(Call call) {
+    return call.function().equals("-")
+        && call.arguments().get(0).equals(new Numeral(BigDecimal.ZERO));
   }
 
   private static String canonical(String token) {

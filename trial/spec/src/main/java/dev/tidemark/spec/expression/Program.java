@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Straight-line code over an array of registers. The caller fills the input registers, runs it and
@@ -20,6 +21,8 @@ public final class Program {
     SUBTRACT,
     MULTIPLY,
     REMAINDER,
+    LEAST,
+    GREATEST,
     LESS,
     EQUAL,
     /** Of two exact numbers, rounded in the mode whose ordinal is in the third register. */
@@ -47,7 +50,10 @@ public final class Program {
   private final Step[] steps;
   private final long[] initial;
 
-  Program(List<Step> steps, long[] initial) {
+  private final List<Boundary> boundaries;
+
+  Program(List<Step> steps, long[] initial, List<Boundary> boundaries) {
+    this.boundaries = List.copyOf(boundaries);
     this.steps = steps.toArray(Step[]::new);
     this.initial = initial;
   }
@@ -71,6 +77,31 @@ public final class Program {
       registers[step.result] =
           compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
     }
+  }
+
+  /** Its comparisons and roundings. */
+  public List<Boundary> boundaries() {
+    return boundaries;
+  }
+
+  /** Runs as a job would that has one boundary wrong. */
+  public void runWrongly(long[] registers, Boundary wrong) {
+    for (Step step : steps) {
+      long value =
+          compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
+      registers[step.result] = step.result == wrong.result && value != NULL ? value ^ 1 : value;
+    }
+  }
+
+  /** What each register can hold, given that for those which the caller fills. */
+  public Range[] ranges(Map<Integer, Range> inputs) {
+    Range[] ranges = new Range[initial.length];
+    Arrays.setAll(ranges, register -> inputs.getOrDefault(register, Range.of(initial[register])));
+    for (Step step : steps) {
+      ranges[step.result] =
+          Range.after(step.op, ranges[step.first], ranges[step.second], ranges[step.third]);
+    }
+    return ranges;
   }
 
   /** Runs for a range of rows at once. Each register is a column, with a cell for each row. */
@@ -115,6 +146,8 @@ public final class Program {
       case ADD -> exact(Math.addExact(a, b));
       case SUBTRACT -> exact(Math.subtractExact(a, b));
       case REMAINDER -> b == 0 ? NULL : a % b;
+      case LEAST -> Math.min(a, b);
+      case GREATEST -> Math.max(a, b);
       case EQUAL -> a == b ? 1 : 0;
       case DIVIDE_ROUNDED -> b == 0 ? NULL : divide(a, b, MODES[(int) c]);
       case TO_FLOATING -> bits(a / (double) b);

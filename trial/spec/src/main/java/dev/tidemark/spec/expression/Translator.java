@@ -77,12 +77,12 @@ public final class Translator {
       case "%" -> arithmetic(call, Op.REMAINDER, Op.REMAINDER);
       case "*" -> product(number(call, 0, 2), number(call, 1, 2));
       case "/" -> quotient(number(call, 0, 2), number(call, 1, 2)).dividing(mayDivideByZero(call));
-      case "<" -> less(number(call, 0, 2), number(call, 1, 2));
-      case ">" -> less(number(call, 1, 2), number(call, 0, 2));
-      case "<=" -> not(less(number(call, 1, 2), number(call, 0, 2)));
-      case ">=" -> not(less(number(call, 0, 2), number(call, 1, 2)));
-      case "==" -> code.step(Op.EQUAL, Type.BOOLEAN, pair(call, 0));
-      case "!=" -> not(code.step(Op.EQUAL, Type.BOOLEAN, pair(call, 0)));
+      case "<" -> less(call, 0, 1);
+      case ">" -> less(call, 1, 0);
+      case "<=" -> not(less(call, 1, 0));
+      case ">=" -> not(less(call, 0, 1));
+      case "==" -> equal(call);
+      case "!=" -> not(equal(call));
       case "not" -> not(truth(call, 0, 1));
       case "and" -> and(truth(call, 0, 2), truth(call, 1, 2));
       case "or" -> not(and(not(truth(call, 0, 2)), not(truth(call, 1, 2))));
@@ -127,10 +127,17 @@ public final class Translator {
     return code.step(Op.FLOATING_DIVIDE, Type.FLOATING, code.floating(a), code.floating(b));
   }
 
-  private Value less(Value a, Value b) {
-    Value[] both = code.alike(a, b, "<");
+  private Value less(Call call, int lesser, int greater) {
+    Value[] both = code.alike(number(call, lesser, 2), number(call, greater, 2), "<");
     Op op = both[0].type().kind() == Kind.EXACT ? Op.LESS : Op.FLOATING_LESS;
-    return code.step(op, Type.BOOLEAN, both);
+    return code.stepAt(call, Boundary.Kind.EQUALITY, op, Type.BOOLEAN, both);
+  }
+
+  private Value equal(Call call) {
+    Value[] both = pair(call, 0);
+    return both[0].type().kind() == Kind.BOOLEAN
+        ? code.step(Op.EQUAL, Type.BOOLEAN, both)
+        : code.stepAt(call, Boundary.Kind.EQUALITY, Op.EQUAL, Type.BOOLEAN, both);
   }
 
   private Value not(Value truth) {
@@ -157,8 +164,13 @@ public final class Translator {
   }
 
   private Value extreme(String function, Value a, Value b) {
-    Value firstWins = function.equals("least") ? less(a, b) : less(b, a);
     Value[] both = code.alike(a, b, function);
+    boolean least = function.equals("least");
+    if (both[0].type().kind() == Kind.EXACT) {
+      return code.step(least ? Op.LEAST : Op.GREATEST, both[0].type(), both);
+    }
+    Value firstWins =
+        code.step(Op.FLOATING_LESS, Type.BOOLEAN, both[least ? 0 : 1], both[least ? 1 : 0]);
     // If either is null, then so is the test, and neither wins.
     Value none = code.constant(Type.NULL, both[1].type().orNull(firstWins.type().nullable()));
     Value otherwise = choose(not(firstWins), new Value[] {both[1], none});
@@ -182,15 +194,23 @@ public final class Translator {
     Value dividend = number(quotient, 0, 2);
     Value divisor = number(quotient, 1, 2);
     Value mode = code.constant(rounding.ordinal());
+    Boundary.Kind kind =
+        rounding == RoundingMode.HALF_UP || rounding == RoundingMode.HALF_EVEN
+            ? Boundary.Kind.TIE
+            : Boundary.Kind.WHOLE;
     if (dividend.type().kind() == Kind.FLOATING || divisor.type().kind() == Kind.FLOATING) {
       Value scale = code.constant(type.scale());
-      return code.step(Op.FLOATING_ROUND, type, quotient(dividend, divisor), scale, mode)
+      return code.stepAt(
+              call, kind, Op.FLOATING_ROUND, type, quotient(dividend, divisor), scale, mode)
           .dividing(mayDivideByZero(quotient));
     }
     int scale = Math.max(dividend.type().scale(), type.scale() + divisor.type().scale());
     Value above = code.widened(dividend, Assembler.exact(scale).scale());
     Value below = code.widened(divisor, scale - type.scale());
-    return code.step(Op.DIVIDE_ROUNDED, type, above, below, mode)
+    if (scale == type.scale() && quotient.arguments().get(1).equals(ONE)) {
+      return above;
+    }
+    return code.stepAt(call, kind, Op.DIVIDE_ROUNDED, type, above, below, mode)
         .dividing(mayDivideByZero(quotient));
   }
 

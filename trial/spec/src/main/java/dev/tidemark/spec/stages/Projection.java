@@ -1,6 +1,7 @@
 package dev.tidemark.spec.stages;
 
 import dev.tidemark.spec.expression.Assembler;
+import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Expression;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Scope;
@@ -25,12 +26,15 @@ public class Projection implements Scope {
     private final int[] loadTo;
     private final int[] results;
 
-    private Run(Projection formulas) {
-      program = formulas.code.build();
+    private final BoundaryWatch.Watcher watcher;
+
+    private Run(Projection formulas, BoundaryWatch watch) {
+      program = formulas.program();
+      watcher = watch.of(program);
       registers = program.newRegisters();
       loadFrom = formulas.loads.keySet().stream().mapToInt(Integer::intValue).toArray();
       loadTo = formulas.loads.values().stream().mapToInt(Value::register).toArray();
-      results = formulas.results.stream().mapToInt(Value::register).toArray();
+      results = formulas.resultRegisters();
     }
 
     /** Returns all registers, which are valid until the next run. */
@@ -39,6 +43,7 @@ public class Projection implements Scope {
         registers[loadTo[i]] = values[loadFrom[i]];
       }
       program.run(registers);
+      watcher.look(registers);
       return registers;
     }
 
@@ -69,8 +74,21 @@ public class Projection implements Scope {
     this.texts = texts;
   }
 
-  public Run start() {
-    return new Run(this);
+  public Run start(BoundaryWatch watch) {
+    return new Run(this, watch);
+  }
+
+  public Program program() {
+    return code.build();
+  }
+
+  /** The registers to fill, by their place in the source. */
+  public Map<Integer, Value> loads() {
+    return loads;
+  }
+
+  public int[] resultRegisters() {
+    return results.stream().mapToInt(Value::register).toArray();
   }
 
   public Value translate(Expression expression) {

@@ -1,5 +1,8 @@
 package dev.tidemark.workload.draw;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
 
@@ -68,6 +71,15 @@ public final class Dice implements RandomGenerator {
 
   public int below(int bound) {
     return (int) below(bound, nextLong());
+  }
+
+  /** In a new list. */
+  public <T> List<T> shuffled(List<T> items) {
+    List<T> all = new ArrayList<>(items);
+    for (int last = all.size() - 1; last > 0; last--) {
+      Collections.swap(all, last, below(last + 1));
+    }
+    return all;
   }
 
   public double between(double least, double greatest) {

@@ -6,6 +6,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.avro.Column;
+import dev.tidemark.spec.expression.Range;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
@@ -151,6 +152,22 @@ public final class FieldDraws {
         }
       }
     }
+  }
+
+  /** What an event of a version can be given. It has nothing for the key, the time or an id. */
+  public Lattice latticeOf(int version, int slot, long time) {
+    FieldRule rule = rules[version][slot];
+    return Arrays.binarySearch(drawnSlots, slot) < 0 ? Lattice.none(rule) : Lattice.of(rule, time);
+  }
+
+  /** What a field can be in any version. */
+  public Range rangeOf(int slot) {
+    return Arrays.binarySearch(drawnSlots, slot) < 0
+        ? Range.any(Range.Control.NONE)
+        : Arrays.stream(rules)
+            .map(version -> version[slot].range())
+            .reduce(Range::or)
+            .orElseThrow();
   }
 
   /** Gives a copy of another event its own unique fields. */

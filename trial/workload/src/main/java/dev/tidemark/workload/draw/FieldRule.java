@@ -9,6 +9,8 @@ import dev.tidemark.spec.Mapping;
 import dev.tidemark.spec.Room;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.avro.Column;
+import dev.tidemark.spec.expression.Range;
+import dev.tidemark.spec.expression.Range.Control;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.expression.Type.Kind;
 import dev.tidemark.spec.text.Defaults;
@@ -44,20 +46,20 @@ final class FieldRule {
   /** Whether it can be null while the record around it is there. */
   final boolean nulls;
 
-  private final long min;
-  private final long max;
-  private final long usualCount;
+  final long min;
+  final long max;
+  final long usualCount;
   private final boolean whole;
 
   /** Sets its ids apart from those of the other fields with the same spelling. */
   private final long shift;
 
-  private final boolean lacking;
+  final boolean lacking;
 
   /** Its mapping to a 32-bit float, if it has one. */
   private final @Nullable Mapping single;
 
-  private final long[] symbols;
+  final long[] symbols;
   private final boolean enumerated;
 
   /** The value that this version leaves out, and that a reader takes for null; or null itself. */
@@ -125,6 +127,26 @@ final class FieldRule {
             && field.type().kind() != Kind.FLOATING
             && !field.nulls()
             && usualCount == count);
+  }
+
+  Range range() {
+    if (field.type().kind() == Kind.FLOATING) {
+      return Range.any(Control.UNCERTAIN);
+    }
+    if (lacking) {
+      return Range.of(first);
+    }
+    return switch (field.draw()) {
+      case RANGE ->
+          new Range(
+              (double) first,
+              (double) (first + step * (count - 1)),
+              field.type().kind() == Kind.TEXT ? 1 : step,
+              Control.FREE);
+      case TIME -> new Range(-0x1p63, 0x1p63, step, Control.FREE);
+      case CHOICE, LOGIC -> Range.any(Control.FREE);
+      case SERIAL, UUID -> Range.any(Control.NONE);
+    };
   }
 
   boolean unique() {

@@ -82,6 +82,20 @@ public final class Lane {
     return start + ((startTimes[batch + 1] - start) * placeInBatch(offset) >> shift);
   }
 
+  /** How many of its records have an earlier nominal time. */
+  public int happenedBefore(long time) {
+    int low = 0;
+    for (int high = length; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (nominalTime(middle) < time) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** Turns the delays of some records of one batch, from an offset on, into their event times. */
   public void subtractFromNominal(int offset, long[] delays, int from, int to) {
     long start = startTimes[offset >>> shift];

@@ -48,7 +48,7 @@ public final class Timeline {
     Dice calendar = new Dice(seed, 4);
     for (Edge edge : Edge.values()) {
       edges[edge.ordinal()] =
-          (edge == Edge.CALENDAR_TURNS ? calendar : dice)
+          (edge == Edge.CALENDAR_TURNS ? calendar : edge == Edge.BOUNDARY_VALUES ? dice(5) : dice)
               .chance(spec.workload().edges().getOrDefault(edge.toString(), 0.0));
     }
     long anyMillis = FIRST_ORIGIN_MILLIS + Dice.below(10 * YEAR_MILLIS, dice.nextLong());

@@ -1,25 +1,23 @@
-package dev.tidemark.oracle.graph;
+package dev.tidemark.spec.stages;
 
-import dev.tidemark.spec.stages.CalendarWindows;
-import dev.tidemark.spec.stages.Stage;
 import org.jspecify.annotations.Nullable;
 
 /** The windows of one time, as a cursor. A session's is that of the event by itself. */
-final class WindowBounds {
-  long start;
-  long end;
+public final class WindowBounds {
+  public long start;
+  public long end;
 
   private final Stage.Window window;
   private final @Nullable CalendarWindows calendar;
   private long time;
 
-  WindowBounds(Stage.Window window) {
+  public WindowBounds(Stage.Window window) {
     this.window = window;
     calendar = window.zone() == null ? null : new CalendarWindows(window);
   }
 
   /** Moves to the latest. False if the time lies between sliding windows. */
-  boolean first(long of) {
+  public boolean first(long of) {
     time = of;
     if (calendar != null) {
       start = calendar.startOf(time);
@@ -35,7 +33,7 @@ final class WindowBounds {
   }
 
   /** Moves to the one before, if the time lies in that too. */
-  boolean next() {
+  public boolean next() {
     if (window.shape() != Stage.Shape.SLIDING) {
       return false;
     }

@@ -1,0 +1,151 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.stages.WindowBounds;
+import dev.tidemark.workload.draw.Dice;
+import dev.tidemark.workload.timeline.Lane;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** Aims one seed's events: it takes slices of the trial until each goal has its records. */
+public final class Aimer {
+  /** How the search for records on a boundary has ended. */
+  public enum Result {
+    FOUND,
+    MISSED,
+    /** It was met again and again, but only by records that a filter drops. */
+    BEHIND_A_FILTER,
+    /** The steps gave no record to aim, or none whose formulas fit in 64 bits. */
+    NO_RECORD
+  }
+
+  private static final int MOST_SLICES = 24;
+
+  /** It takes no further slice once it has seen so many events. */
+  private static final int MOST_EVENTS = 150_000;
+
+  /** A slice has about so many events, or more if a window has. */
+  private static final int FEWEST_EVENTS = 512;
+
+  /** So many gaps of a session window make a slice. */
+  private static final int GAPS = 8;
+
+  private final Aims aims;
+  private final Drafts drafts;
+  private final Dice dice;
+  private final List<Search> searches = new ArrayList<>();
+  private final long firstTime;
+  private final long lastTime;
+  private final long lengthMillis;
+
+  /** Of the windows before a boundary, or null. */
+  private final Stage.@Nullable Window longest;
+
+  private Aimer(Aims aims, List<Aim> wanted, Events events, Dice dice) {
+    this.aims = aims;
+    this.dice = dice;
+    drafts = new Drafts(events);
+    List<Goal> goals = wanted.stream().flatMap(aim -> aim.goals().stream()).toList();
+    for (Goal goal : goals) {
+      List<Goal> others =
+          goals.stream()
+              .filter(
+                  other -> other.aim().step == goal.aim().step && !other.aim().equals(goal.aim()))
+              .toList();
+      searches.add(new Search(goal, others, drafts, dice));
+    }
+    List<Lane> lanes =
+        events.inputs().stream()
+            .flatMap(input -> input.lanes().stream())
+            .filter(lane -> lane.length() > 0 && lane.leadMillis() == 0)
+            .toList();
+    LongSummaryStatistics times =
+        lanes.stream()
+            .flatMapToLong(
+                lane -> LongStream.of(lane.nominalTime(0), lane.nominalTime(lane.length() - 1)))
+            .summaryStatistics();
+    firstTime = lanes.isEmpty() ? 0 : times.getMin();
+    lastTime = lanes.isEmpty() ? 0 : times.getMax();
+    long count = Math.max(1, lanes.stream().mapToLong(Lane::length).sum());
+    longest =
+        aims.upstreamOf(goals.stream().mapToInt(goal -> goal.aim().step))
+            .mapToObj(aims.steps::get)
+            .filter(Step.Window.class::isInstance)
+            .map(step -> ((Step.Window) step).shape())
+            .max(Comparator.comparingLong(Aimer::lengthOf))
+            .orElse(null);
+    lengthMillis = 1 + (lastTime - firstTime) * FEWEST_EVENTS / count;
+  }
+
+  /** Changes some events. An aim that the ranges rule out has no result. */
+  public static Map<Aim, Result> aim(Aims aims, List<Aim> wanted, Events events, Dice dice) {
+    Aimer aimer = new Aimer(aims, wanted, events, dice);
+    long seen = 0;
+    for (int number = 0; number < MOST_SLICES && seen < MOST_EVENTS; number++) {
+      if (!aimer.searches.stream().allMatch(Search::isOver)) {
+        Slice slice = aimer.slice(number);
+        seen += slice.size;
+        aimer.search(slice);
+      }
+    }
+    return aimer.searches.stream()
+        .filter(search -> search.goal.which() == Goal.Case.ON)
+        .collect(Collectors.toMap(search -> search.goal.aim(), Search::result));
+  }
+
+  /** A record serves few goals, so those with the least so far come first, and the owed ones. */
+  private void search(Slice slice) {
+    List<Search> open = new ArrayList<>(dice.shuffled(searches));
+    open.removeIf(Search::isOver);
+    open.sort(
+        Comparator.<Search>comparingInt(search -> search.worth)
+            .thenComparing(search -> !search.goal.isOwed()));
+    List<List<Computed>> records =
+        open.stream()
+            .<List<Computed>>map(
+                search -> new ArrayList<>(slice.computedBy(search.goal.aim().step)))
+            .toList();
+    boolean[] goesOn = new boolean[open.size()];
+    for (int i = 0; i < goesOn.length; i++) {
+      goesOn[i] = open.get(i).findOne(records.get(i));
+    }
+    for (int i = 0; i < goesOn.length; i++) {
+      if (goesOn[i] && !open.get(i).isOver()) {
+        open.get(i).findOne(records.get(i));
+      }
+    }
+  }
+
+  /** The second is at the start, if only there it is known which record of a key is its first. */
+  private Slice slice(int number) {
+    boolean atTheStart =
+        number == 1 && aims.steps.stream().anyMatch(Step.Distinct.class::isInstance);
+    long from =
+        firstTime
+            + (atTheStart ? 0 : (long) ((double) (lastTime - firstTime) * dice.between(0.1, 0.9)));
+    long to = from + lengthMillis;
+    if (longest != null && longest.shape() == Stage.Shape.SESSION) {
+      to = Math.max(to, from + lengthOf(longest));
+    } else if (longest != null) {
+      WindowBounds bounds = new WindowBounds(longest);
+      bounds.first(from);
+      from = bounds.start;
+      long firstEnd = bounds.end;
+      bounds.first(to);
+      to = Math.max(firstEnd, bounds.start);
+    }
+    long beyond = longest == null ? 0 : 2 * lengthOf(longest);
+    return new Slice(
+        aims, drafts, from <= firstTime ? from - beyond : from, to > lastTime ? to + beyond : to);
+  }
+
+  private static long lengthOf(Stage.Window window) {
+    return window.sizeMillis() * (window.shape() == Stage.Shape.SESSION ? GAPS : 1);
+  }
+}

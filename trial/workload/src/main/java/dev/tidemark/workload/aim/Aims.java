@@ -1,0 +1,123 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Formulas;
+import dev.tidemark.spec.expression.Boundary;
+import dev.tidemark.spec.expression.Range;
+import dev.tidemark.spec.expression.Range.Control;
+import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.WindowProjection;
+import dev.tidemark.workload.draw.FieldDraws;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** All the boundaries of a contract. It carries the fields' ranges through the steps to each. */
+public final class Aims {
+  private static final Range TIME = Range.any(Control.NONE);
+
+  final List<Step> steps;
+
+  private final List<FieldDraws> inputs;
+  private final List<List<Range>> ranges = new ArrayList<>();
+  private final List<Aim> all = new ArrayList<>();
+
+  private final int firstSketched;
+
+  /**
+   * @param sketches by output, its query as stages
+   */
+  public Aims(
+      Contract contract, Formulas formulas, Map<String, Graph> sketches, List<FieldDraws> inputs) {
+    this.inputs = inputs;
+    Steps built = new Steps(contract, formulas, sketches);
+    steps = List.copyOf(built.all);
+    firstSketched = built.firstSketched;
+    steps.forEach(step -> ranges.add(rangesAfter(step)));
+  }
+
+  public List<Aim> all() {
+    return Collections.unmodifiableList(all);
+  }
+
+  /** The numbers of some steps, and of all that their records have passed. */
+  IntStream upstreamOf(IntStream ends) {
+    boolean[] reached = new boolean[steps.size()];
+    ends.forEach(end -> reached[end] = true);
+    for (int number = steps.size() - 1; number >= 0; number--) {
+      if (reached[number]) {
+        steps.get(number).reads().forEach(earlier -> reached[earlier] = true);
+      }
+    }
+    return IntStream.range(0, reached.length).filter(number -> reached[number]);
+  }
+
+  private List<Range> rangesAfter(Step step) {
+    if (step instanceof Step.Source source) {
+      return IntStream.range(0, source.width())
+          .mapToObj(inputs.get(source.input())::rangeOf)
+          .toList();
+    }
+    if (step instanceof Step.Unknown unknown) {
+      return Collections.nCopies(unknown.width(), Range.any(Control.FREE));
+    }
+    List<Range> first = ranges.get(step.reads().get(0));
+    if (step instanceof Step.Compute compute) {
+      return computed(compute, first);
+    }
+    if (step instanceof Step.Window window) {
+      return folded(window, first);
+    }
+    if (step instanceof Step.Join join) {
+      return Stream.concat(
+              first.stream(), ranges.get(join.with()).stream().limit(join.partnerWidth()))
+          .toList();
+    }
+    if (step instanceof Step.Late || (step instanceof Step.Distinct some && some.repeats())) {
+      return first.stream().map(range -> range.under(Control.UNCERTAIN)).toList();
+    }
+    return IntStream.range(0, first.size())
+        .mapToObj(
+            place ->
+                step.reads().stream()
+                    .map(branch -> ranges.get(branch).get(place))
+                    .reduce(first.get(place), Range::or))
+        .toList();
+  }
+
+  private List<Range> computed(Step.Compute step, List<Range> incoming) {
+    Map<Integer, Range> loaded = new HashMap<>();
+    step.loads().forEach((place, value) -> loaded.put(value.register(), incoming.get(place)));
+    Range[] registers = step.program().ranges(loaded);
+    for (Boundary boundary : step.program().boundaries()) {
+      Range left = registers[boundary.left()];
+      Range right = registers[boundary.right()];
+      boolean sketched = ranges.size() >= firstSketched;
+      // Queries compare times and keys to join rows.
+      if (!sketched || left.control() != Control.NONE || right.control() != Control.NONE) {
+        all.add(new Aim(boundary, ranges.size(), step.place(), sketched, left, right));
+      }
+    }
+    return Stream.concat(
+            Arrays.stream(step.carried()).mapToObj(incoming::get),
+            Arrays.stream(step.results()).mapToObj(register -> registers[register]))
+        .toList();
+  }
+
+  private static List<Range> folded(Step.Window window, List<Range> terms) {
+    List<Range> made = new ArrayList<>(terms.subList(0, window.keyWidth()));
+    made.addAll(List.of(TIME, TIME, TIME, Range.COUNT));
+    int place = window.keyWidth();
+    for (WindowProjection.Fold fold : window.folds()) {
+      Range term = terms.get(place++);
+      made.add(fold.function().equals("sum") ? term.summed() : term);
+    }
+    made.add(TIME);
+    return made;
+  }
+}

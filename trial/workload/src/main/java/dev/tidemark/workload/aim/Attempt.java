@@ -1,0 +1,208 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.expression.Boundary;
+import dev.tidemark.spec.expression.Type;
+import dev.tidemark.workload.draw.Dice;
+import dev.tidemark.workload.draw.Lattice;
+import dev.tidemark.workload.timeline.Lane;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One try to make one record meet a goal, by changing the events behind it. */
+final class Attempt {
+  /** A field that moved nothing in so many events is left alone in the others. */
+  private static final int IDLE_TURNS = 3;
+
+  private static final int MOST_WINDOWS = 3;
+  private static final int MOST_SCRAMBLED = 24;
+
+  /** About how many formulas it has computed. */
+  long work;
+
+  private final Computed record;
+  private final Drafts drafts;
+  private final Dice dice;
+  private final long mostWork;
+  private final boolean pastFilters;
+  private final List<Headcount> headcounts = new ArrayList<>();
+  private final List<Folded> windows;
+  private boolean retimes;
+
+  /**
+   * @param pastFilters whether it counts a record that an earlier filter drops
+   */
+  Attempt(Computed record, Drafts drafts, Dice dice, long mostWork, boolean pastFilters) {
+    this.record = record;
+    this.drafts = drafts;
+    this.dice = dice;
+    this.mostWork = mostWork;
+    this.pastFilters = pastFilters;
+    windows = record.lineage(Folded.class);
+  }
+
+  /** Lets it change events' keys and times too, and not only their values. */
+  void widen() {
+    retimes = true;
+    dice.shuffled(windows).stream()
+        .limit(MOST_WINDOWS)
+        .forEach(window -> Headcount.of(window, drafts).ifPresent(headcounts::add));
+  }
+
+  /** Starts from other values, and perhaps on other boundaries of the same formulas. */
+  void scramble(List<Goal> others) {
+    List<Knob> knobs = knobs();
+    for (Knob knob : knobs.subList(0, Math.min(MOST_SCRAMBLED, knobs.size()))) {
+      long before = knob.get();
+      switch (dice.below(8)) {
+        case 0, 1, 2 -> knob.set(knob.roundPlace(dice));
+        case 3 -> knob.set(Dice.below(knob.places(), dice.nextLong()));
+        case 4 -> knob.set(dice.chance(0.7) ? 0 : knob.places() - 1);
+        default -> {}
+      }
+      if (!exists()) {
+        knob.set(before);
+      }
+    }
+    for (int i = 0; i < Math.min(2, others.size()); i++) {
+      if (dice.chance(0.5)) {
+        turnAll(others.get(dice.below(others.size())));
+      }
+    }
+  }
+
+  boolean reaches(Goal goal) {
+    if (goal.aim().mayBeInexact() && copiesADouble(goal)) {
+      return true;
+    }
+    for (int pass = 0; pass < 2; pass++) {
+      if (goal.aim().mayBeInexact()) {
+        doubles().forEach(knob -> knob.set(knob.get()));
+      }
+      turnAll(goal);
+    }
+    return exists()
+        && goal.isMetBy(record)
+        && (!goal.aim().mayBeInexact()
+            || record.lineage(Leaf.class).stream().allMatch(Attempt::hasExactDoubles));
+  }
+
+  /** Whether a job that has the boundary wrong would write something else. */
+  boolean matters(Boundary boundary) {
+    List<Node> shown = Node.offspring(List.of(record)).stream().filter(node -> node.shown).toList();
+    List<String> right = shown.stream().map(Node::written).toList();
+    record.mistake(boundary);
+    List<String> wrong = shown.stream().map(Node::written).toList();
+    record.mistake(null);
+    return !right.equals(wrong);
+  }
+
+  /** Whether the changes make no formula overflow, and leave no right job in doubt. */
+  boolean isHarmless() {
+    return Node.offspring(drafts.changed()).stream()
+        .noneMatch(
+            node ->
+                node.fresh().values == null
+                    ? node.passes
+                    : node instanceof Computed computed && computed.isBlurred());
+  }
+
+  void keep() {
+    drafts.keep(record.lineage(Leaf.class));
+    headcounts.forEach(Headcount::settle);
+  }
+
+  void undo() {
+    drafts.changed().forEach(drafts::undo);
+    headcounts.forEach(Headcount::forget);
+  }
+
+  private void turnAll(Goal goal) {
+    Int2IntOpenHashMap idle = new Int2IntOpenHashMap();
+    for (Knob knob : goal.isMetBy(record) ? List.<Knob>of() : knobs()) {
+      if (work < mostWork && idle.get(knob.kind()) < IDLE_TURNS && !goal.isMetBy(record)) {
+        boolean moves =
+            goal.boundary().kind() == Boundary.Kind.EQUALITY
+                ? Roots.find(knob, () -> exists() ? goal.miss(record) : Double.NaN, dice)
+                : new Halves(goal, record, this::exists, dice).find(knob);
+        idle.addTo(knob.kind(), moves ? -IDLE_TURNS : 1);
+      }
+    }
+  }
+
+  /** A double that is compared as it is may have any value, such as 99.99. */
+  private boolean copiesADouble(Goal goal) {
+    Boundary boundary = goal.boundary();
+    if (boundary.operands() != Type.Kind.FLOATING || boundary.kind() != Boundary.Kind.EQUALITY) {
+      return false;
+    }
+    for (Knob.OfField knob : doubles().stream().limit(MOST_SCRAMBLED).toList()) {
+      long before = knob.value();
+      for (long side : new long[] {record.left(boundary), record.right(boundary)}) {
+        if (side != before && knob.lattice().holds(side)) {
+          knob.setValue(side);
+          if (exists() && goal.isMetBy(record) && record.left(boundary) == side) {
+            return true;
+          }
+          knob.setValue(before);
+        }
+      }
+    }
+    return false;
+  }
+
+  private boolean exists() {
+    work++;
+    for (Folded window : windows) {
+      work += 1 + window.members.size() / 4;
+    }
+    return record.fresh().values != null && (pastFilters || record.source.passes);
+  }
+
+  /** Whole events come first, since they are the coarsest steps. */
+  private List<Knob> knobs() {
+    List<Knob> knobs = new ArrayList<>(fields());
+    for (Leaf leaf : record.lineage(Leaf.class)) {
+      boolean ordinary = !leaf.unsure && (leaf.lane().mark(leaf.offset) & Lane.UNUSUAL) == 0;
+      if (retimes && ordinary && drafts.mayChange(leaf) && leaf.input().disorderMillis() > 0) {
+        knobs.add(new Knob.OfTime(drafts, leaf));
+      }
+    }
+    List<Knob> all = new ArrayList<>(headcounts);
+    all.addAll(dice.shuffled(knobs));
+    return all;
+  }
+
+  private List<Knob.OfField> fields() {
+    List<Knob.OfField> knobs = new ArrayList<>();
+    for (Leaf leaf : record.lineage(Leaf.class)) {
+      work++;
+      Draft draft = drafts.of(leaf);
+      for (int slot = 0; slot < leaf.input().rules().fields().size(); slot++) {
+        Lattice lattice = leaf.input().fields().latticeOf(draft.version, slot, draft.time);
+        if (lattice.count() > 1 && draft.values[slot] != Type.NULL && drafts.mayChange(leaf)) {
+          knobs.add(new Knob.OfField(drafts, leaf, slot, lattice));
+        }
+      }
+    }
+    return knobs;
+  }
+
+  private List<Knob.OfField> doubles() {
+    return fields().stream().filter(knob -> isDouble(knob.leaf(), knob.slot())).toList();
+  }
+
+  private static boolean hasExactDoubles(Leaf leaf) {
+    long[] values = leaf.values;
+    for (int slot = 0; values != null && slot < leaf.input().rules().fields().size(); slot++) {
+      if (isDouble(leaf, slot) && !Lattice.isExact(values[slot])) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isDouble(Leaf leaf, int slot) {
+    return leaf.input().rules().fields().get(slot).type().kind() == Type.Kind.FLOATING;
+  }
+}

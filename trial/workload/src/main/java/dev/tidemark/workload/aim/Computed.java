@@ -1,0 +1,107 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.expression.Boundary;
+import dev.tidemark.spec.expression.Type;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A record of a {@link Step.Compute}. */
+final class Computed extends Node {
+  /** Runs a step's program, for all of its records in turn. */
+  static final class Runner {
+    final Step.Compute step;
+
+    private final long[] registers;
+    private final int[] places;
+    private final int[] targets;
+    private @Nullable Computed inHand;
+
+    Runner(Step.Compute step) {
+      this.step = step;
+      registers = step.program().newRegisters();
+      places = step.loads().keySet().stream().mapToInt(Integer::intValue).toArray();
+      targets = step.loads().values().stream().mapToInt(value -> value.register()).toArray();
+    }
+
+    private long[] run(Computed record, long[] incoming) {
+      inHand = record;
+      for (int i = 0; i < places.length; i++) {
+        registers[targets[i]] = incoming[places[i]];
+      }
+      if (record.wrong == null) {
+        step.program().run(registers);
+      } else {
+        step.program().runWrongly(registers, record.wrong);
+      }
+      return registers;
+    }
+  }
+
+  final Node source;
+
+  private final Runner runner;
+  private @Nullable Boundary wrong;
+
+  Computed(Runner runner, Node source) {
+    this.runner = runner;
+    this.source = source;
+    source.readers.add(this);
+  }
+
+  @Override
+  List<Node> sources() {
+    return List.of(source);
+  }
+
+  @Override
+  void compute() {
+    long[] incoming = source.fresh().values;
+    time = source.time;
+    passes = source.passes;
+    values = null;
+    if (incoming == null) {
+      return;
+    }
+    long[] registers = runner.run(this, incoming);
+    Step.Compute step = runner.step;
+    long[] made = new long[step.carried().length + step.results().length];
+    int next = 0;
+    for (int place : step.carried()) {
+      made[next++] = incoming[place];
+    }
+    for (int register : step.results()) {
+      made[next++] = registers[register];
+    }
+    passes &= step.filter() < 0 || registers[step.filter()] == 1;
+    values = made;
+  }
+
+  long left(Boundary boundary) {
+    return register(boundary.left());
+  }
+
+  long right(Boundary boundary) {
+    return register(boundary.right());
+  }
+
+  /** Whether the order of a right job's floating-point operations would decide a boundary. */
+  boolean isBlurred() {
+    return runner.step.program().boundaries().stream()
+        .anyMatch(boundary -> boundary.isBlurred(left(boundary), right(boundary)));
+  }
+
+  /** From now on it is computed as by a job that has this boundary wrong, or none. */
+  void mistake(@Nullable Boundary boundary) {
+    wrong = boundary;
+    changed();
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private long register(int number) {
+    long[] incoming = fresh().values == null ? null : source.values;
+    if (incoming == null) {
+      return Type.NULL;
+    }
+    return (runner.inHand == this ? runner.registers : runner.run(this, incoming))[number];
+  }
+}

@@ -1,0 +1,63 @@
+package dev.tidemark.workload.aim;
+
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** The changes of events that one attempt has made, until they are kept or undone. */
+final class Drafts {
+  final Events events;
+
+  private final Map<Leaf, Draft> changed = new LinkedHashMap<>();
+
+  /** The events behind each record that meets a goal, and those that were moved out of its way. */
+  private final LongSet settled = new LongOpenHashSet();
+
+  Drafts(Events events) {
+    this.events = events;
+  }
+
+  boolean mayChange(Leaf leaf) {
+    return !settled.contains(leaf.id) && !leaf.input().resent().test(leaf.id);
+  }
+
+  /** For reading only. */
+  Draft of(Leaf leaf) {
+    Draft draft = changed.get(leaf);
+    return draft != null ? draft : events.draft(leaf.id);
+  }
+
+  void change(Leaf leaf, Consumer<Draft> edit) {
+    Draft draft = changed.computeIfAbsent(leaf, first -> events.draft(leaf.id));
+    edit.accept(draft);
+    show(leaf, draft);
+  }
+
+  List<Leaf> changed() {
+    return List.copyOf(changed.keySet());
+  }
+
+  void undo(Leaf leaf) {
+    if (changed.remove(leaf) != null) {
+      show(leaf, events.draft(leaf.id));
+    }
+  }
+
+  /** Keeps all changes. Those events never change again, and nor do these. */
+  void keep(List<Leaf> behind) {
+    changed.forEach(
+        (leaf, draft) -> {
+          events.keep(draft);
+          settled.add(leaf.id);
+        });
+    behind.forEach(leaf -> settled.add(leaf.id));
+    changed.clear();
+  }
+
+  private void show(Leaf leaf, Draft draft) {
+    leaf.show(draft.time, events.finish(draft));
+  }
+}

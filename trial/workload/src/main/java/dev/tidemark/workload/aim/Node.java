@@ -1,0 +1,107 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.workload.draw.Dice;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A record of one step. It knows the records that it is made from, and is computed again, when it
+ * is next asked for, once one of those has changed.
+ */
+abstract class Node {
+  /** Whether a job may well make another record here, as when one of its events is late. */
+  boolean unsure;
+
+  /** Whether a {@link Step.Sink} reads it. */
+  boolean shown;
+
+  /** Null if a formula has overflowed. It is computed even if the record does not pass. */
+  long @Nullable [] values;
+
+  long time;
+
+  /** Whether every filter so far lets it through. */
+  boolean passes;
+
+  final List<Node> readers = new ArrayList<>(0);
+
+  private boolean stale = true;
+
+  /** Sets {@link #time}, {@link #passes} and {@link #values}. */
+  abstract void compute();
+
+  /** The first is the one that it stands for, and not a partner. */
+  abstract List<? extends Node> sources();
+
+  /** Returns itself, up to date. */
+  final Node fresh() {
+    if (stale) {
+      stale = false;
+      try {
+        compute();
+      } catch (ArithmeticException overflow) {
+        values = null;
+      }
+    }
+    return this;
+  }
+
+  final void changed() {
+    if (!stale) {
+      stale = true;
+      readers.forEach(Node::changed);
+    }
+  }
+
+  /** Tells apart the records that differ at some places. */
+  final long keyAt(int[] places) {
+    long[] own = fresh().values;
+    long key = 0;
+    for (int i = 0; own != null && i < places.length; i++) {
+      key = Dice.mix(key + own[places[i]] + Dice.GAMMA);
+    }
+    return key;
+  }
+
+  /** The event that it stands for, or null if it is a total of several. */
+  @Nullable Leaf carrier() {
+    return sources().get(0).carrier();
+  }
+
+  /** What a job would write of it. */
+  final String written() {
+    return fresh().passes ? Arrays.toString(values) : "";
+  }
+
+  /** Those of one class among itself and all that it is made from. */
+  final <T extends Node> List<T> lineage(Class<T> kind) {
+    return walk(List.of(this), node -> node.fresh().sources()).stream()
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .toList();
+  }
+
+  /** Some records, and all that is made from them. */
+  static List<Node> offspring(List<? extends Node> records) {
+    return walk(records, node -> node.readers);
+  }
+
+  private static List<Node> walk(
+      List<? extends Node> first, Function<Node, List<? extends Node>> next) {
+    List<Node> found = new ArrayList<>(first);
+    Set<Node> seen = new HashSet<>(first);
+    for (int i = 0; i < found.size(); i++) {
+      for (Node node : next.apply(found.get(i))) {
+        if (seen.add(node)) {
+          found.add(node);
+        }
+      }
+    }
+    return found;
+  }
+}

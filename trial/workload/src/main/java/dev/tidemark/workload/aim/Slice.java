@@ -1,0 +1,172 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.stages.WindowBounds;
+import dev.tidemark.workload.timeline.Lane;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** The records of every step, for the events of one stretch of time. */
+final class Slice {
+  /** Beyond so many events of an input, it takes only some of the keys. */
+  private static final int MOST_EVENTS = 300_000;
+
+  /** How many earlier events of an input it takes as partners. */
+  private static final int EARLIER_PARTNERS = 8_192;
+
+  /** How many events it holds. */
+  int size;
+
+  private final Drafts drafts;
+  private final long from;
+  private final long to;
+  private final List<List<Node>> streams = new ArrayList<>();
+  private boolean hasAllPartners = true;
+
+  /** A bound beyond the trial's own is as good as none. */
+  Slice(Aims aims, Drafts drafts, long from, long to) {
+    this.drafts = drafts;
+    this.from = from;
+    this.to = to;
+    List<Step.Join> joins =
+        aims.steps.stream().filter(Step.Join.class::isInstance).map(Step.Join.class::cast).toList();
+    List<Integer> partners =
+        aims.upstreamOf(joins.stream().mapToInt(Step.Join::with)).boxed().toList();
+    long ahead = joins.stream().mapToLong(join -> join.rule().toMillis()).reduce(0, Math::max);
+    for (Step step : aims.steps) {
+      boolean partner = partners.contains(streams.size());
+      streams.add(
+          step instanceof Step.Source source
+              ? events(source, partner ? EARLIER_PARTNERS : 0, partner ? ahead : 0)
+              : recordsOf(step));
+    }
+  }
+
+  /** Of a {@link Step.Compute}. */
+  List<Computed> computedBy(int step) {
+    return streams.get(step).stream().map(Computed.class::cast).toList();
+  }
+
+  private List<Node> recordsOf(Step step) {
+    List<Node> incoming =
+        step.reads().size() == 1 || step instanceof Step.Join
+            ? streams.get(step.reads().get(0))
+            : step.reads().stream().flatMap(branch -> streams.get(branch).stream()).toList();
+    if (step instanceof Step.Compute compute) {
+      Computed.Runner runner = new Computed.Runner(compute);
+      return incoming.stream().<Node>map(record -> new Computed(runner, record)).toList();
+    } else if (step instanceof Step.Window window) {
+      return window.shape().shape() == Stage.Shape.SESSION
+          ? sessions(window, incoming)
+          : windows(window, incoming);
+    } else if (step instanceof Step.Join join) {
+      return Joined.all(join, incoming, streams.get(join.with()), hasAllPartners);
+    } else if (step instanceof Step.Distinct distinct) {
+      LongSet seen = new LongOpenHashSet();
+      return incoming.stream()
+          .filter(record -> record.fresh().passes)
+          .filter(record -> seen.add(record.keyAt(distinct.key())) != distinct.repeats())
+          .toList();
+    } else if (step instanceof Step.Late late) {
+      return incoming.stream().filter(record -> delayOf(record) > late.byMillis()).toList();
+    } else if (step instanceof Step.Sink) {
+      incoming.forEach(record -> record.shown = true);
+    }
+    return incoming;
+  }
+
+  private static long delayOf(Node record) {
+    Leaf event = record.carrier();
+    return event == null ? 0 : event.nominalTime - event.time;
+  }
+
+  /** In the order in which they happen. */
+  private List<Node> events(Step.Source source, int earlier, long aheadMillis) {
+    Events.Input input = drafts.events.inputs().get(source.input());
+    List<Lane> lanes = input.lanes();
+    long last = to + aheadMillis + input.rules().watermarks().disorderMillis();
+    int[] firsts =
+        lanes.stream()
+            .mapToInt(lane -> Math.max(0, lane.happenedBefore(from) - earlier / lanes.size()))
+            .toArray();
+    int[] ends = lanes.stream().mapToInt(lane -> lane.happenedBefore(last + 1)).toArray();
+    hasAllPartners &= earlier == 0 || IntStream.of(firsts).sum() == 0;
+    int sample = 1 + (IntStream.of(ends).sum() - IntStream.of(firsts).sum()) / MOST_EVENTS;
+    List<Leaf> leaves = new ArrayList<>();
+    for (int partition : Steps.firstPlaces(firsts.length)) {
+      drafts.events.forEach(
+          source.input(),
+          partition,
+          firsts[partition],
+          ends[partition],
+          (event, offset) -> {
+            if (event.key % sample == 0) {
+              leaves.add(new Leaf(event, source, partition, offset, drafts));
+            }
+          });
+    }
+    size += leaves.size() * sample;
+    leaves.sort(Comparator.comparingLong(leaf -> leaf.nominalTime));
+    return List.copyOf(leaves);
+  }
+
+  private List<Node> windows(Step.Window step, List<Node> incoming) {
+    int[] key = Steps.firstPlaces(step.keyWidth());
+    WindowBounds bounds = new WindowBounds(step.shape());
+    Long2ObjectMap<Folded> open = new Long2ObjectOpenHashMap<>();
+    List<Node> windows = new ArrayList<>();
+    for (Node record : incoming) {
+      long owner = record.keyAt(key);
+      int count = 0;
+      // A record may be in thousands of sliding windows, of which a few are enough.
+      for (boolean more = bounds.first(record.time); more; more = bounds.next()) {
+        boolean whole = bounds.start >= from && bounds.end <= to;
+        if (whole ? isChosen(step.shape(), bounds.start) : count++ == 0) {
+          Folded window = open.get(owner + bounds.start);
+          if (window == null) {
+            window = new Folded(step, record, bounds.start, bounds.end, incoming);
+            window.unsure = !whole;
+            open.put(owner + bounds.start, window);
+            windows.add(window);
+          }
+          window.add(record);
+        }
+      }
+    }
+    return windows;
+  }
+
+  private boolean isChosen(Stage.Window shape, long start) {
+    long every = Math.max(1, shape.sizeMillis() / shape.slideMillis() / 8);
+    return (start - from) / shape.slideMillis() % every == 0;
+  }
+
+  private List<Node> sessions(Step.Window step, List<Node> incoming) {
+    int[] key = Steps.firstPlaces(step.keyWidth());
+    long gap = step.shape().sizeMillis();
+    Long2ObjectMap<Folded> open = new Long2ObjectOpenHashMap<>();
+    List<Node> sessions = new ArrayList<>();
+    for (Node record :
+        incoming.stream()
+            .filter(each -> each.fresh().passes)
+            .sorted(Comparator.comparingLong(each -> each.time))
+            .toList()) {
+      Folded session = open.get(record.keyAt(key));
+      if (session == null || record.time > session.end) {
+        session = new Folded(step, record, record.time, record.time, incoming);
+        open.put(record.keyAt(key), session);
+        sessions.add(session);
+      }
+      session.end = record.time + gap;
+      session.unsure = session.start - gap < from || session.end >= to;
+      session.add(record);
+    }
+    return sessions;
+  }
+}

@@ -1,0 +1,85 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.expression.Program;
+import dev.tidemark.spec.expression.Value;
+import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.stages.WindowProjection;
+import java.util.List;
+import java.util.Map;
+
+/** Makes one stream of records, which are arrays of values. It names others by their number. */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
+sealed interface Step {
+  /** The streams that it reads. */
+  default List<Integer> reads() {
+    return List.of();
+  }
+
+  /** A step that reads one stream. */
+  sealed interface OfOne extends Step {
+    int from();
+
+    @Override
+    default List<Integer> reads() {
+      return List.of(from());
+    }
+  }
+
+  /** An input's events. */
+  record Source(int input, int width) implements Step {}
+
+  /** Records that only a job or a model can tell. */
+  record Unknown(int width) implements Step {}
+
+  record Union(List<Integer> reads) implements Step {}
+
+  /**
+   * Formulas and a filter. Its records have the carried values, and then the results.
+   *
+   * @param place where the spec has them
+   * @param loads the registers to fill, by their place in a record
+   * @param filter a register, or -1
+   */
+  record Compute(
+      int from,
+      String place,
+      Program program,
+      Map<Integer, Value> loads,
+      int[] carried,
+      int[] results,
+      int filter)
+      implements OfOne {}
+
+  /** What the job is held to: an output's rows, or what a model is given. */
+  record Sink(int from) implements OfOne {}
+
+  /** The first record of each key, or all the others. */
+  record Distinct(int from, int[] key, boolean repeats) implements OfOne {}
+
+  /** The records that were sent so long after their time. */
+  record Late(int from, long byMillis) implements OfOne {}
+
+  /**
+   * It reads a key's fields and a term for each fold. Its records have that key, the window's
+   * start, end and last millisecond, its count, its totals, and its end less its size.
+   */
+  record Window(int from, int keyWidth, List<WindowProjection.Fold> folds, Stage.Window shape)
+      implements OfOne {}
+
+  /** Its records have their own values, and then their partner's. */
+  record Join(
+      int from, int[] key, int with, int[] partnerKey, int partnerWidth, Stage.Join rule, Keep keep)
+      implements Step {
+    @Override
+    public List<Integer> reads() {
+      return List.of(from, with);
+    }
+  }
+
+  /** Which of a join's records go on. */
+  enum Keep {
+    ALL,
+    MATCHED,
+    UNMATCHED
+  }
+}
