@@ -18,7 +18,7 @@ record Commit(
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
     Queries queries = new Queries(written.contract());
     Spec spec = queries.settle(written);
-    Scenarios scenarios = Scenarios.of(spec, queries.copied(), Map.of());
+    Scenarios scenarios = Scenarios.of(spec, queries.copied(), queries.sketches());
     return new Commit(
         spec, scenarios, queries, FineTimes.of(spec, scenarios, queries), engines, sandbox);
   }

@@ -10,6 +10,7 @@ import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.stages.Graph;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,12 @@ final class Queries {
     Map<String, List<String>> copied = new LinkedHashMap<>();
     byOutput.forEach((name, query) -> copied.put(name, query.copied()));
     return copied;
+  }
+
+  Map<String, Graph> sketches() {
+    Map<String, Graph> sketches = new LinkedHashMap<>();
+    byOutput.forEach((name, query) -> sketches.put(name, query.sketch()));
+    return sketches;
   }
 
   /** Empty if the output has no query. */

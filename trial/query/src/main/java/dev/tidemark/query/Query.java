@@ -1,6 +1,7 @@
 package dev.tidemark.query;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.query.sketch.Sketch;
 import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.query.sql.Program;
 import dev.tidemark.spec.Cell;
@@ -8,6 +9,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
+import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
@@ -30,6 +32,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataTypeField;
@@ -58,6 +61,7 @@ public final class Query implements AutoCloseable {
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
   private final Program program;
+  private final Supplier<Graph> sketch;
   private @Nullable TrueEvents events;
 
   /**
@@ -85,6 +89,7 @@ public final class Query implements AutoCloseable {
       RelNode plan = dialect.plan(sql);
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
+      sketch = () -> Sketch.of(dialect.asWritten(sql), contract, name);
       byWindow = ClosedWindows.settleAllRowsOf(plan);
       program = new Program(narrowing.apply(plan));
     } catch (SQLException | RuntimeException | AssertionError e) {
@@ -112,6 +117,11 @@ public final class Query implements AutoCloseable {
                     || !opaque.contains(column.getName())
                     || places.stream().anyMatch(place -> Cell.covers(column.getName(), place)))
         .toList();
+  }
+
+  /** Its stages, as far as stages can say it. */
+  public Graph sketch() {
+    return sketch.get();
   }
 
   /** Its columns that are copies of opaque fields. */

@@ -28,7 +28,9 @@ import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.validate.SqlConformanceEnum;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql2rel.RelDecorrelator;
+import org.apache.calcite.sql2rel.SqlRexConvertletTable;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
 
 /** Reads a query as Flink does: backticks, case, Flink's types and functions, nulls first. */
 public final class Dialect {
@@ -81,6 +83,26 @@ public final class Dialect {
    * @throws IllegalArgumentException if the query uses something that is not {@link Accepted}
    */
   public RelNode plan(String sql, UnaryOperator<SqlNode> edit) {
+    return plan(sql, edit, Conversions::of);
+  }
+
+  /**
+   * A plan to read and not to run, whose casts, comparisons and averages are as they were written.
+   */
+  public RelNode asWritten(String sql) {
+    StandardConvertletTable usual = StandardConvertletTable.INSTANCE;
+    return plan(
+        sql,
+        UnaryOperator.identity(),
+        call ->
+            call.getKind() == SqlKind.CAST
+                    || call.isA(SqlKind.COMPARISON)
+                    || call.getKind() == SqlKind.BETWEEN
+                ? usual.get(call)
+                : Conversions.of(call));
+  }
+
+  private RelNode plan(String sql, UnaryOperator<SqlNode> edit, SqlRexConvertletTable conversions) {
     SqlValidator validator = validator(sql);
     SqlNode valid = validator.validate(edit.apply(parse(sql)));
     UsedForms.of(valid, validator).forEach(Accepted::require);
@@ -91,7 +113,7 @@ public final class Dialect {
     RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(types));
     SqlToRelConverter.Config config = SqlToRelConverter.config().withTrimUnusedFields(false);
     SqlToRelConverter converter =
-        new SqlToRelConverter(null, validator, catalog, cluster, Conversions::of, config);
+        new SqlToRelConverter(null, validator, catalog, cluster, conversions, config);
     RelRoot root = converter.convertQuery(valid, false, true);
     RelNode flat = converter.flattenTypes(root.rel, true);
     return root.withRel(

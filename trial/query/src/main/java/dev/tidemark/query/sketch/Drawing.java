@@ -1,0 +1,73 @@
+package dev.tidemark.query.sketch;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Formulas;
+import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.GraphCode;
+import dev.tidemark.spec.stages.Layout;
+import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.text.Mistake;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The stages so far. It takes only one that compiles. */
+final class Drawing {
+  private final Map<String, Layout> inputs;
+  private final String prefix;
+  private final Map<String, Stage> stages = new LinkedHashMap<>();
+  private final Map<String, String> ends = new LinkedHashMap<>();
+
+  Drawing(Contract contract, String output) {
+    inputs = Formulas.layouts(contract);
+    prefix = output + " ";
+  }
+
+  Graph graph() {
+    return new Graph(stages, ends);
+  }
+
+  /** Whatever changes this stream's records is taken to change the query's rows. */
+  void end(String stream) {
+    ends.put(prefix + ends.size(), stream);
+  }
+
+  /** A stage that may be added next. It has a rule if it has a window or a join. */
+  Stage stage(
+      String from,
+      List<String> key,
+      Stage.@Nullable Window window,
+      Stage.@Nullable Join join,
+      Map<String, String> fields,
+      @Nullable String filter) {
+    Stage.Kind kind =
+        window != null ? Stage.Kind.WINDOW : join != null ? Stage.Kind.JOIN : Stage.Kind.PLAIN;
+    return new Stage(
+        prefix + stages.size(), kind, List.of(from), null, key, window, join, null, fields, filter);
+  }
+
+  boolean fits(Stage stage) {
+    Map<String, Stage> more = new LinkedHashMap<>(stages);
+    more.put(stage.name(), stage);
+    try {
+      return compiled(more) != null;
+    } catch (Mistake noFormulaHasTheLike) {
+      return false;
+    }
+  }
+
+  /** Returns its stream. */
+  String add(Stage stage) {
+    stages.put(stage.name(), stage);
+    return stage.name();
+  }
+
+  List<String> fieldsOf(String stream) {
+    return compiled(stages).layoutOf(stream).names();
+  }
+
+  private GraphCode compiled(Map<String, Stage> all) {
+    return new GraphCode(new Graph(all, Map.of()), inputs, text -> 0);
+  }
+}

@@ -1,0 +1,251 @@
+package dev.tidemark.query.sketch;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.expression.Parser;
+import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.GraphCode;
+import dev.tidemark.spec.stages.Stage;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
+import org.apache.calcite.rel.core.AsofJoin;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rel.core.JoinInfo;
+import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableFunctionScan;
+import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A query's plan as stages, as far as they can say it: projections, filters, groups, windows and
+ * joins on keys. A column that no formula can compute is unknown, and a condition on it is taken to
+ * hold. That is good enough to aim events by, and no job is ever held to it.
+ */
+public final class Sketch {
+  /** Stand for a window function's columns until the rows are grouped by them. */
+  private static final List<String> BOUNDS = List.of("#start", "#end", "#last");
+
+  private static final Stage.Window ALL_TIME =
+      window(Stage.Shape.TUMBLING, 1L << 50, 1L << 50, 1L << 49);
+
+  /**
+   * The rows of one step of the plan.
+   *
+   * @param columns the stream's field for each, or null
+   */
+  private record Rows(String stream, List<@Nullable String> columns, Stage.Window window) {}
+
+  private final Drawing drawing;
+
+  private Sketch(Drawing drawing) {
+    this.drawing = drawing;
+  }
+
+  public static Graph of(RelNode plan, Contract contract, String output) {
+    Sketch sketch = new Sketch(new Drawing(contract, output));
+    sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
+    return sketch.drawing.graph();
+  }
+
+  private Optional<Rows> rowsOf(RelNode step) {
+    if (step instanceof TableScan table) {
+      List<String> path = table.getTable().getQualifiedName();
+      String input = path.get(path.size() - 1);
+      List<@Nullable String> columns = new ArrayList<>(step.getRowType().getFieldNames());
+      return Optional.of(new Rows(input, columns, ALL_TIME));
+    }
+    List<Rows> inputs = step.getInputs().stream().flatMap(each -> rowsOf(each).stream()).toList();
+    Optional<Rows> rows =
+        inputs.isEmpty() || inputs.size() < step.getInputs().size()
+            ? Optional.empty()
+            : Optional.ofNullable(after(step, inputs));
+    if (rows.isEmpty()) {
+      inputs.forEach(input -> drawing.end(input.stream));
+    }
+    return rows;
+  }
+
+  private @Nullable Rows after(RelNode step, List<Rows> inputs) {
+    Rows first = inputs.get(0);
+    if (step instanceof Project project) {
+      return projected(project, first);
+    } else if (step instanceof Filter filter) {
+      return filtered(first, RelOptUtil.conjunctions(filter.getCondition()), step);
+    } else if (step instanceof Aggregate totals) {
+      return grouped(totals, first);
+    } else if (step instanceof Join join) {
+      return joined(join, first, inputs.get(1));
+    } else if (step instanceof TableFunctionScan scan) {
+      return windowed((RexCall) scan.getCall(), first);
+    }
+    return step instanceof Sort ? first : null;
+  }
+
+  private Rows projected(Project project, Rows rows) {
+    String stream = rows.stream;
+    List<@Nullable String> columns = new ArrayList<>();
+    for (RexNode column : project.getProjects()) {
+      String name = column instanceof RexInputRef same ? rows.columns.get(same.getIndex()) : null;
+      String formula =
+          column instanceof RexInputRef ? null : textOf(rows, project).of(column).orElse(null);
+      if (formula != null && drawing.fits(plain(stream, Map.of("any", formula), null))) {
+        name =
+            unused(
+                project.getRowType().getFieldNames().get(columns.size()),
+                formula,
+                drawing.fieldsOf(stream));
+        stream = drawing.add(plain(stream, Map.of(name, formula), null));
+      }
+      columns.add(name);
+    }
+    return new Rows(stream, columns, rows.window);
+  }
+
+  private Rows filtered(Rows rows, List<RexNode> conditions, RelNode step) {
+    List<String> known =
+        conditions.stream()
+            .flatMap(condition -> textOf(rows, step).of(condition).stream())
+            .filter(formula -> drawing.fits(plain(rows.stream, Map.of(), formula)))
+            .toList();
+    Stage filter = plain(rows.stream, Map.of(), String.join(" and ", known));
+    return drawing.fits(filter) ? new Rows(drawing.add(filter), rows.columns, rows.window) : rows;
+  }
+
+  private static @Nullable Rows windowed(RexCall function, Rows rows) {
+    List<Long> millis =
+        function.getOperands().stream()
+            .filter(RexLiteral.class::isInstance)
+            .map(length -> ((RexLiteral) length).getValueAs(Long.class))
+            .filter(Objects::nonNull)
+            .toList();
+    String name = function.getOperator().getName();
+    int lengths = name.equals("HOP") ? 2 : 1;
+    if (!List.of("TUMBLE", "HOP", "SESSION").contains(name) || millis.size() < lengths) {
+      return null;
+    }
+    Stage.Shape shape = name.equals("SESSION") ? Stage.Shape.SESSION : Stage.Shape.SLIDING;
+    long offset = millis.size() > lengths ? millis.get(lengths) : 0;
+    List<@Nullable String> columns = new ArrayList<>(rows.columns);
+    columns.addAll(BOUNDS);
+    return new Rows(
+        rows.stream, columns, window(shape, millis.get(lengths - 1), millis.get(0), offset));
+  }
+
+  private @Nullable Rows grouped(Aggregate totals, Rows rows) {
+    List<String> key = new ArrayList<>();
+    List<@Nullable String> columns = new ArrayList<>();
+    Stage.Window window = ALL_TIME;
+    for (int group : totals.getGroupSet()) {
+      String column = rows.columns.get(group);
+      if (column == null) {
+        return null;
+      } else if (BOUNDS.contains(column)) {
+        window = rows.window;
+        columns.add(column.replace("#", "window."));
+      } else {
+        key.add(column);
+        columns.add(column);
+      }
+    }
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (var total : totals.getAggCallList()) {
+      String formula = textOf(rows, totals).of(total).orElse(null);
+      String name = null;
+      if (formula != null
+          && drawing.fits(
+              drawing.stage(rows.stream, key, window, null, Map.of("any", formula), null))) {
+        List<String> taken = new ArrayList<>(key);
+        taken.addAll(fields.keySet());
+        name = unused(totals.getRowType().getFieldNames().get(columns.size()), formula, taken);
+        fields.put(name, formula);
+      }
+      columns.add(name);
+    }
+    Stage stage = drawing.stage(rows.stream, key, window, null, fields, null);
+    return drawing.fits(stage) ? new Rows(drawing.add(stage), columns, ALL_TIME) : null;
+  }
+
+  private @Nullable Rows joined(Join join, Rows left, Rows right) {
+    JoinInfo condition = join.analyzeCondition();
+    List<String> own = new ArrayList<>();
+    List<String> theirs = new ArrayList<>();
+    for (var pair : condition.pairs()) {
+      String one = left.columns.get(pair.source);
+      String other = right.columns.get(pair.target);
+      if (one == null || other == null) {
+        return null;
+      }
+      own.add(one);
+      theirs.add(other);
+    }
+    List<String> taken = new ArrayList<>(drawing.fieldsOf(left.stream));
+    List<String> known = drawing.fieldsOf(right.stream);
+    Map<String, String> fields = new LinkedHashMap<>();
+    List<@Nullable String> columns = new ArrayList<>(left.columns);
+    for (String column : right.columns) {
+      String name = column != null && known.contains(column) ? unused(column, column, taken) : null;
+      if (name != null) {
+        taken.add(name);
+        fields.put(name, "`" + GraphCode.PARTNER + column + "`");
+      }
+      columns.add(name);
+    }
+    Stage.JoinKind kind = join instanceof AsofJoin ? Stage.JoinKind.AS_OF : Stage.JoinKind.INNER;
+    boolean inner = join.getJoinType() != JoinRelType.LEFT_ASOF;
+    Stage.Join rule = new Stage.Join(right.stream, theirs, kind, 0, 0, null, false, inner, false);
+    Stage stage = drawing.stage(left.stream, own, null, rule, fields, null);
+    return drawing.fits(stage)
+        ? filtered(
+            new Rows(drawing.add(stage), columns, left.window), condition.nonEquiConditions, join)
+        : null;
+  }
+
+  private Stage plain(String from, Map<String, String> fields, @Nullable String filter) {
+    return drawing.stage(from, List.of(), null, null, fields, filter);
+  }
+
+  private static FormulaText textOf(Rows rows, RelNode step) {
+    return new FormulaText(rows.columns, step.getCluster().getRexBuilder());
+  }
+
+  /** Reports show it, so a column that the query has not named goes by its formula. */
+  private static String unused(String column, String formula, Collection<String> taken) {
+    String name =
+        column.contains("$") && !formula.equals(column) ? Parser.parse(formula).text() : column;
+    name = name.replace('`', '\'');
+    while (taken.contains(name)) {
+      name += "'";
+    }
+    return name;
+  }
+
+  private static Stage.Window window(Stage.Shape shape, long size, long slide, long offset) {
+    return new Stage.Window(
+        shape,
+        size,
+        slide,
+        offset,
+        null,
+        null,
+        0,
+        false,
+        false,
+        false,
+        Stage.Rows.ONE,
+        Stage.Updates.REPLACE);
+  }
+}

@@ -1,0 +1,101 @@
+package dev.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.verdict.Target;
+import dev.tidemark.workload.Scenario;
+import dev.tidemark.workload.Scenarios;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every seed has the values that tell a query from one that is slightly wrong. */
+class QueryBoundariesTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 3);
+
+  private static final String SPEC =
+      """
+      pipeline: {name: any, jars: none.jar, entry-point: none.None}
+      workload: {events: 1500, keys: 20, span: 12m}
+      contract:
+        compare: fault-free
+        inputs:
+          t:
+            key: k
+            time: ts
+            fields: {id: id, qty: long 1..1_000_000, price: decimal 0.00000001..9.99999999}
+            watermarks: 5s
+          caps: {key: k, time: ts, fields: {cap: decimal 1000.00..9000000.00}, watermarks: 5s}
+        outputs: {out: {query: "%s"}}
+      """;
+
+  private static Spec spec(String sql) {
+    String minutes = "TABLE(TUMBLE(TABLE t, DESCRIPTOR(ts), INTERVAL '1' MINUTE))";
+    return SpecFile.parse(SPEC.formatted(sql.replace("MINUTES", minutes)), Path.of("."), List.of());
+  }
+
+  private static Scenario scenario(Spec spec, Query query, long seed) {
+    return Scenarios.of(spec, Map.of(), Map.of("out", query.sketch()))
+        .create(seed, QueryBoundariesTest.class.getClassLoader());
+  }
+
+  private static List<String> rows(Query query, TrueEvents events) throws SQLException {
+    List<String> rows = new ArrayList<>();
+    query.run(events, false, row -> rows.add(row.toString()));
+    return rows.stream().sorted().toList();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT id, price <= 3.98931231 AS small FROM t                                            | <=      | <
+          SELECT id FROM t WHERE qty * price > 2500000                                              | >       | >=
+          SELECT id FROM t WHERE qty BETWEEN 1000 AND 500000                                        | 500000  | 499999
+          SELECT id, CASE WHEN qty > 12 AND price < 5 THEN 'a' ELSE 'b' END AS c FROM t             | <       | <=
+          SELECT id, ROUND(qty * price, 1) AS worth FROM t                                          | price,  | price - 0.000001,
+          SELECT id, CAST(qty * price AS DECIMAL(18, 2)) AS worth FROM t                            | price A | price - 0.000001 A
+          SELECT k, window_start FROM MINUTES GROUP BY k, window_start HAVING SUM(qty) > 3000000    | >       | >=
+          SELECT k, window_end FROM MINUTES GROUP BY k, window_end HAVING COUNT(*) >= 17            | >=      | >
+          SELECT k FROM (SELECT k, SUM(qty) AS total FROM t GROUP BY k) WHERE total > 20000000      | >       | >=
+          SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
+          SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
+          SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=
+          """)
+  void aQueryThatIsWrongOnlyAtItsBoundaryGivesOtherRows(String sql, String part, String mistake)
+      throws SQLException {
+    Spec spec = spec(sql);
+    try (Query right = new Query(spec.contract(), "out");
+        Query wrong = new Query(spec(sql.replace(part, mistake)).contract(), "out")) {
+      for (int seed = 0; seed < SEEDS; seed++) {
+        Scenario scenario = scenario(spec, right, seed);
+        TrueEvents events = new TrueEvents(spec.contract(), scenario.workload(), () -> {});
+
+        assertThat(rows(wrong, events).equals(rows(right, events))).as("seed %d", seed).isFalse();
+        assertThat(scenario.formulas().targets()).isNotEmpty().allMatch(Target::met);
+        assertThat(scenario.formulas().gaps()).isEmpty();
+      }
+    }
+  }
+
+  @Test
+  void whatATrialIsTooSmallForIsOwed() throws SQLException {
+    Spec spec = spec("SELECT k FROM MINUTES GROUP BY k, window_end HAVING COUNT(*) > 5000");
+    try (Query query = new Query(spec.contract(), "out")) {
+      assertThat(scenario(spec, query, 0).formulas().targets())
+          .singleElement()
+          .matches(target -> !target.met())
+          .extracting(Target::what)
+          .isEqualTo("count() > 5000 in the query of out");
+    }
+  }
+}
