@@ -24,9 +24,12 @@ until the longer of these two chains has ended. The times are of one run with al
 |---|---|
 | Four forks for `coordinator` and `oracle`, two for `consensus` | 3 to 4 minutes, while most cores were idle |
 | Eight forks for `end-to-end`, from six | A quarter of its time, about 3 minutes |
-| Three forks for `bench` and two for `sinks`, from one | None by itself. It keeps them from becoming the longest |
+| Three forks for `bench` and two for `sinks`, from one | Unknown. It keeps them from being the longest |
 
 A machine with under eight cores still has one fork in each module. None of these gains was measured on an idle machine.
+
+The five modules that got their first extra forks passed once with them, on 11 cores under a load of 60. There the classes of `bench` took 1,356 s in all, and those of `sinks` 869 s, so
+either may have been as long as the end-to-end tests. The longest were `MachineHazardsIT` (323 s), `ReleasedBugsIT` (282 s) and `IcebergIT` (247 s). Eight forks for `end-to-end` were not tried.
 
 **Not done.** The longest classes cannot go first: Surefire's `balanced` order needs the times of an earlier run, which a fresh clone lacks. Its `alphabetical` order would start all tests of
 the command line at once, each with several runners. More forks than eight would do the same, and some of those tests have time-outs.
