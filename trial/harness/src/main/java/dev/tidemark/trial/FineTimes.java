@@ -7,7 +7,12 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipFile;
 
 /**
  * The copies of times, which must keep their digits below a millisecond. A trial's times have none,
@@ -22,6 +27,8 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
       "This showed when the seed was executed again with such digits in its times. If the producers write none, add '%s: true' under assume."
           .formatted(Assumption.WHOLE_MILLISECONDS);
 
+  private static final String PARQUET = "org/apache/parquet/hadoop/ParquetWriter.class";
+
   static FineTimes of(Spec spec, Scenarios scenarios, Queries queries) {
     if (spec.assume().has(Assumption.WHOLE_MILLISECONDS)) {
       return new FineTimes(List.of(), List.of());
@@ -33,8 +40,22 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
         scenarios.outputsWithFineItems());
   }
 
-  boolean any() {
-    return !columns.isEmpty() || !withItems.isEmpty();
+  private static boolean hasParquet(Path jar) {
+    if (!Files.isRegularFile(jar)) {
+      return Files.exists(jar.resolve(PARQUET));
+    }
+    try (ZipFile zip = new ZipFile(jar.toFile())) {
+      return zip.getEntry(PARQUET) != null;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** No spec says that an output is Parquet files, but it can be only if a jar has the library. */
+  boolean any(List<Path> jars) {
+    return !withItems.isEmpty()
+        || columns.stream().anyMatch(column -> !column.onlyInParquet())
+        || (!columns.isEmpty() && jars.stream().anyMatch(FineTimes::hasParquet));
   }
 
   /** Of a seed that has passed, and then with such digits has these findings or did not end. */

@@ -38,12 +38,21 @@ public final class Harness implements AutoCloseable {
   private static final String VERSION = "0.7.0+45";
 
   private final Commit commit;
+  private final List<Path> jars;
+  private final boolean copiesTimes;
   private final List<String> description;
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
 
-  private Harness(Spec spec, EngineProvider engines, Sandbox sandbox, List<String> description) {
+  private Harness(
+      Spec spec,
+      List<Path> jars,
+      EngineProvider engines,
+      Sandbox sandbox,
+      List<String> description) {
     commit = Commit.of(spec, engines, sandbox);
+    this.jars = jars;
+    copiesTimes = commit.fineTimes().any(jars);
     this.description = description;
   }
 
@@ -71,7 +80,7 @@ public final class Harness implements AutoCloseable {
             new Surroundings(then.environment(), JvmOptions.of(then).properties(), files(then)));
       }
       List<String> description = new ArrayList<>();
-      Harness harness = new Harness(spec, engines, sandbox, description);
+      Harness harness = new Harness(spec, own, engines, sandbox, description);
       description.addAll(harness.check());
       description.addAll(ContractTerms.describe(harness.spec().contract()));
       description.add(sandbox.describe());
@@ -168,7 +177,7 @@ public final class Harness implements AutoCloseable {
 
   /** The same code under another spec, as when a failing trial is cut down. Close only one. */
   public Harness withSpec(Spec other) {
-    Harness harness = new Harness(other, commit.engines(), commit.sandbox(), description);
+    Harness harness = new Harness(other, jars, commit.engines(), commit.sandbox(), description);
     harness.trusted = trusted;
     harness.lookBacks = lookBacks;
     return harness;
@@ -189,11 +198,7 @@ public final class Harness implements AutoCloseable {
         new Executor(commit, seed, progress, lookBacks.millis(commit, seed, progress));
     Decision.Terms terms =
         new Decision.Terms(
-            spec(),
-            seed,
-            trusted,
-            commit.fineTimes().any(),
-            plan -> executor.oneOfEachKind(plan).isPresent());
+            spec(), seed, trusted, copiesTimes, plan -> executor.oneOfEachKind(plan).isPresent());
     commit.sandbox().takeOpenedResources();
     Verdict verdict = unlessEventsVary(Trial.run(terms, executor, recording), progress);
     List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());

@@ -17,9 +17,15 @@ import java.util.function.Function;
  *
  * @param digits the most that a value of it may have to keep
  * @param declared whether the contract has its schema. If not, each row's own tells its digits.
+ * @param onlyInParquet whether its output is plain JSON, which has none unless it is such files
  */
 public record FineColumn(
-    String output, String name, CopiedTime time, int digits, boolean declared) {
+    String output,
+    String name,
+    CopiedTime time,
+    int digits,
+    boolean declared,
+    boolean onlyInParquet) {
   /**
    * @param copies gives an output's copied times by field
    */
@@ -29,7 +35,8 @@ public record FineColumn(
     for (String output : contract.outputs().keySet()) {
       Wire wire = Objects.requireNonNull(contract.outputs().get(output)).wire();
       boolean inTable = spec.pipeline().hasTable(output);
-      if (!wire.described() && !inTable) {
+      boolean plain = !wire.described() && !inTable;
+      if (plain && wire.format() != Wire.Format.JSON) {
         continue;
       }
       boolean declared = !inTable && wire.schema() != null;
@@ -41,7 +48,7 @@ public record FineColumn(
                     declared ? FineDigits.of(wire, wire.columns().get(name)) : FineDigits.MOST;
                 int digits = Math.min(room, mostWritten(contract, time));
                 if (digits > 0) {
-                  columns.add(new FineColumn(output, name, time, digits, declared));
+                  columns.add(new FineColumn(output, name, time, digits, declared, plain));
                 }
               });
     }

@@ -4,6 +4,7 @@ import dev.tidemark.oracle.Judge;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedItem;
+import dev.tidemark.spec.Wire;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
@@ -80,13 +81,15 @@ public final class FineTimeJudge implements Judge {
     }
   }
 
-  /** A table's times have fractions here, which its contract would not read. */
-  private static Map<String, Object> fieldsOf(Rows rows, int row, RowShape shape) {
+  /** The times of a table or a lake have fractions here, which its contract would not read. */
+  private Map<String, Object> fieldsOf(Rows rows, int row, RowShape shape) {
+    Wire wire = List.copyOf(contract.outputs().values()).get(rows.output()).wire();
     Envelope record = rows.envelope(row);
-    if (record != null && record.isTableRow()) {
+    if ((record != null && record.isTableRow())
+        || (rows.isUnordered() && wire.format() == Wire.Format.JSON)) {
       return TableNumbers.of(rows.bytes(), rows.start(row), rows.start(row + 1));
     }
-    return rows.read(row, shape) ? shape.actual() : Map.of();
+    return wire.described() && rows.read(row, shape) ? shape.actual() : Map.of();
   }
 
   @Override

@@ -60,6 +60,11 @@ public final class FileSinkBinding implements Binding {
     storage = new Storage(spec.contract(), userCode);
   }
 
+  @Override
+  public void showFineDigits() {
+    storage.showsFineDigits = true;
+  }
+
   /** Whether the spec asks for an output's sink to be replaced. */
   public static boolean isLeftOut(String output, Spec spec) {
     return spec.assume().has(Assumption.SINK_GUARANTEE, output)

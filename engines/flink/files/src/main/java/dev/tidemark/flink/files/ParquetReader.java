@@ -10,8 +10,13 @@ public interface ParquetReader {
   String PLAIN = "dev.tidemark.flink.lake.parquet.ParquetRows";
   String IN_ICEBERG = "dev.tidemark.flink.lake.relocated.ParquetRows";
 
-  /** Each row by its columns' names. */
-  List<Map<String, @Nullable Object>> read(byte[] file) throws IOException;
+  /**
+   * Each row by its columns' names.
+   *
+   * @param fineDigits whether a timestamp is its epoch milliseconds, with as many places as its
+   *     column has below
+   */
+  List<Map<String, @Nullable Object>> read(byte[] file, boolean fineDigits) throws IOException;
 
   static ParquetReader load(String className, ClassLoader userCode)
       throws ReflectiveOperationException {

@@ -41,8 +41,11 @@ final class PartRows {
   private final ClassLoader userCode;
   private final RunningTask task;
   private final ReadBackStore store;
+  private final boolean fineDigits;
 
-  PartRows(String name, Contract contract, ClassLoader userCode, RunningTask task) {
+  PartRows(
+      String name, Contract contract, ClassLoader userCode, RunningTask task, boolean fineDigits) {
+    this.fineDigits = fineDigits;
     this.name = name;
     this.userCode = userCode;
     this.task = task;
@@ -143,7 +146,7 @@ final class PartRows {
   private List<Piece> parquet(byte[] bytes) {
     JsonRows json = new JsonRows(output.fields().keySet());
     try {
-      return ParquetReader.load(ParquetReader.PLAIN, userCode).read(bytes).stream()
+      return ParquetReader.load(ParquetReader.PLAIN, userCode).read(bytes, fineDigits).stream()
           .map(row -> new Piece(0, json.of(row)))
           .toList();
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {

@@ -26,6 +26,8 @@ final class Storage {
   /** A compaction runs in one piece, so what it reads goes into the file that was made last. */
   private @Nullable StoredFile newest;
 
+  boolean showsFineDigits;
+
   Storage(Contract contract, ClassLoader userCode) {
     this.contract = contract;
     this.userCode = userCode;
@@ -111,7 +113,7 @@ final class Storage {
 
   private void publish(String path, StoredFile file, RunningTask caller) {
     String output = outputs.get(Integer.parseInt(path.substring(1, path.indexOf('/', 1))));
-    PartRows rows = new PartRows(output, contract, userCode, caller);
+    PartRows rows = new PartRows(output, contract, userCode, caller, showsFineDigits);
     caller.host().readBackStore().publish(nameOf(path), output, rows.of(file));
   }
 }

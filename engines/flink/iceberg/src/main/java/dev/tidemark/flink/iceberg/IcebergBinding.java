@@ -52,6 +52,11 @@ public final class IcebergBinding implements Binding {
     warehouse = new Warehouse(spec, userCode);
   }
 
+  @Override
+  public void showFineDigits() {
+    warehouse.showsFineDigits = true;
+  }
+
   public static Warehouse warehouse() {
     IcebergBinding binding = NEWEST.get().get();
     if (binding == null) {

@@ -49,6 +49,8 @@ public final class Warehouse {
   private @Nullable Object lastWriter;
   private List<Origin> ofLastWriter = new ArrayList<>();
 
+  boolean showsFineDigits;
+
   Warehouse(Spec spec, ClassLoader userCode) {
     this.spec = spec;
     this.userCode = userCode;
@@ -186,7 +188,7 @@ public final class Warehouse {
     try {
       return file == null
           ? List.of()
-          : ParquetReader.load(ParquetReader.IN_ICEBERG, userCode).read(file);
+          : ParquetReader.load(ParquetReader.IN_ICEBERG, userCode).read(file, showsFineDigits);
     } catch (IOException | ReflectiveOperationException | RuntimeException | LinkageError e) {
       throw notSimulated("The file %s cannot be read back: %s".formatted(path, e));
     }

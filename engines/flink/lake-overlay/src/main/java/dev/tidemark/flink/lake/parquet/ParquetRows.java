@@ -48,7 +48,9 @@ public final class ParquetRows implements ParquetReader {
   }
 
   @Override
-  public List<Map<String, @Nullable Object>> read(byte[] file) throws IOException {
+  public List<Map<String, @Nullable Object>> read(byte[] file, boolean fineDigits)
+      throws IOException {
+    ParquetValues values = new ParquetValues(fineDigits);
     List<Map<String, @Nullable Object>> rows = new ArrayList<>();
     try (ParquetFileReader reader =
         ParquetFileReader.open(new Bytes(file), ParquetReadOptions.builder().build())) {
@@ -59,7 +61,7 @@ public final class ParquetRows implements ParquetReader {
                 .getColumnIO(schema)
                 .getRecordReader(pages, new GroupRecordConverter(schema));
         for (long left = pages.getRowCount(); left > 0; left--) {
-          rows.add(ParquetValues.columnsOf(records.read()));
+          rows.add(values.columnsOf(records.read()));
         }
       }
     }

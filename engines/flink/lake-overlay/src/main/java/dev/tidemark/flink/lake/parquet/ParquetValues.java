@@ -2,6 +2,7 @@ package dev.tidemark.flink.lake.parquet;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Instant;
@@ -28,9 +29,16 @@ import org.jspecify.annotations.Nullable;
 final class ParquetValues {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 
-  private ParquetValues() {}
+  private static final int MILLI_PLACES = 3;
+  private static final int NANO_PLACES = 9;
 
-  static Map<String, @Nullable Object> columnsOf(Group row) {
+  private final boolean fineDigits;
+
+  ParquetValues(boolean fineDigits) {
+    this.fineDigits = fineDigits;
+  }
+
+  Map<String, @Nullable Object> columnsOf(Group row) {
     Map<String, @Nullable Object> columns = new LinkedHashMap<>();
     for (int field = 0; field < row.getType().getFieldCount(); field++) {
       columns.put(row.getType().getFieldName(field), field(row, field));
@@ -38,7 +46,7 @@ final class ParquetValues {
     return columns;
   }
 
-  private static @Nullable Object field(Group row, int field) {
+  private @Nullable Object field(Group row, int field) {
     int count = row.getFieldRepetitionCount(field);
     if (!row.getType().getType(field).isRepetition(Type.Repetition.REPEATED)) {
       return count == 0 ? null : value(row, field, 0);
@@ -50,7 +58,7 @@ final class ParquetValues {
     return items;
   }
 
-  private static Object value(Group row, int field, int index) {
+  private Object value(Group row, int field, int index) {
     Type type = row.getType().getType(field);
     LogicalTypeAnnotation logical = type.getLogicalTypeAnnotation();
     if (!type.isPrimitive()) {
@@ -62,13 +70,13 @@ final class ParquetValues {
       case DOUBLE -> row.getDouble(field, index);
       case INT32 -> whole(row.getInteger(field, index), logical);
       case INT64 -> whole(row.getLong(field, index), logical);
-      case INT96 -> olderTimestamp(row.getInt96(field, index));
+      case INT96 -> shown(olderTimestamp(row.getInt96(field, index)), ChronoUnit.NANOS);
       case BINARY, FIXED_LEN_BYTE_ARRAY -> binary(row.getBinary(field, index), logical);
     };
   }
 
   /** A list's items are wrapped in one more group, except by older writers. */
-  private static Object nested(Group group, @Nullable LogicalTypeAnnotation logical) {
+  private Object nested(Group group, @Nullable LogicalTypeAnnotation logical) {
     if (logical instanceof MapLogicalTypeAnnotation) {
       Map<String, @Nullable Object> map = new LinkedHashMap<>();
       for (int index = 0; index < group.getFieldRepetitionCount(0); index++) {
@@ -92,14 +100,26 @@ final class ParquetValues {
     return items;
   }
 
-  private static Object whole(long number, @Nullable LogicalTypeAnnotation logical) {
+  private Object whole(long number, @Nullable LogicalTypeAnnotation logical) {
     if (logical instanceof DecimalLogicalTypeAnnotation decimal) {
       return BigDecimal.valueOf(number, decimal.getScale());
     }
     if (logical instanceof TimestampLogicalTypeAnnotation time) {
-      return Instant.EPOCH.plus(number, ChronoUnit.valueOf(time.getUnit().name()));
+      ChronoUnit unit = ChronoUnit.valueOf(time.getUnit().name());
+      return shown(Instant.EPOCH.plus(number, unit), unit);
     }
     return logical instanceof DateLogicalTypeAnnotation ? LocalDate.ofEpochDay(number) : number;
+  }
+
+  private Object shown(Instant time, ChronoUnit unit) {
+    int places =
+        unit == ChronoUnit.NANOS ? 2 * MILLI_PLACES : unit == ChronoUnit.MICROS ? MILLI_PLACES : 0;
+    return !fineDigits
+        ? time
+        : BigDecimal.valueOf(time.getEpochSecond())
+            .add(BigDecimal.valueOf(time.getNano(), NANO_PLACES))
+            .movePointRight(MILLI_PLACES)
+            .setScale(places, RoundingMode.FLOOR);
   }
 
   private static Instant olderTimestamp(Binary value) {
