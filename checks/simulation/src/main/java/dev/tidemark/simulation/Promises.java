@@ -42,6 +42,7 @@ final class Promises {
     @Nullable Verdict saved;
     long contradictedAtMillis = Long.MAX_VALUE;
     boolean calledSaved;
+    boolean ranClean;
   }
 
   private record Key(Pipeline pipeline, long seed) {}
@@ -87,11 +88,12 @@ final class Promises {
     return cluster.pipeline(cluster.commit(commit).spec());
   }
 
-  void executed(Pipeline pipeline, Verdict verdict, int runner) {
+  void executed(Pipeline pipeline, Verdict verdict, int runner, boolean shared) {
     Trial trial = trial(pipeline, verdict.seed());
     trial.executed.add(verdict);
     if (isConclusive(verdict)) {
       trial.concludingRunners.add(runner);
+      trial.ranClean |= !shared;
     }
   }
 
@@ -210,6 +212,7 @@ final class Promises {
     Pipeline pipeline = pipelineOf(run.commitId());
     if (run.outcome() == RunStatus.Result.PASS) {
       int rechecked = 0;
+      boolean clean = false;
       for (long seed = 0; seed < run.trials(); seed++) {
         Trial trial = trial(pipeline, seed);
         require(
@@ -223,7 +226,9 @@ final class Promises {
             "A run passes after a disagreement",
             seed);
         rechecked += trial.concludingRunners.size() > 1 ? 1 : 0;
+        clean |= trial.ranClean && trial.concludingRunners.size() > 1;
       }
+      require(clean, Promise.NO_FALSE_PASS, "A run passes with no clean recheck", run.run());
       require(
           failedAtMillis.getOrDefault(run.commitId(), Long.MAX_VALUE) >= askedAtMillis,
           Promise.NO_FALSE_PASS,

@@ -1,5 +1,7 @@
 package dev.tidemark.simulation;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
@@ -16,9 +18,12 @@ import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** A worker's real loops and bookkeeping, over slots that take time and make their verdicts up. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each wakes a slot.
@@ -64,7 +69,13 @@ final class WorkerNode {
     EventLoop process = host.start();
     renamed += underANewName ? 1 : 0;
     WorkerInfo info =
-        new WorkerInfo(host.name + "." + renamed, Cluster.HARNESS, slots, heapMebibytes(), 10);
+        new WorkerInfo(
+            host.name + "." + renamed,
+            Cluster.HARNESS,
+            slots,
+            heapMebibytes(),
+            10,
+            cluster.newRunner());
     HeldTrials held = new HeldTrials(info);
     Executor fetchers = task -> process.after(events.between(5, 800), task);
     new LeaderLoops(
@@ -119,6 +130,10 @@ final class WorkerNode {
     private final HeldTrials held;
     private final Executions executions;
     private int process = cluster.newRunner();
+    private Set<Subject> loaded = new HashSet<>();
+    private @Nullable Runnable unpark;
+    private boolean lastWasShared;
+    private int lastProcess;
     private long spentMillis;
     private int takesMillis;
     private boolean killed;
@@ -127,6 +142,7 @@ final class WorkerNode {
       this.loop = loop;
       this.held = held;
       executions = new Executions(this, held, () -> spentMillis);
+      loaded.add(new Subject("what it warmed up on", List.of()));
     }
 
     void takeNext() {
@@ -152,6 +168,9 @@ final class WorkerNode {
     @Override
     public Verdict run(Subject subject, long seed) throws IOException {
       spentMillis += takesMillis;
+      loaded.add(subject);
+      lastWasShared = loaded.size() > 1;
+      lastProcess = process;
       if (killed || (defect == Defect.FULL_DISK && events.chance(0.8))) {
         retire();
         throw new MachineException(killed ? "the runner was killed" : "no space left on device");
@@ -161,7 +180,7 @@ final class WorkerNode {
           defect == Defect.BROKEN || (defect == Defect.UNRELIABLE && events.chance(0.4))
               ? Verdict.inconclusive(seed, "the JVM crashed on " + host.name)
               : pipeline.run(seed, heapMebibytes(), events.random);
-      cluster.promises.executed(pipeline, verdict, process);
+      cluster.promises.executed(pipeline, verdict, process, lastWasShared);
       events.note(
           () -> host.name + " ran " + pipeline.spec() + " seed " + seed + ": " + verdict.outcome());
       return verdict;
@@ -184,7 +203,7 @@ final class WorkerNode {
 
     @Override
     public int lastProcess() {
-      return process;
+      return lastProcess;
     }
 
     @Override
@@ -195,6 +214,29 @@ final class WorkerNode {
     @Override
     public void retire() {
       process = cluster.newRunner();
+      loaded = new HashSet<>();
+    }
+
+    @Override
+    public void isolate(Subject subject) {
+      int warmProcess = process;
+      Set<Subject> warm = loaded;
+      retire();
+      unpark =
+          () -> {
+            process = warmProcess;
+            loaded = warm;
+          };
+    }
+
+    @Override
+    public void rejoin() {
+      requireNonNull(unpark).run();
+    }
+
+    @Override
+    public boolean lastWasShared() {
+      return lastWasShared;
     }
 
     @Override

@@ -45,6 +45,11 @@ class PlantedMistakesTest {
         "coordinator/state/Run",
         "remaining() == 0 && rechecksDone == rechecksDue",
         "remaining() == 0"),
+    LETTING_A_WARM_RUNNER_END_THE_CLEAN_RECHECK(
+        Promise.NO_FALSE_PASS,
+        "coordinator/schedule/Scheduler",
+        "result.sharedRunner() &&",
+        "false &&"),
     FORGETTING_THE_FLEET_AT_AN_ELECTION(
         Promise.NO_FALSE_PASS,
         "coordinator/schedule/Scheduler",

@@ -24,6 +24,8 @@ public final class Executions {
 
   private static final int REST_MILLIS = 1_000;
 
+  private static final String CLEAN = "The recheck ran in a JVM that had loaded no other commit. ";
+
   private final TrialSlot slot;
   private final HeldTrials held;
   private final LongSupplier clockMillis;
@@ -74,6 +76,28 @@ public final class Executions {
   }
 
   private Report.Result execute(HeldTrials.Task task) throws IOException, InterruptedException {
+    Report.Result result = task.trial().clean() ? runClean(task) : runHere(task);
+    if (!disagrees(task.trial().recheck(), result.verdict())) {
+      return result;
+    }
+    // The search is slow. Meanwhile a copy of this recheck could agree, and the run would pass.
+    held.forewarn(result.located(null, true));
+    String difference = difference(task);
+    return result.located(
+        task.trial().clean() && difference != null ? CLEAN + difference : difference, false);
+  }
+
+  private Report.Result runClean(HeldTrials.Task task) throws IOException, InterruptedException {
+    slot.isolate(task.subject());
+    try {
+      return runHere(task);
+    } finally {
+      slot.rejoin();
+      forgetOpenCommit();
+    }
+  }
+
+  private Report.Result runHere(HeldTrials.Task task) throws IOException, InterruptedException {
     TrialId id = task.trial().id();
     Lease.Recheck recheck = task.trial().recheck();
     if (HeldTrials.avoids(task.trial(), slot) || (recheck != null && recheck.wantsNewRunner())) {
@@ -87,15 +111,9 @@ public final class Executions {
     long startMillis = clockMillis.getAsLong();
     Verdict verdict = slot.run(task.subject(), id.seed());
     long wallMillis = clockMillis.getAsLong() - startMillis;
-    int process = slot.lastProcess();
     LOG.debug("Ran seed {} of {} in {} ms", id.seed(), id.commit(), wallMillis);
-    String difference = null;
-    if (disagrees(task.trial().recheck(), verdict)) {
-      // The search is slow. Meanwhile a copy of this recheck could agree, and the run would pass.
-      held.forewarn(new Report.Result(id.commit(), verdict, process, wallMillis, null, true));
-      difference = difference(task);
-    }
-    return new Report.Result(id.commit(), verdict, process, wallMillis, difference);
+    return new Report.Result(
+        id.commit(), verdict, slot.lastProcess(), wallMillis, null, false, slot.lastWasShared());
   }
 
   private static boolean disagrees(Lease.@Nullable Recheck saved, Verdict verdict) {

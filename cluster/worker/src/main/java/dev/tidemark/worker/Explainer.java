@@ -149,7 +149,13 @@ final class Explainer {
             (rerun, wallMillis) ->
                 held.forewarn(
                     new Report.Result(
-                        task.inquest.commit(), rerun, slot.lastProcess(), wallMillis, null)));
+                        task.inquest.commit(),
+                        rerun,
+                        slot.lastProcess(),
+                        wallMillis,
+                        null,
+                        false,
+                        slot.lastWasShared())));
     return Explanation.account(lab, spec, saved, PATIENCE, s -> {});
   }
 

@@ -54,4 +54,19 @@ record RunnerSlot(Slot slot) implements TrialSlot {
   public void interrupt() {
     slot.interrupt();
   }
+
+  @Override
+  public void isolate(Subject subject) {
+    slot.isolate(subject);
+  }
+
+  @Override
+  public void rejoin() {
+    slot.rejoin();
+  }
+
+  @Override
+  public boolean lastWasShared() {
+    return slot.lastWasShared();
+  }
 }

@@ -22,6 +22,12 @@ public interface TrialSlot {
 
   void retire();
 
+  void isolate(Subject subject);
+
+  void rejoin();
+
+  boolean lastWasShared();
+
   void cancel(long seed);
 
   void interrupt();

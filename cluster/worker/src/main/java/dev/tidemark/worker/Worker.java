@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ThreadLocalRandom;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -47,7 +48,12 @@ public final class Worker implements AutoCloseable {
     Limits limits = slots.get(0).launcher().limits();
     WorkerInfo info =
         new WorkerInfo(
-            id, Harness.version(), slots.size(), limits.heapMebibytes(), limits.stallSeconds());
+            id,
+            Harness.version(),
+            slots.size(),
+            limits.heapMebibytes(),
+            limits.stallSeconds(),
+            ThreadLocalRandom.current().nextInt());
     held = new HeldTrials(info);
     leaderLoops =
         new LeaderLoops(held, LeaderCalls.through(client, callers), eventLoop, subjects, fetchers);

@@ -122,7 +122,8 @@ class HeldTrialsTest {
   void aDisagreementIsReportedWhileItsTrialIsStillHeld() throws InterruptedException {
     lease(recheckOf(other));
     TrialId id = held.poll(slot).trial().id();
-    var early = new Report.Result("a", Verdict.inconclusive(id.seed(), ""), 0, 0, null, true);
+    var early =
+        new Report.Result("a", Verdict.inconclusive(id.seed(), ""), 0, 0, null, true, false);
 
     held.forewarn(early);
     Report report = held.news();

@@ -128,10 +128,7 @@ public record DashboardPages(List<String> coordinators) {
                             worker.leased(),
                             Figures.count(worker.results()),
                             Figures.duration(worker.silentMillis()) + " ago",
-                            Page.sentence(
-                                worker.setAside() == null
-                                    ? "working"
-                                    : "set aside: " + worker.setAside()))
+                            Page.sentence(worker.trouble().orElse("working")))
                         .key(worker.info().id()))
             .toList();
     return page(

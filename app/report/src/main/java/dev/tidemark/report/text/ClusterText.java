@@ -39,12 +39,12 @@ public final class ClusterText {
     return style.bold("Coordinators") + "\n" + table.render(style);
   }
 
-  /** Of a large fleet, those that are set aside come first, and only the first few are shown. */
+  /** Of a large fleet, those in trouble come first, and only the first few are shown. */
   public String workers(List<Workers.Worker> workers) {
     Table table = new Table(List.of("name", "harness", "runners", "busy", "results", ""));
     workers.stream()
         .sorted(
-            Comparator.comparing((Workers.Worker worker) -> worker.setAside() == null)
+            Comparator.comparing((Workers.Worker worker) -> worker.trouble().isEmpty())
                 .thenComparing(worker -> worker.info().id()))
         .limit(MAX_WORKERS)
         .forEach(
@@ -56,7 +56,7 @@ public final class ClusterText {
                         Figures.count(worker.info().slots()),
                         Figures.count(worker.running().size()),
                         Figures.count(worker.results()),
-                        worker.setAside() == null ? "" : "set aside: " + worker.setAside())));
+                        worker.trouble().orElse(""))));
     int runners = workers.stream().mapToInt(worker -> worker.info().slots()).sum();
     return "\n%s: %s, with %s\n%s%s"
         .formatted(

@@ -33,6 +33,9 @@ public final class ApiServer implements AutoCloseable {
   private static final int BACKLOG = 4_096;
   private static final int MOST_HANDSHAKES = 8;
 
+  /** An idle one holds 10 KB, so all of them take at most a third of the heap. */
+  private static final int HEAP_BYTES_PER_CONNECTION = 32 << 10;
+
   private final Server server;
   private final ServerConnector connector;
   private final Dispatcher dispatcher;
@@ -64,11 +67,16 @@ public final class ApiServer implements AutoCloseable {
     HttpConfiguration http = new HttpConfiguration();
     http.setSendServerVersion(false);
     http.setSendDateHeader(false);
+    // Each connection would keep a table of 100 KB for its few headers.
+    http.setHeaderCacheSize(0);
     http.addCustomizer(new SecureRequestCustomizer(false));
     connector =
         new Doorway(
             server,
-            Descriptors.CONNECTIONS,
+            (int)
+                Math.min(
+                    Descriptors.CONNECTIONS,
+                    Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_CONNECTION),
             () ->
                 Math.max(
                     1, Math.min(MOST_HANDSHAKES, Runtime.getRuntime().availableProcessors() / 2)),

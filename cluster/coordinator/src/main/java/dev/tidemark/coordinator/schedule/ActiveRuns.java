@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
+import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -28,6 +29,7 @@ final class ActiveRuns {
   private final Map<Long, RunQueue> oldestFirst = new TreeMap<>();
   private final Map<String, List<RunQueue>> byCommit = new HashMap<>();
   private final List<RunQueue> shortestFirst = new ArrayList<>();
+  private List<RunQueue> due = List.of();
   private final Set<Long> endedUncounted = new TreeSet<>();
 
   ActiveRuns(Fleet fleet, Queries queries) {
@@ -70,6 +72,8 @@ final class ActiveRuns {
   }
 
   private void remove(RunQueue queue) {
+    settle();
+    due = due.stream().filter(other -> !other.equals(queue)).toList();
     queue.share.end();
     oldestFirst.remove(queue.plan.number());
     shortestFirst.remove(queue);
@@ -78,6 +82,17 @@ final class ActiveRuns {
     if (siblings.isEmpty()) {
       byCommit.remove(queue.plan.commit());
     }
+  }
+
+  void settle() {
+    Arrears.settle(shortestFirst, fleet.slots());
+    due =
+        oldestFirst().stream().filter(queue -> queue.arrears.isDue() && !queue.drained()).toList();
+  }
+
+  /** The runs that {@link Arrears} has made due, oldest first. */
+  List<RunQueue> due() {
+    return due;
   }
 
   void sort() {
@@ -115,8 +130,11 @@ final class ActiveRuns {
     return of(trial.commit()).stream().anyMatch(queue -> queue.needs(trial.seed()));
   }
 
-  void take(WorkerState agent, TrialId trial, boolean recheck, long nowMillis) {
-    if (agent.holds.put(trial, new WorkerState.Hold(nowMillis, recheck)) == null) {
+  void take(WorkerState agent, Lease.Trial leased, long nowMillis) {
+    TrialId trial = leased.id();
+    WorkerState.Hold hold =
+        new WorkerState.Hold(nowMillis, leased.recheck() != null, leased.clean());
+    if (agent.holds.put(trial, hold) == null) {
       claims.hold(trial, 1);
     }
     int turns = (agent.holds.size() - 1) / agent.info.slots();
@@ -168,7 +186,7 @@ final class ActiveRuns {
                       q.unsaved(trial.seed())
                           && !q.quorum.doubts(agent, trial.seed())
                           && !q.thrown.awaitsWitness(agent, trial.seed()))) {
-        take(agent, trial, false, nowMillis);
+        take(agent, new Lease.Trial(trial, null), nowMillis);
       }
     }
   }

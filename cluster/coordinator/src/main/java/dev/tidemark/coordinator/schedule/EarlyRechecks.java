@@ -7,16 +7,19 @@ import java.util.Map;
 
 /**
  * In a run of few trials a core, a seed and then its recheck would take longer than all the rest.
- * So two workers run a sampled seed at once, and the later result is the recheck.
+ * So two workers run a sampled seed at once, and the later result is the recheck. In any run they
+ * do so for its {@link CleanRechecks clean} one.
  */
 final class EarlyRechecks {
   private static final int MOST_TRIALS_PER_SLOT = 8;
 
   private final Plan plan;
   private final Fleet fleet;
+  private final CleanRechecks clean;
   private final Map<Long, Verdict> firstResults = new HashMap<>();
 
-  EarlyRechecks(Plan plan, Fleet fleet) {
+  EarlyRechecks(Plan plan, Fleet fleet, CleanRechecks clean) {
+    this.clean = clean;
     this.plan = plan;
     this.fleet = fleet;
   }
@@ -24,7 +27,8 @@ final class EarlyRechecks {
   boolean wanted(long seed) {
     return plan.samples(seed)
         && fleet.all().size() > 1
-        && plan.seeds().size() <= (long) MOST_TRIALS_PER_SLOT * fleet.slots()
+        && (clean.isSample(seed)
+            || plan.seeds().size() <= (long) MOST_TRIALS_PER_SLOT * fleet.slots())
         && !firstResults.containsKey(seed);
   }
 

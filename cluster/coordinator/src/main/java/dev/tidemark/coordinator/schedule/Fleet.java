@@ -46,6 +46,7 @@ final class Fleet {
       agent = new WorkerState(info, ++joined, nowMillis);
       agents.put(info.id(), agent);
     } else {
+      agent.namesakes.admit(agent.info, info, nowMillis);
       slots -= agent.info.slots();
     }
     slots += info.slots();
@@ -148,7 +149,8 @@ final class Fleet {
                         a.holds.size(),
                         a.results,
                         nowMillis - a.heardAtMillis,
-                        a.setAside(nowMillis)))
+                        a.setAside(nowMillis),
+                        a.namesakes.alive(nowMillis)))
             .toList());
   }
 }

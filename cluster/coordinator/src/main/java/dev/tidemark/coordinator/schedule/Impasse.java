@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Plan;
+import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.verdict.Verdict;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -13,11 +14,15 @@ import org.jspecify.annotations.Nullable;
 final class Impasse {
   private static final long STUCK_MILLIS = 300_000;
 
+  /** Witnesses are gathered sooner than this, as a rule. */
+  private static final long WORTH_TELLING_MILLIS = 60_000;
+
   private final Plan plan;
   private final Fleet fleet;
   private final Roster roster;
   private final InconclusiveQuorum quorum;
   private final ThrownFailures thrown;
+  private final RollCall rollCall;
   private @Nullable String lastTrouble;
   private long movingAtMillis;
   private boolean stuck;
@@ -34,27 +39,37 @@ final class Impasse {
     this.roster = roster;
     this.quorum = quorum;
     this.thrown = thrown;
+    rollCall = new RollCall(fleet, STUCK_MILLIS);
     movingAtMillis = nowMillis;
   }
 
-  void unconfirmed(WorkerState agent, Verdict verdict) {
+  void threw(WorkerState agent, long nowMillis) {
+    rollCall.failed(agent, nowMillis);
+  }
+
+  void unconfirmed(WorkerState agent, Verdict verdict, long nowMillis) {
+    rollCall.failed(agent, nowMillis);
     String reason = String.valueOf(verdict.reason()).lines().findFirst().orElse("");
     lastTrouble =
         "Seed %d is inconclusive on worker %s, and no worker that could confirm that is here: %s"
             .formatted(verdict.seed(), agent.id, reason);
   }
 
-  void handedBack(WorkerState agent, String why) {
+  void handedBack(WorkerState agent, String why, long nowMillis) {
+    rollCall.failed(agent, nowMillis);
     lastTrouble = "Worker " + agent.id + " cannot run it: " + why;
   }
 
   /**
-   * Why the run should end although seeds are left. A cluster's only worker has nobody to wait for,
-   * unless it has yet to start the run's harness.
+   * Why the run should end although seeds are left. A cluster's only worker has nobody to wait for.
    *
    * @param drained whether every seed has been handed out
    */
-  Optional<String> deadEnd(boolean drained, long nowMillis) {
+  Optional<String> deadEnd(Run run, boolean drained, long nowMillis) {
+    rollCall.observe(run);
+    if (fleet.mustered(nowMillis) && rollCall.isOver(agent -> isStuck(agent, drained, nowMillis))) {
+      return trouble();
+    }
     stuck =
         trouble().isPresent()
             && fleet.mustered(nowMillis)
@@ -102,7 +117,7 @@ final class Impasse {
 
   /** What keeps the run from going on, if a person can mend it. */
   Optional<String> obstacle(long nowMillis) {
-    if (stuck) {
+    if (stuck || rollCall.failingForMillis(nowMillis) >= WORTH_TELLING_MILLIS) {
       return trouble();
     }
     if (!fleet.mustered(nowMillis)

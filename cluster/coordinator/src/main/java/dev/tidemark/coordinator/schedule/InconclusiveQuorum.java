@@ -225,20 +225,20 @@ final class InconclusiveQuorum {
     return !roster.noneBut(other -> seen.has(other) || !roster.proven(other), nowMillis);
   }
 
-  /**
-   * How many seeds several workers could not conclude, if every worker has tried, and has failed to
-   * conclude most of its trials.
-   */
-  long hopelessSeeds(long nowMillis) {
-    return !witnesses.isEmpty()
-            && fleet.allHeardSince(firstDoubtAtMillis)
-            && roster.noneBut(roster::mostlyFails, nowMillis)
-        ? witnesses.values().stream()
+  /** Whether several workers, the best among them, could not conclude each of so many seeds. */
+  boolean hasWidelyDoubted(int seeds) {
+    return witnesses.values().stream()
             .filter(
                 seen ->
                     seen.size() >= Witnesses.UNPROVEN && fleet.usual().bestAreAmong(seen.workers()))
+            .limit(seeds)
             .count()
-        : 0;
+        == seeds;
+  }
+
+  /** Whether no more than a few workers have been silent since the first doubt. */
+  boolean nobodyIsAway() {
+    return fleet.allHeardSince(firstDoubtAtMillis);
   }
 
   String lastReason() {

@@ -5,6 +5,7 @@ import dev.tidemark.protocol.message.Lease;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,13 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The smallest run goes first, so a small run overtakes large ones, and equal runs finish in the
  * order of their submission. A run whose {@link WorkerShare} is full, or that loops and has its few
- * cores, is passed over, unless no other has work. Each worker serves the oldest run first for one
- * turn in eight, so none starves in a fleet of any size. A worker gets a trial for each slot, and a
- * backlog that carries it through an election and shrinks as the run ends.
+ * cores, is passed over, unless no other has work. Runs that were overtaken for long are {@link
+ * Arrears due}, and share every second turn of each worker, so none starves in a fleet of any size.
+ * A worker gets a trial for each slot, and a backlog that carries it through an election and
+ * shrinks as the run ends.
  */
 final class LeasePlanner {
-  private static final int OLDEST_FIRST_ONE_IN = 8;
+
   private static final long TURN_MILLIS = 10_000;
   private static final double BACKLOG_MILLIS = 1_500;
 
@@ -55,8 +57,7 @@ final class LeasePlanner {
     probe(agent, dealt, nowMillis, epochMillis);
     List<RunQueue> passedOver = new ArrayList<>();
     List<RunQueue> looping = new ArrayList<>();
-    boolean oldestFirst = (agent.ordinal + nowMillis / TURN_MILLIS) % OLDEST_FIRST_ONE_IN == 0;
-    for (RunQueue queue : oldestFirst ? active.oldestFirst() : active.shortestFirst()) {
+    for (RunQueue queue : order(agent, nowMillis)) {
       if (queue.stopping || !queue.admits(agent, nowMillis)) {
         continue;
       }
@@ -87,6 +88,19 @@ final class LeasePlanner {
     fillIdleSlots(agent, dealt, nowMillis);
     retryOnIdleSlots(agent, dealt, nowMillis);
     return dealt;
+  }
+
+  private List<RunQueue> order(WorkerState agent, long nowMillis) {
+    long turn = agent.ordinal + Math.floorDiv(nowMillis, TURN_MILLIS);
+    List<RunQueue> due =
+        active.due().stream().filter(queue -> queue.admits(agent, nowMillis)).toList();
+    if (due.isEmpty() || turn % 2 != 0) {
+      return active.shortestFirst();
+    }
+    RunQueue first = due.get(Math.floorMod(turn / 2, due.size()));
+    return Stream.concat(
+            Stream.of(first), active.shortestFirst().stream().filter(other -> !other.equals(first)))
+        .toList();
   }
 
   /** Gives a sound worker one trial of a run that it has joined ahead of its turn. */
@@ -240,7 +254,12 @@ final class LeasePlanner {
   }
 
   private void hand(WorkerState agent, Lease.Trial trial, List<Lease.Trial> dealt, long nowMillis) {
-    active.take(agent, trial.id(), trial.recheck() != null, nowMillis);
-    dealt.add(trial);
+    // The commit's runs share the seed, so any of them may be the one that asks for this.
+    boolean clean =
+        active.of(trial.id().commit()).stream()
+            .anyMatch(queue -> queue.takesClean(trial.id().seed()));
+    Lease.Trial leased = new Lease.Trial(trial.id(), trial.recheck(), clean);
+    active.take(agent, leased, nowMillis);
+    dealt.add(leased);
   }
 }

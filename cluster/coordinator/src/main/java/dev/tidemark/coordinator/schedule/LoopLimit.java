@@ -18,11 +18,13 @@ final class LoopLimit {
   /** Stopping costs a warm runner, and the step may be merely long. */
   private static final int HEARTBEATS_BEFORE_STOP = 4;
 
+  private record Copy(WorkerState holder, TrialId trial) {}
+
   private final ActiveRuns active;
   private final Fleet fleet;
 
   /** Stalled trials that run on, so that their runs come to an end. */
-  private final Set<TrialId> spared = new HashSet<>();
+  private final Set<Copy> spared = new HashSet<>();
 
   LoopLimit(ActiveRuns active, Fleet fleet) {
     this.active = active;
@@ -58,7 +60,7 @@ final class LoopLimit {
   List<TrialId> toStop(WorkerState agent, long nowMillis) {
     return agent.stillness.stillFor(HEARTBEATS_BEFORE_STOP).stream()
         .filter(trial -> active.of(trial.commit()).stream().anyMatch(q -> q.heldTrials() > cap(q)))
-        .filter(trial -> othersWait(agent, nowMillis) && !spare(trial))
+        .filter(trial -> othersWait(agent, nowMillis) && !spare(new Copy(agent, trial)))
         .toList();
   }
 
@@ -85,8 +87,8 @@ final class LoopLimit {
     return active.shortestFirst().stream().filter(queue -> !queue.isLooping());
   }
 
-  private boolean spare(TrialId trial) {
-    spared.removeIf(earlier -> active.claims.copies(earlier) == 0);
-    return spared.contains(trial) || (spared.size() < allowance() && spared.add(trial));
+  private boolean spare(Copy copy) {
+    spared.removeIf(earlier -> !earlier.holder.holds.containsKey(earlier.trial));
+    return spared.contains(copy) || (spared.size() < allowance() && spared.add(copy));
   }
 }

@@ -1,6 +1,8 @@
 package dev.tidemark.coordinator.schedule;
 
+import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -19,7 +21,9 @@ final class LoopWatch {
 
   private final Fleet fleet;
   private final Pace pace;
-  private final Set<Long> probes = new HashSet<>();
+
+  /** A seed that goes to two workers is here twice. */
+  private final List<Long> probes = new ArrayList<>();
 
   /** Seeds that were seen to stand still, and that no worker has concluded since. */
   private final Set<Long> stalled = new HashSet<>();

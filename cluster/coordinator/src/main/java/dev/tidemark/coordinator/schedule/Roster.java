@@ -98,8 +98,17 @@ final class Roster {
   }
 
   boolean mostlyFails(WorkerState agent) {
-    return heardFrom.contains(agent.id)
-        && (!proven(agent) || conclusionsOverDoubts.getOrDefault(agent.id, 0) < 0);
+    return mostlyFails(agent.id);
+  }
+
+  private boolean mostlyFails(String id) {
+    return heardFrom.contains(id)
+        && (!proven.contains(id) || conclusionsOverDoubts.getOrDefault(id, 0) < 0);
+  }
+
+  /** Whether they are here or have left. */
+  long workersThatMostlyFail() {
+    return heardFrom.stream().filter(this::mostlyFails).count();
   }
 
   /** Whether every worker that could run the commit is among these. */

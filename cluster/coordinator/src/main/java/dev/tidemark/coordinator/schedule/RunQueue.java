@@ -48,12 +48,15 @@ final class RunQueue {
   final Roster roster;
   final InconclusiveQuorum quorum;
   final Impasse impasse;
+  final Hopelessness hopelessness;
   final RecentDoubts doubts;
   final ThrownFailures thrown;
   final HarnessWait harnessWait;
   final Pace pace = new Pace();
+  final Arrears arrears = new Arrears();
   final WorkerShare share;
   final LoopWatch loops;
+  final CleanRechecks clean;
   final EarlyRechecks earlyRechecks;
 
   Run run;
@@ -93,12 +96,15 @@ final class RunQueue {
     roster = new Roster(plan, fleet);
     quorum = new InconclusiveQuorum(fleet, roster, thrown);
     impasse = new Impasse(plan, fleet, roster, quorum, thrown, nowMillis);
+    hopelessness = new Hopelessness(plan.commit(), fleet, roster, quorum);
     doubts = new RecentDoubts(quorum);
     harnessWait = new HarnessWait(plan.harness(), fleet, nowMillis);
     share = new WorkerShare(fleet, pace, () -> millisAhead.applyAsDouble(this), nowMillis);
     firstRemaining = run.remaining();
     loops = new LoopWatch(fleet, pace);
-    earlyRechecks = new EarlyRechecks(plan, fleet);
+    clean = new CleanRechecks(plan, () -> this.run.failedSeed());
+    clean.sample.ifPresent(returned::add);
+    earlyRechecks = new EarlyRechecks(plan, fleet, clean);
     fresh = new FreshSeeds(plan.seeds());
   }
 
@@ -177,9 +183,10 @@ final class RunQueue {
     }
   }
 
-  /** A probe runs cold and out of turn, and would mislead whatever is planned from the pace. */
-  void timed(WorkerState agent, long seed, long wallMillis, long epochMillis) {
-    if (!loops.isProbe(seed)) {
+  /** A probe or a clean trial runs cold, and would mislead whatever is planned from the pace. */
+  void timed(WorkerState agent, long seed, long wallMillis, boolean isClean, long epochMillis) {
+    arrears.used(wallMillis);
+    if (!loops.isProbe(seed) && !isClean) {
       agent.compared(wallMillis, pace.expectedMillis(seed));
       pace.timed(seed, wallMillis, !roster.proven(agent));
     }
@@ -217,9 +224,20 @@ final class RunQueue {
     }
   }
 
+  /** Whether the execution of the seed that goes out now is to be a clean one. */
+  boolean takesClean(long seed) {
+    return rechecks.containsKey(seed)
+        ? awaitsClean(seed)
+        : unsaved(seed) && earlyRechecks.wanted(seed) && clean.beginsWith(seed);
+  }
+
+  boolean awaitsClean(long seed) {
+    return needs(seed) && clean.isOwed(seed, rechecks.get(seed));
+  }
+
   private boolean isCovered(long seed) {
-    int wanted =
-        Math.max(quorum.copiesWanted(seed), unsaved(seed) && earlyRechecks.wanted(seed) ? 2 : 1);
+    boolean twice = unsaved(seed) && earlyRechecks.wanted(seed) && !loops.hasStalled(seed);
+    int wanted = Math.max(quorum.copiesWanted(seed), twice ? 2 : 1);
     return claims.landing(id(seed)) || claims.copies(id(seed)) >= wanted;
   }
 
@@ -294,7 +312,8 @@ final class RunQueue {
         break;
       }
       long seed = each.getKey();
-      double takenMillis = ageMillis - last.turns * pace.meanMillis();
+      double coldMillis = awaitsClean(seed) ? CleanRechecks.COLD_MILLIS : 0;
+      double takenMillis = ageMillis - last.turns * pace.meanMillis() - coldMillis;
       if (takenMillis >= handicap * lateness.afterMillis(pace.expectedMillis(seed))
           && mayCopy(agent, seed, lateness.mostCopies, nowMillis)) {
         if (last.holder != null) {

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 public final class Scheduler {
   private static final Logger LOG = LoggerFactory.getLogger(Scheduler.class);
   private static final long LEASE_IN_FLIGHT_MILLIS = 2_000;
-  private static final int HOPELESS_TRIALS = 4;
+
   private static final double WORTH_ABANDONING_MILLIS = 10_000;
   private static final double HUNG_TRIAL_MILLIS = 5_000;
 
@@ -153,7 +153,7 @@ public final class Scheduler {
       for (RunQueue queue : active.of(problem.commit())) {
         isNews |= queue.roster.problem(agent, problem, nowMillis);
         queue.thrown.fellShort(agent);
-        queue.impasse.handedBack(agent, problem.message());
+        queue.impasse.handedBack(agent, problem.message(), nowMillis);
       }
       if (isNews
           && active.of(problem.commit()).stream().anyMatch(queue -> queue.roster.anyProven())) {
@@ -174,7 +174,7 @@ public final class Scheduler {
     }
     active.letGo(agent, trial);
     agent.results++;
-    noteException(agent, result);
+    noteException(agent, result, nowMillis);
     if (lacksWitness(result)) {
       return Ruling.WITHHELD;
     }
@@ -187,7 +187,10 @@ public final class Scheduler {
     Set<String> threwAlone = new HashSet<>();
     for (RunQueue queue : active.of(trial.commit())) {
       if (queue.plan.seeds().indexOf(seed) >= 0) {
-        queue.timed(agent, seed, result.wallMillis(), clock.epochMillis());
+        queue.timed(
+            agent, seed, result.wallMillis(), hold != null && hold.clean(), clock.epochMillis());
+        queue.clean.ran(result);
+        locating |= result.sharedRunner() && queue.awaitsClean(seed);
         if (conclusive || ranToEnd) {
           queue.loops.concluded(seed);
         } else {
@@ -202,7 +205,7 @@ public final class Scheduler {
           confirmed = true;
         } else if (agent.onProbation() && !ranToEnd) {
           // Even with every healthy worker gone, it must not become the only witness.
-          queue.impasse.unconfirmed(agent, result.verdict());
+          queue.impasse.unconfirmed(agent, result.verdict(), nowMillis);
           strike(agent, "Its trials are still inconclusive", nowMillis);
         } else if (queue.needs(seed)) {
           queue.doubts.add(seed);
@@ -213,7 +216,7 @@ public final class Scheduler {
               threwAlone.addAll(queue.thrown.concluded(agent, result.verdict()));
             }
           } else {
-            queue.impasse.unconfirmed(agent, result.verdict());
+            queue.impasse.unconfirmed(agent, result.verdict(), nowMillis);
           }
         }
       }
@@ -235,7 +238,7 @@ public final class Scheduler {
     return new Ruling(confirmed, recheck, locating);
   }
 
-  private void noteException(WorkerState agent, Report.Result result) {
+  private void noteException(WorkerState agent, Report.Result result, long nowMillis) {
     long seed = result.verdict().seed();
     Optional<String> exception = ThrownFailures.exceptionOf(result.verdict());
     for (RunQueue queue : active.of(result.commit())) {
@@ -243,6 +246,7 @@ public final class Scheduler {
         queue.roster.heard(agent);
         queue.thrown.seen(agent, result.verdict(), exception.get(), result.process());
         queue.quorum.weighExceptions(seed);
+        queue.impasse.threw(agent, nowMillis);
       }
     }
   }
@@ -301,6 +305,7 @@ public final class Scheduler {
       active.letGo(silent, trial -> true);
       silent.answer(List.of());
     }
+    active.settle();
     active.sort();
     List<Command.Stop> stops = new ArrayList<>();
     for (RunQueue queue : active.oldestFirst()) {
@@ -328,13 +333,13 @@ public final class Scheduler {
         queue
             .harnessWait
             .deadEnd(nowMillis)
-            .or(() -> queue.impasse.deadEnd(queue.drained(), nowMillis));
+            .or(() -> queue.impasse.deadEnd(run, queue.drained(), nowMillis));
     if (deadEnd.isPresent()) {
       return new Command.Stop(
           queue.plan.id(), RunStatus.State.ABANDONED, deadEnd.get(), clock.epochMillis());
     }
     boolean hopeless =
-        run.saved() >= HOPELESS_TRIALS
+        run.saved() >= Hopelessness.TRIALS
             && run.unfinished() == run.saved()
             && (run.inconclusive() == run.saved() || queue.pace.meanMillis() >= HUNG_TRIAL_MILLIS);
     if (run.remaining() * queue.pace.meanMillis() / fleet.slots() <= WORTH_ABANDONING_MILLIS) {
@@ -345,12 +350,12 @@ public final class Scheduler {
       why =
           "None of the first " + run.saved() + " trials ran to its end, so the rest were not tried";
     } else if (queue.isLooping()
-        && run.unfinished() >= HOPELESS_TRIALS
+        && run.unfinished() >= Hopelessness.TRIALS
         && 2 * run.unfinished() > run.saved()) {
       why =
           "%d of the first %d trials did not run to their end, so the rest were not tried"
               .formatted(run.unfinished(), run.saved());
-    } else if (queue.quorum.hopelessSeeds(nowMillis) >= HOPELESS_TRIALS) {
+    } else if (queue.hopelessness.isAgreed(nowMillis)) {
       why =
           (run.unfinished() == run.saved()
                   ? "No worker ran any trial to its end"

@@ -22,7 +22,7 @@ final class WorkerState {
   private static final int BAN_DOUBLINGS = 5;
 
   /** A trial that the worker has. */
-  record Hold(long sinceMillis, boolean recheck) {}
+  record Hold(long sinceMillis, boolean recheck, boolean clean) {}
 
   /** A request for work that is not answered yet. */
   record Poll(CompletableFuture<Lease> answer, long untilMillis) {}
@@ -33,6 +33,7 @@ final class WorkerState {
   final long joinedAtMillis;
   final Map<TrialId, Hold> holds = new HashMap<>();
   final Stillness stillness = new Stillness();
+  final Namesakes namesakes = new Namesakes();
 
   /** What its next lease will say besides the trials. */
   final List<TrialId> toDrop = new ArrayList<>();

@@ -85,7 +85,8 @@ final class WorkerRules {
         result.process(),
         Math.max(0, result.wallMillis()),
         cut(result.difference()),
-        result.locating());
+        result.locating(),
+        result.sharedRunner());
   }
 
   private static Verdict check(Verdict verdict) {

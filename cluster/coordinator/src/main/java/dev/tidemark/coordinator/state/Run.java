@@ -206,7 +206,8 @@ public final class Run {
         .noneMatch(this::awaitsRecheck);
   }
 
-  Optional<Long> failedSeed() {
+  /** The first that it counted. */
+  public Optional<Long> failedSeed() {
     return Stream.concat(tally.failures.values().stream(), Stream.of(tally.failedReruns))
         .flatMap(group -> group.seeds.stream())
         .findFirst();

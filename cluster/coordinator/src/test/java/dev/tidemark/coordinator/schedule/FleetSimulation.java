@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The real scheduler and state machine, with modelled workers on a simulated clock. */
 final class FleetSimulation implements AutoCloseable {
@@ -38,7 +39,7 @@ final class FleetSimulation implements AutoCloseable {
 
   /** A worker whose trials take fixed times. */
   static final class Model {
-    final WorkerInfo info;
+    WorkerInfo info;
     final Queue<Lease.Trial> waiting = new ArrayDeque<>();
     final Map<Lease.Trial, Long> endsAtMillis = new LinkedHashMap<>();
     final Map<Lease.Trial, Long> tookMillis = new HashMap<>();
@@ -56,6 +57,12 @@ final class FleetSimulation implements AutoCloseable {
 
     LongFunction<Verdict> verdict = Stubs::pass;
 
+    /** If set, its runners have loaded other commits, and only a clean one gives this. */
+    @Nullable LongFunction<Verdict> cleanVerdict;
+
+    /** What a clean runner then takes more. */
+    long coldMillis;
+
     /** Such a trial makes one step, and is stopped after {@link #LOOP_MILLIS}. */
     Predicate<TrialId> loops = trial -> false;
 
@@ -64,6 +71,7 @@ final class FleetSimulation implements AutoCloseable {
 
     boolean alive = true;
     int executions;
+    int cleanExecutions;
     CompletableFuture<Lease> poll = CompletableFuture.completedFuture(Lease.of(List.of()));
 
     Model(WorkerInfo info, long trialMillis) {
@@ -77,11 +85,13 @@ final class FleetSimulation implements AutoCloseable {
       long millis =
           Math.round(trialMillis * ofSeed)
                   * (Shortcuts.takenBy(trial.id().seed()) ? 1 : costlyFactor)
-              + (cold ? startMillis : 0);
+              + (cold ? startMillis : 0)
+              + (trial.clean() ? coldMillis : 0);
       millis = loops.test(trial.id()) ? LOOP_MILLIS : millis;
       tookMillis.put(trial, millis);
       endsAtMillis.put(trial, nowMillis + millis);
       executions++;
+      cleanExecutions += trial.clean() ? 1 : 0;
     }
 
     void drop(List<TrialId> unwanted) {
@@ -205,15 +215,19 @@ final class FleetSimulation implements AutoCloseable {
   private void report(Model worker, Lease.Trial trial) {
     int process =
         trial.recheck() == null ? worker.info.id().hashCode() : trial.recheck().avoidProcess() + 1;
+    LongFunction<Verdict> verdict =
+        trial.clean() && worker.cleanVerdict != null ? worker.cleanVerdict : worker.verdict;
     var result =
         new Report.Result(
             trial.id().commit(),
             worker.loops.test(trial.id())
                 ? Verdict.inconclusive(trial.id().seed(), "It loops")
-                : worker.verdict.apply(trial.id().seed()),
+                : verdict.apply(trial.id().seed()),
             process,
             worker.tookMillis.remove(trial),
-            null);
+            null,
+            false,
+            worker.cleanVerdict != null && !trial.clean());
     Scheduler.Ruling ruling =
         scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())).get(0);
     if (!ruling.withheld()) {

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,8 +16,19 @@ public record Lease(List<Trial> trials, List<TrialId> drop, List<String> prefetc
     return new Lease(trials, List.of(), List.of());
   }
 
-  /** One trial to run. */
-  public record Trial(TrialId id, @Nullable Recheck recheck) {}
+  /**
+   * One trial to run.
+   *
+   * @param clean it must run in a JVM that has loaded no other commit
+   */
+  public record Trial(TrialId id, @Nullable Recheck recheck, boolean clean) {
+    @JsonCreator
+    public Trial {}
+
+    public Trial(TrialId id, @Nullable Recheck recheck) {
+      this(id, recheck, false);
+    }
+  }
 
   /**
    * Marks a second execution of a saved verdict, or of one that waits for a second witness.

@@ -17,6 +17,7 @@ public record Report(
    * @param difference for a recheck that disagreed, the first differing trace event if it is known
    * @param locating the worker still looks for that event, and will send the result again. It is
    *     saved beside the verdict at once, but does not end the recheck
+   * @param sharedRunner the runner had loaded another commit, or warmed up on one
    */
   public record Result(
       String commit,
@@ -24,11 +25,16 @@ public record Report(
       int process,
       long wallMillis,
       @Nullable String difference,
-      boolean locating) {
-    /** A worker's last word on an execution. */
+      boolean locating,
+      boolean sharedRunner) {
+    /** A worker's last word on an execution, in a runner that has loaded nothing else. */
     public Result(
         String commit, Verdict verdict, int process, long wallMillis, @Nullable String difference) {
-      this(commit, verdict, process, wallMillis, difference, false);
+      this(commit, verdict, process, wallMillis, difference, false, false);
+    }
+
+    public Result located(@Nullable String where, boolean stillLocating) {
+      return new Result(commit, verdict, process, wallMillis, where, stillLocating, sharedRunner);
     }
   }
 

@@ -9,11 +9,16 @@ import com.fasterxml.jackson.annotation.JsonCreator;
  * @param slots how many trials it runs at once
  * @param heapMebibytes the most heap that it gives a trial; 0 if it states no limits
  * @param stallSeconds the CPU time that it lets a trial spend without a step
+ * @param process a random number that it draws at each start
  */
 public record WorkerInfo(
-    String id, String harness, int slots, int heapMebibytes, int stallSeconds) {
+    String id, String harness, int slots, int heapMebibytes, int stallSeconds, int process) {
   @JsonCreator
   public WorkerInfo {}
+
+  public WorkerInfo(String id, String harness, int slots, int heapMebibytes, int stallSeconds) {
+    this(id, harness, slots, heapMebibytes, stallSeconds, 0);
+  }
 
   public WorkerInfo(String id, String harness, int slots) {
     this(id, harness, slots, 0, 0);

@@ -23,6 +23,7 @@ public final class RunnerMemory {
   private final int usualHeapMebibytes;
   private final int mostHeapMebibytes;
   private final MemoryLedger ledger;
+  private int spares;
 
   private RunnerMemory(
       Machine machine, LongSupplier freeMebibytes, int shares, int usualHeap, int mostHeap) {
@@ -109,6 +110,19 @@ public final class RunnerMemory {
     }
     long obtainable = free.nowMebibytes() + ledger.residentMebibytes();
     return own + Math.max(0, Limits.residentWith(mostHeapMebibytes) - obtainable);
+  }
+
+  /** Whether one more runner fits, beside those that have their shares. */
+  synchronized boolean reserveSpare() {
+    boolean fits =
+        !isCrowded()
+            && free.nowMebibytes() >= (spares + 1) * Limits.residentWith(usualHeapMebibytes);
+    spares += fits ? 1 : 0;
+    return fits;
+  }
+
+  synchronized void releaseSpare() {
+    spares--;
   }
 
   boolean isCrowded() {

@@ -34,6 +34,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** A runner this close to its resident limit is replaced between trials, not during one. */
   private static final double RETIREMENT_SHARE = 0.9;
 
+  /** A warm runner that waits while a clean one has its place. */
+  private record Parked(Runner runner, int process) {}
+
   private final Filling filling;
   private final Launcher launcher;
   private final RunnerMemory memory;
@@ -41,6 +44,12 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   private volatile boolean closed;
   private @Nullable Subject lastSubject;
   private boolean used;
+
+  /** Whether the runner has loaded more than one commit. */
+  private boolean shared;
+
+  private boolean lastWasShared;
+  private @Nullable Parked parked;
   private boolean othersMayBeCause;
   private boolean lastWasLean;
   private volatile int process = ThreadLocalRandom.current().nextInt();
@@ -156,16 +165,74 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     return lastProcess;
   }
 
+  /** Whether the runner that gave the last answer had loaded another commit too. */
+  public boolean lastWasShared() {
+    return lastWasShared;
+  }
+
   /** Ends the current runner. The next request starts another. */
   public synchronized void retire() {
     Runner current = runner;
     if (current != null) {
-      runner = null;
+      vacate();
       current.close();
-      process = ThreadLocalRandom.current().nextInt();
-      lastSubject = null;
-      used = false;
     }
+  }
+
+  private void vacate() {
+    runner = null;
+    process = ThreadLocalRandom.current().nextInt();
+    lastSubject = null;
+    used = false;
+    shared = false;
+  }
+
+  /**
+   * Until {@link #rejoin}, requests go to a runner that has loaded no other commit. The warm one
+   * waits meanwhile, if the machine has room for both.
+   */
+  public synchronized void isolate(Subject subject) {
+    Runner current = runner;
+    if (current == null || !hasLoadedOtherThan(subject)) {
+      return;
+    }
+    if (memory.reserveSpare()) {
+      parked = new Parked(current, process);
+      vacate();
+    } else {
+      retire();
+    }
+  }
+
+  public synchronized void rejoin() {
+    Parked warm = unpark();
+    if (warm != null) {
+      retire();
+      runner = warm.runner;
+      process = warm.process;
+      used = true;
+      shared = true;
+    }
+  }
+
+  private synchronized @Nullable Parked unpark() {
+    Parked warm = parked;
+    if (warm != null) {
+      parked = null;
+      memory.releaseSpare();
+    }
+    return warm;
+  }
+
+  private void endParked() {
+    Parked warm = unpark();
+    if (warm != null) {
+      warm.runner.close();
+    }
+  }
+
+  private boolean hasLoadedOtherThan(Subject subject) {
+    return shared || (lastSubject != null && !subject.equals(lastSubject));
   }
 
   /** Ends the current trial from another thread, which makes its caller throw. */
@@ -193,6 +260,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
         if (wreck == null) {
           return reply;
         }
+        if (wreck.lackedMemory()) {
+          endParked();
+        }
         Optional<Integer> more =
             wreck.lackedMemory() ? memory.moreThan(heapMebibytes) : Optional.empty();
         heapMebibytes = more.orElse(heapMebibytes);
@@ -208,6 +278,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
           return reply;
         }
       } catch (CrowdedException crowded) {
+        endParked();
         starter = launcher.withLeanHeaps();
       }
     }
@@ -223,7 +294,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
       if (!subject.equals(lastSubject)) {
         filling.prepare(subject);
       }
-      othersMayBeCause = used || (lastSubject != null && !subject.equals(lastSubject));
+      shared = hasLoadedOtherThan(subject);
+      lastWasShared = shared;
+      othersMayBeCause = used || shared;
       used = othersMayBeCause || !(request instanceof Request.Open);
       lastSubject = subject;
       lastProcess = process;
@@ -310,6 +383,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   @Override
   public void close() {
     closed = true;
+    endParked();
     retire();
     memory.ledger().release(this);
   }

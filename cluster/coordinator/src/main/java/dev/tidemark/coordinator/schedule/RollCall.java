@@ -1,0 +1,55 @@
+package dev.tidemark.coordinator.schedule;
+
+import dev.tidemark.coordinator.state.Run;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Bounds how long a run may fail without saving anything, however its workers come and go. Each new
+ * worker might be the one that can run it, so "all have tried" may never be true.
+ *
+ * <p>After the wait, each worker that is there gets one more try. The roll is called once they have
+ * all failed again, have nothing to try, or have left.
+ */
+final class RollCall {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private final Fleet fleet;
+  private final long waitMillis;
+  private final Set<String> failedAgain = new HashSet<>();
+  private long revision;
+  private long failingSinceMillis = NEVER;
+
+  RollCall(Fleet fleet, long waitMillis) {
+    this.fleet = fleet;
+    this.waitMillis = waitMillis;
+  }
+
+  void failed(WorkerState agent, long nowMillis) {
+    failingSinceMillis = Math.min(failingSinceMillis, nowMillis);
+    if (failingForMillis(nowMillis) >= waitMillis) {
+      failedAgain.add(agent.id);
+    }
+  }
+
+  /** Whatever is saved for the run begins the wait anew, and so does a time without workers. */
+  void observe(Run run) {
+    if (run.revision() != revision || fleet.all().isEmpty()) {
+      revision = run.revision();
+      failingSinceMillis = NEVER;
+      failedAgain.clear();
+    }
+  }
+
+  long failingForMillis(long nowMillis) {
+    return failingSinceMillis == NEVER ? 0 : nowMillis - failingSinceMillis;
+  }
+
+  boolean isOver(Predicate<WorkerState> hasNothingToTry) {
+    return failedAgain.size() >= Witnesses.UNPROVEN
+        && fleet.all().stream()
+            .filter(agent -> agent.joinedAtMillis <= failingSinceMillis + waitMillis)
+            .allMatch(agent -> failedAgain.contains(agent.id) || hasNothingToTry.test(agent));
+  }
+}

@@ -1,0 +1,69 @@
+package dev.tidemark.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.verdict.FindingKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Every warm runner has the same leak from another commit. All times are simulated. */
+class CleanRecheckTest {
+  private FleetSimulation fleet;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    fleet = new FleetSimulation(folder);
+  }
+
+  @AfterEach
+  void close() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1,1,0", "1,300,0", "2,8,0", "2,8,300", "20,300,0", "20,3000,0", "20,3000,300"})
+  void aFailureThatTheLeakHidesFailsTheRun(int workers, int trials, int electionAtMillis) {
+    for (Model worker : fleet.add(workers, 2, 100)) {
+      worker.cleanVerdict = seed -> Stubs.fail(seed, FindingKind.LOST);
+      worker.coldMillis = 2_000;
+    }
+    RunStatus run = fleet.submit("a", trials);
+    if (electionAtMillis > 0) {
+      fleet.runFor(electionAtMillis);
+      fleet.elect();
+    }
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aFailureThatTheLeakCausesRaisesAnAlarm() {
+    for (Model worker : fleet.add(4, 2, 100)) {
+      worker.verdict = seed -> seed == 37 ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
+      worker.cleanVerdict = Stubs::pass;
+    }
+
+    assertThat(fleet.finish(fleet.submit("a", 200)).alarmCount()).isOne();
+  }
+
+  @Test
+  void aColdJvmLengthensNoTailAndIsStartedOnce() {
+    for (Model worker : fleet.add(100, 4, 500)) {
+      worker.cleanVerdict = Stubs::pass;
+      worker.coldMillis = 6_000;
+    }
+
+    assertThat(fleet.finish(fleet.submit("a", 5_000)).outcome()).isEqualTo(RunStatus.Result.PASS);
+    assertThat(fleet.nowMillis).isLessThan(6_250 + 1_500);
+    assertThat(fleet.workers.stream().mapToInt(worker -> worker.cleanExecutions).sum()).isOne();
+  }
+}
