@@ -1,9 +1,11 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.query.Intervals;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.durations.Durations;
 import java.util.Map;
 
 /** What all trials of one spec and its jars share. */
@@ -12,6 +14,7 @@ record Commit(
     Scenarios scenarios,
     Queries queries,
     FineTimes fineTimes,
+    Durations durations,
     EngineProvider engines,
     Sandbox sandbox) {
 
@@ -20,11 +23,17 @@ record Commit(
     Spec spec = queries.settle(written);
     Scenarios scenarios = Scenarios.of(spec, queries.copied(), queries.sketches());
     return new Commit(
-        spec, scenarios, queries, FineTimes.of(spec, scenarios, queries), engines, sandbox);
+        spec,
+        scenarios,
+        queries,
+        FineTimes.of(spec, scenarios, queries),
+        new Durations(spec, Intervals.in(spec.contract())),
+        engines,
+        sandbox);
   }
 
   Scenarios scenariosOf(Plan plan) {
-    return plan.spanFactor() == 1
+    return plan.spanFactor() == 1 && !plan.has(Plan.Twist.LATE_RESENDS)
         ? scenarios
         : Scenarios.of(plan.appliedTo(spec), queries.copied(), Map.of());
   }

@@ -67,7 +67,11 @@ final class Comparisons implements Comparison.Runs {
     try (ScratchFile scratch = new ScratchFile()) {
       Comparisons runs = new Comparisons(executor, own, new RowTexts(scratch), shown);
       Run first = runs.faulty;
-      return first.rows == null || !first.seen.verdict().findings().isEmpty()
+      Verdict verdict = first.seen.verdict();
+      boolean lacksRules =
+          verdict.ending() == Ending.Kind.UNDECIDED
+              && !own.spec().contract().withoutWatermarks().isEmpty();
+      return first.rows == null || !verdict.findings().isEmpty() || lacksRules
           ? first.seen
           : first.seen.with(runs.compare(first.rows));
     }

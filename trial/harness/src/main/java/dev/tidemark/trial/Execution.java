@@ -1,5 +1,7 @@
 package dev.tidemark.trial;
 
+import static dev.tidemark.spec.Assumption.HARMLESS_EXPIRY;
+
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.runtime.Clocks;
 import dev.tidemark.oracle.Judge;
@@ -13,6 +15,7 @@ import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.spi.Sightings;
@@ -25,6 +28,7 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.Reach;
 import dev.tidemark.workload.Scenario;
 import java.util.List;
 import java.util.Objects;
@@ -79,6 +83,7 @@ final class Execution {
   private @Nullable Verdict failure;
 
   private Sightings sightings = Sightings.NONE;
+  private long durationLeftMillis;
   private List<Finding> found = List.of();
   private boolean mayBeMisnamed;
 
@@ -100,6 +105,7 @@ final class Execution {
     return new Observations(
         verdict,
         sightings,
+        durationLeftMillis,
         found,
         mayBeMisnamed,
         wholeTrace,
@@ -229,13 +235,16 @@ final class Execution {
     wholeTrace = undisturbed.getAsBoolean() ? trace.sha256() : null;
     boolean ranToEnd = ending.kind().ranToEnd();
     if (ranToEnd) {
-      if (engine.timers().isEndless() && !simulation.rescaled()) {
+      if (engine.timers().isEndless()
+          && !simulation.rescaled()
+          && spec.contract().withoutWatermarks().isEmpty()) {
         standstills =
             new Standstills(spec, scenario, simulation.timeline(), engine.timers().eventTimes());
         standstills.report(findings);
       }
       oracle.finish();
       tables.finish();
+      noteDurations(scenario, simulation.hazards());
     } else {
       oracle.stopped();
     }
@@ -262,10 +271,37 @@ final class Execution {
           false,
           new Ending(ranToEnd ? Ending.Kind.UNDECIDED : ending.kind(), Withdrawal.reason(gap)));
     }
+    String doubt = oracle.doubt() != null ? oracle.doubt() : whyWatermarksAreNeeded(scenario);
     return verdict(
-        findings.list(),
-        ranToEnd && oracle.doubt() == null,
-        ending.or(Ending.Kind.UNDECIDED, oracle.doubt()));
+        findings.list(), ranToEnd && doubt == null, ending.or(Ending.Kind.UNDECIDED, doubt));
+  }
+
+  private @Nullable String whyWatermarksAreNeeded(Scenario scenario) {
+    List<String> inputs = spec.contract().withoutWatermarks();
+    boolean byTimers =
+        parts().engine.timers().eventTimes().stream()
+            .anyMatch(operator -> operator.firedInTime() || operator.wasSilent());
+    return inputs.isEmpty() || !(byTimers || scenario.aModelUsesEventTime())
+        ? null
+        : "the %s goes by event time, so the job's watermarks must be held to a rule. Add 'watermarks' to contract.inputs.%s"
+            .formatted(byTimers ? "job" : "model", inputs.get(0));
+  }
+
+  /** A case has few events on purpose, and a control is never the trial's pass. */
+  private void noteDurations(Scenario scenario, Hazards hazards) {
+    if (spec.workload().cutDown() || seed != executor.seed || setup.plan.copiesBeside() != null) {
+      return;
+    }
+    for (Reach reach : executor.commit.durations().reachedBy(spec, scenario, progress::step)) {
+      if (reach.met()) {
+        hazards.met(HARMLESS_EXPIRY, reach.owner(), reach.need());
+      } else {
+        hazards.missed(HARMLESS_EXPIRY, reach.owner(), reach.need());
+      }
+      if (!spec.assume().has(HARMLESS_EXPIRY, reach.owner())) {
+        durationLeftMillis = Math.max(durationLeftMillis, reach.outlastMillis());
+      }
+    }
   }
 
   private void noteFirst(Finding first, Sightings soFar) {

@@ -13,6 +13,7 @@ import dev.tidemark.oracle.rows.RowTexts;
 import dev.tidemark.oracle.sequential.ModelJudge;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.EqualEvents;
 import dev.tidemark.workload.Scenario;
@@ -29,7 +30,7 @@ final class Executor implements Trial.Executions {
   final long seed;
   final Progress progress;
   final Map<String, Long> lookBackMillis;
-  private final Map<Long, Optional<List<Long>>> distinctBySpan = new HashMap<>();
+  private final Map<WorkloadSpec, Optional<List<Long>>> distinctEvents = new HashMap<>();
   private int count;
 
   Executor(Commit commit, long seed, Progress progress, Map<String, Long> lookBackMillis) {
@@ -71,9 +72,9 @@ final class Executor implements Trial.Executions {
   /** Empty if no two of the plan's events are equal. */
   Optional<List<Long>> oneOfEachKind(Plan plan) {
     Sandbox sandbox = commit.sandbox();
-    return distinctBySpan.computeIfAbsent(
-        plan.spanFactor(),
-        factor ->
+    return distinctEvents.computeIfAbsent(
+        plan.appliedTo(commit.spec()).workload(),
+        first ->
             sandbox.runTrial(
                 seed,
                 () -> 0,

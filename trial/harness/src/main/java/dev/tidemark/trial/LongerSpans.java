@@ -4,6 +4,7 @@ import static dev.tidemark.trial.Plan.Twist.ASIDE;
 import static dev.tidemark.trial.Plan.Twist.CLOCK_SET_BACK;
 import static dev.tidemark.trial.Plan.Twist.CLOSE_CHECKPOINTS;
 import static dev.tidemark.trial.Plan.Twist.LASTING_STATE;
+import static dev.tidemark.trial.Plan.Twist.LATE_RESENDS;
 import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
 import static dev.tidemark.trial.Plan.Twist.SHORT_WAITS;
 
@@ -23,12 +24,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Tests the timers that a trial was too short for. One that fires only as the input ends leaves a
- * state that no record meets. So a trial that passes with such timers is executed again, over a
- * span that holds them.
+ * Tests the job's timers and the contract's durations that a trial was too short for. A timer that
+ * fires only as the input ends leaves a state that no record meets. So a trial that passes with
+ * such a one is executed again, over a span that holds it.
  *
  * <p>If that execution does not pass, it takes the first's place. Otherwise the first stands, and
  * gains what the other has put to the test.
@@ -48,7 +48,10 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
   private static final double LEAST_TIMERS_IN_A_SPAN = 1.25;
 
   private static final String STARVED =
-      "the rows differ over a span that holds the job's timers, but its events were so few that an input went idle between them, which can make some late. Raise workload.events until there are three in each idleness timeout, shorten the timers for the test, or name their operator under assume.harmless-expiry";
+      "the rows differ over a span that holds the job's timers and the contract's durations, but its events were so few that an input went idle between them, which can make some late. Raise workload.events until there are three in each idleness timeout, shorten the timers for the test, or name their operator under assume.harmless-expiry";
+
+  private static final String RESENT =
+      "A time to live or a timer is shorter than assume.harmless-expiry trusts, so the trial was executed again with records that are sent again after it. If it is meant, name its length there, as in [seen after 30m].";
 
   /** How many timers may set another in one execution: so many, or so many for each event. */
   private static final long REPEATS = 2_000_000;
@@ -57,14 +60,21 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
 
   End judge() {
     End first = overOneSpan.apply(Plan.FIRST);
-    TimersLeft left = leftBy(first);
-    if (first.verdict().outcome() != Outcome.PASS || spec.workload().cutDown() || left == null) {
+    if (first.verdict().outcome() != Outcome.PASS || spec.workload().cutDown()) {
       return first;
     }
+    if (history.of(first.source()).sightings().expiresTooSoon()
+        && !Stretching.withLateResends(spec).equals(spec)) {
+      End resent = overOneSpan.apply(Plan.FIRST.with(LATE_RESENDS));
+      if (resent.verdict().outcome() != Outcome.PASS) {
+        return resent;
+      }
+    }
+    TimersLeft left = leftBy(first);
     boolean daily = left.rowsAwaitATimeOfDay();
     List<Target> targets = new ArrayList<>(first.verdict().targets());
     long passed = 1;
-    for (int count = 0; count < MOST_SPANS && left != null; count++) {
+    for (int count = 0; count < MOST_SPANS && left.longestMillis() > 0; count++) {
       long factor = factorAfter(passed, left);
       if (factor == passed) {
         break;
@@ -81,8 +91,13 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
     return first.with(passed == 1 ? gained : gained.withCells(List.of(SpanCells.cell(passed))));
   }
 
-  private @Nullable TimersLeft leftBy(End end) {
-    return history.of(end.source()).sightings().timersLeft();
+  private TimersLeft leftBy(End end) {
+    Observations seen = history.of(end.source());
+    TimersLeft own = seen.sightings().timersLeft();
+    return new TimersLeft(
+        Math.max(own.longestMillis(), seen.durationLeftMillis()),
+        own.repeats(),
+        own.rowsAwaitATimeOfDay());
   }
 
   /**
@@ -179,13 +194,16 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
   Verdict marked(End end) {
     Verdict verdict = end.verdict();
     long factor = end.source().spanFactor();
+    if (end.source().has(LATE_RESENDS) && !verdict.coverage().isEmpty()) {
+      return verdict.withSentence(RESENT).withCells(List.of(SpanCells.LATE_RESENDS));
+    }
     if (factor == 1 || (verdict.findings().isEmpty() && !verdict.ending().repeatable())) {
       return verdict;
     }
     WorkloadSpec longer = Stretching.of(spec, factor).workload();
     Verdict told =
         verdict.withSentence(
-            "The trial was executed again with workload.span=%s and workload.events=%d, for its timers to fire with records still to come."
+            "The trial was executed again with workload.span=%s and workload.events=%d, for its timers, windows and bounds to pass with records still to come."
                 .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
     List<String> cells =
         end.source().has(SHORT_WAITS)

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * What came of one {@link Plan}.
  *
  * @param verdict the trial's, if no other execution follows
+ * @param durationLeftMillis the longest of the contract's that only a longer span could test, or 0
  * @param found every finding, also those that a gap in lineage has withdrawn
  * @param mayBeMisnamed whether an oracle with hindsight could say more, or say it in truer words
  * @param wholeTrace the trace's digest, if the simulation came to an ending of its own, undisturbed
@@ -23,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 record Observations(
     Verdict verdict,
     Sightings sightings,
+    long durationLeftMillis,
     List<Finding> found,
     boolean mayBeMisnamed,
     @Nullable String wholeTrace,
@@ -32,7 +34,15 @@ record Observations(
 
   Observations with(Verdict other) {
     return new Observations(
-        other, sightings, found, mayBeMisnamed, wholeTrace, planned, faults, copies);
+        other,
+        sightings,
+        durationLeftMillis,
+        found,
+        mayBeMisnamed,
+        wholeTrace,
+        planned,
+        faults,
+        copies);
   }
 
   boolean divergeFrom(Observations other) {

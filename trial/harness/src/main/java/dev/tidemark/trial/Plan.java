@@ -46,6 +46,8 @@ record Plan(
     CLOSE_CHECKPOINTS,
     /** Records wait at their producers only as long as over the spec's span. */
     SHORT_WAITS,
+    /** Records are sent again as late as the spec trusts a time to live to be. */
+    LATE_RESENDS,
     /** No event is old by the clock. */
     CLOCK_SET_BACK
   }
@@ -93,6 +95,7 @@ record Plan(
   /** The spec with this plan's span, timing and faults. */
   Spec appliedTo(Spec own) {
     Spec spec = spanFactor == 1 ? own : Stretching.of(own, spanFactor);
+    spec = has(Twist.LATE_RESENDS) ? Stretching.withLateResends(spec) : spec;
     spec = has(Twist.SHORT_WAITS) ? Stretching.withShortWaits(spec, spanFactor) : spec;
     spec = has(Twist.CLOCK_SET_BACK) ? Stretching.withClockSetBack(spec) : spec;
     spec = has(Twist.CLOSE_CHECKPOINTS) ? Stretching.withCloseCheckpoints(spec, spanFactor) : spec;

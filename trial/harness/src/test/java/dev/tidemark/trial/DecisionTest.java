@@ -36,15 +36,15 @@ class DecisionTest {
       SpecFile.parse(
           """
           pipeline: {name: any, jars: none.jar, entry-point: none.None}
-          workload: {events: 500}
+          workload: {events: 500, inputs: {events: {resent: 2%}}}
+          assume: {harmless-expiry: [seen]}
           contract:
             compare: fault-free
             inputs:
               events: {key: k, time: t, watermarks: {disorder: 5s}}
             outputs: {a: {}, b: {}}
           """,
-          Path.of("."),
-          List.of());
+          Path.of("."), List.of());
 
   private static final FineTimeJudge NO_CUTS =
       new FineTimeJudge(
@@ -105,17 +105,23 @@ class DecisionTest {
               names(),
               new SumsSeen(oneIn(2), oneIn(2), oneIn(2)),
               null,
-              sometimes(2, new TimersLeft(random.nextLong(1, 1L << 32), 0, oneIn(2))),
+              new TimersLeft(length(), 0, oneIn(2)),
+              oneIn(4),
               names());
       return new Observations(
           oneIn(2) ? verdict : withAFault(verdict),
           sightings,
+          length(),
           verdict.findings(),
           !verdict.findings().isEmpty() && oneIn(4),
           oneIn(20) ? "another trace" : "a trace",
           List.of(),
           List.of(),
           NO_CUTS);
+    }
+
+    private long length() {
+      return oneIn(3) ? random.nextLong(1L << 32) : 0;
     }
 
     private Set<String> names() {
@@ -209,7 +215,7 @@ class DecisionTest {
 
   @Test
   void aJobThatLeavesNoDoubtIsExecutedOnce() {
-    ScriptedJob job = new ScriptedJob(plan -> ScriptedJob.seen(PASS, null));
+    ScriptedJob job = new ScriptedJob(plan -> ScriptedJob.seen(PASS, TimersLeft.NONE));
 
     assertThat(Trial.run(plainTerms(), job, Recording.NOTHING).verdict()).isEqualTo(PASS);
     assertThat(job.executed).containsExactly(Plan.FIRST);
@@ -225,9 +231,16 @@ class DecisionTest {
                   new LineageGap("", Set.of("operator " + plan.lessons().retraced().size()), false);
               Sightings sightings =
                   new Sightings(
-                      gap, Set.of(), Set.of(), Sightings.NONE.sums(), null, null, Set.of());
+                      gap,
+                      Set.of(),
+                      Set.of(),
+                      Sightings.NONE.sums(),
+                      null,
+                      TimersLeft.NONE,
+                      false,
+                      Set.of());
               return new Observations(
-                  lost, sightings, lost.findings(), false, "", List.of(), List.of(), null);
+                  lost, sightings, 0, lost.findings(), false, "", List.of(), List.of(), null);
             });
 
     assertThat(Trial.run(plainTerms(), job, Recording.NOTHING).verdict().ending())

@@ -79,7 +79,7 @@ class LongerSpansTest {
                         fails.test(plan) ? FindingKind.LOST : null, Ending.Kind.FINISHED),
                     plan.appliedTo(SPEC).workload().spanMillis() <= timer.toMillis()
                         ? new TimersLeft(timer.toMillis(), 0, false)
-                        : null));
+                        : TimersLeft.NONE));
     return Trial.run(ScriptedJob.termsOf(SPEC, 0), job, Recording.NOTHING).verdict();
   }
 }

@@ -66,10 +66,10 @@ final class ScriptedJob implements Trial.Executions {
         ending);
   }
 
-  static Observations seen(Verdict verdict, @Nullable TimersLeft left) {
+  static Observations seen(Verdict verdict, TimersLeft left) {
     Sightings sightings =
-        new Sightings(null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, Set.of());
+        new Sightings(null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, false, Set.of());
     return new Observations(
-        verdict, sightings, verdict.findings(), false, "", List.of(), List.of(), null);
+        verdict, sightings, 0, verdict.findings(), false, "", List.of(), List.of(), null);
   }
 }

@@ -56,6 +56,17 @@ public record Assume(
 
   /** Whether it is made of this output or setting. */
   public boolean has(Assumption assumption, String subject) {
-    return taken.getOrDefault(assumption.toString(), List.of()).contains(subject);
+    List<String> subjects = taken.getOrDefault(assumption.toString(), List.of());
+    return assumption == Assumption.HARMLESS_EXPIRY
+        ? subjects.stream().map(Expiry::parse).anyMatch(each -> each.covers(subject))
+        : subjects.contains(subject);
+  }
+
+  /** The shortest time to live that is trusted to do no harm, or 0 if none is. */
+  long shortestTrustedExpiryMillis() {
+    return taken.getOrDefault(Assumption.HARMLESS_EXPIRY.toString(), List.of()).stream()
+        .mapToLong(text -> Expiry.parse(text).trustedMillis())
+        .min()
+        .orElse(0);
   }
 }

@@ -86,8 +86,8 @@ public enum Assumption {
       "RocksDB and ForSt copy each value, so a change to an object that was read from state is lost.",
       "Call `update` or `put` after each change, or, if the job is deployed with the heap backend, name that as `state.backend.type` in `pipeline.configuration`."),
   HARMLESS_EXPIRY(
-      "state or operator",
-      "no result is wrong once its time to live has passed, or its timers have fired",
+      "state, operator or stage",
+      "no result is wrong once its timers and bounds have passed, or a time to live of at least the length that is named, as in `seen after 24h` (by default a day)",
       "In production a time to live runs out and a timer fires, however long that takes. A trial may be over before.",
       "Remove the time to live, or test with one so short that keys come back after it. A longer `workload.span` with more keys does that too."),
   UTC_TIME_ZONE(

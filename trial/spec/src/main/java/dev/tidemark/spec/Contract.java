@@ -1,11 +1,13 @@
 package dev.tidemark.spec;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +58,20 @@ public record Contract(
         .mapToLong(input -> Math.max(1, input.watermarks().idlenessMillis() / 3))
         .min()
         .orElse(Long.MAX_VALUE);
+  }
+
+  /** The inputs for which the spec gives no watermarks, since the job has no event time. */
+  public List<String> withoutWatermarks() {
+    return inputs.keySet().stream()
+        .filter(name -> Objects.requireNonNull(inputs.get(name)).watermarks().unstated())
+        .toList();
+  }
+
+  /** Whether it has a window or a join by event time. A model shows only as it runs if it has. */
+  public boolean needsEventTime() {
+    return graph == null
+        ? basis() == Basis.WINDOW
+        : graph.tapped().stream().anyMatch(stage -> stage.usesEventTime() && stage.model() == null);
   }
 
   /** The outputs whose right rows come from a query. */
@@ -277,6 +293,7 @@ public record Contract(
    * @param idlenessMillis how long a partition must be silent to count as idle; 0 for never
    * @param perPartition whether each partition has its own watermark, or each task has one
    * @param wakesAtOnce whether an idle source must say that it is active as soon as it reads
+   * @param unstated whether the spec gives none. The disorder then only shapes the input.
    */
   public record Watermarks(
       long disorderMillis,
@@ -285,7 +302,8 @@ public record Contract(
       boolean perPartition,
       boolean filteredAdvance,
       boolean unreadableAdvance,
-      boolean wakesAtOnce) {}
+      boolean wakesAtOnce,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unstated) {}
 
   /**
    * The keyed window.

@@ -143,7 +143,10 @@ final class ContractDefinition {
               "max-ahead",
               DURATION,
               "An event that is stamped further ahead of its time of sending must be [set aside](workloads.md#implausible-times), as an unreadable record is."),
-          required("watermarks", WATERMARKS, "The rule that the source's watermarks are held to."),
+          optional(
+              "watermarks",
+              WATERMARKS,
+              "The rule that the source's watermarks are held to. Leave it out if the job has no event time."),
           optional(
               "unreadable",
               TEXT,

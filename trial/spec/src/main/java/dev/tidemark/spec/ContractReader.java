@@ -83,6 +83,11 @@ final class ContractReader {
             compared ? node.at("compare").as(Contract.Compare.class) : null,
             node.at("model").given() ? node.at("model").at("class").text() : null,
             graph);
+    if (contract.needsEventTime() && !contract.withoutWatermarks().isEmpty()) {
+      throw inputNodes
+          .at(contract.withoutWatermarks().get(0))
+          .error("'watermarks' is missing, and the contract's window or join needs it");
+    }
     Contract whole = node.attempt(() -> ImpliedFields.addTo(contract, node.at("stages")));
     node.attempt(() -> Formulas.of(whole));
     return whole;

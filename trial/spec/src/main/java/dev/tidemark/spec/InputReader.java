@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 final class InputReader {
   private static final int MAX_VERSIONS = 16;
   private static final int MAX_FIELDS = 2_000;
+  private static final long USUAL_DISORDER_MILLIS = 5_000;
   private static final int MAX_KEY_FIELDS = 8;
 
   private final Node node;
@@ -170,17 +171,23 @@ final class InputReader {
     if (timestamp == Timestamp.SEND_TIME && time == null) {
       throw stated.error("then nothing holds the event time: name its field with 'time'");
     }
-    Node advance = node.at("watermarks").at("unreadable-advance");
-    if (timestamp == Timestamp.SEND_TIME && advance.asBoolean()) {
-      throw advance.error(
-          "only its timestamp can tell an unreadable record's event time: give the input 'timestamp: event-time' if its producers set that");
+    Node rule = node.at("watermarks");
+    if (timestamp == Timestamp.SEND_TIME
+        && rule.given()
+        && rule.at("unreadable-advance").asBoolean()) {
+      throw rule.at("unreadable-advance")
+          .error(
+              "only its timestamp can tell an unreadable record's event time: give the input 'timestamp: event-time' if its producers set that");
     }
     return timestamp;
   }
 
   private Contract.Watermarks watermarks(Node rule) {
     boolean wakesAtOnce = wakesAtOnceByDefault(pipeline.engine());
-
+    if (!rule.given()) {
+      return new Contract.Watermarks(
+          USUAL_DISORDER_MILLIS, 200, 0, true, true, false, wakesAtOnce, true);
+    }
     return new Contract.Watermarks(
         rule.at("disorder").asLong(),
         rule.at("interval").asLong(),
@@ -188,7 +195,8 @@ final class InputReader {
         rule.at("per-partition").asBoolean(),
         rule.at("filtered-advance").asBoolean(),
         rule.at("unreadable-advance").asBoolean(),
-        rule.at("wakes-at-once").given() ? rule.at("wakes-at-once").asBoolean() : wakesAtOnce);
+        rule.at("wakes-at-once").given() ? rule.at("wakes-at-once").asBoolean() : wakesAtOnce,
+        false);
   }
 
   /** Flink's own sources wait for their next watermark (FLINK-40504), which no job can change. */

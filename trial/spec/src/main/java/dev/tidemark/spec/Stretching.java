@@ -1,5 +1,9 @@
 package dev.tidemark.spec;
 
+import static dev.tidemark.spec.WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 
 /** Gives a spec a longer span. */
@@ -53,6 +57,24 @@ public final class Stretching {
   /** With records that wait at their producers only as long as before it was stretched. */
   public static Spec withShortWaits(Spec longer, long factor) {
     return longer.withWorkload(longer.workload().withTiming(new WorkloadSpec.Timing(0, factor)));
+  }
+
+  /**
+   * With records that are sent again as late as the spec trusts that state may have forgotten them,
+   * unless it gives their delay.
+   */
+  public static Spec withLateResends(Spec spec) {
+    long millis =
+        Math.min(spec.workload().spanMillis(), spec.assume().shortestTrustedExpiryMillis());
+    Map<String, WorkloadSpec.Feed> feeds = new LinkedHashMap<>(spec.workload().inputs());
+    feeds.replaceAll(
+        (name, feed) ->
+            feed.resends() != null
+                    && feed.resends().withinMillis() == USUALLY_WITHIN_MILLIS
+                    && millis > USUALLY_WITHIN_MILLIS
+                ? feed.withResends(new WorkloadSpec.Resends(feed.resends().share(), millis))
+                : feed);
+    return spec.withWorkload(spec.workload().withInputs(feeds));
   }
 
   /** With a clock by which no event is old. Whole weeks keep its times of day and its weekdays. */

@@ -22,7 +22,6 @@ final class WorkloadReader {
   private static final double PARTNER_SHARE = 0.025;
   private static final double CORRUPT_SHARE = 0.0002;
   private static final double RESENT_SHARE = 0.02;
-  private static final long RESENT_WITHIN_MILLIS = 60_000;
   private static final double FAR_AHEAD_SHARE_IF_SET_ASIDE = 0.5;
   private static final int WINDOWS = 120;
   private static final String NOTHING_LATE =
@@ -258,7 +257,9 @@ final class WorkloadReader {
     return share == 0
         ? null
         : new WorkloadSpec.Resends(
-            share, setting(name, "resent-within", Node::asLong, RESENT_WITHIN_MILLIS));
+            share,
+            setting(
+                name, "resent-within", Node::asLong, WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS));
   }
 
   /**

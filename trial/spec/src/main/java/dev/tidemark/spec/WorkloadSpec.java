@@ -98,6 +98,14 @@ public record WorkloadSpec(
     }
 
     public Feed withVersions(List<Double> shares) {
+      return with(shares, resends);
+    }
+
+    Feed withResends(Resends others) {
+      return with(versions, others);
+    }
+
+    private Feed with(List<Double> shares, @Nullable Resends repeats) {
       return new Feed(
           partitions,
           share,
@@ -110,7 +118,7 @@ public record WorkloadSpec(
           byKey,
           preloaded,
           growing,
-          resends);
+          repeats);
     }
   }
 
@@ -123,7 +131,9 @@ public record WorkloadSpec(
   public record Timing(long clockBehindMillis, long sooner) {}
 
   /** Records that repeat one which reached their partition at most so long before. */
-  public record Resends(double share, long withinMillis) {}
+  public record Resends(double share, long withinMillis) {
+    static final long USUALLY_WITHIN_MILLIS = 60_000;
+  }
 
   /**
    * How events are spread over keys.

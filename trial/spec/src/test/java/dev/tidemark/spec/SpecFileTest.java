@@ -102,7 +102,7 @@ class SpecFileTest {
     assertThat(spec.pipeline().configuration()).isEqualTo(Map.of("state.backend.type", "rocksdb"));
     assertThat(spec.pipeline().options()).isEqualTo(Map.of("note", "a: b # c=d"));
     assertThat(spec.contract().inputs().get("orders").watermarks())
-        .isEqualTo(new Contract.Watermarks(5_000, 200, 5_400_000, true, true, false, false));
+        .isEqualTo(new Contract.Watermarks(5_000, 200, 5_400_000, true, true, false, false, false));
     assertThat(spec.faults().pinned())
         .containsExactly(new Fault(FaultKind.KILL, Point.COMMIT_GAP, Role.SINK, 0, 3, 0, 0));
   }

@@ -17,6 +17,11 @@ public interface JobTimers {
     return List.of();
   }
 
+  /** False only if no row can depend on a watermark, so that no event is late for the job. */
+  default boolean mayUseEventTime() {
+    return true;
+  }
+
   /** The operators that have set an event-time timer so far ahead of their watermark. */
   default Stream<OperatorTime> waitingLongerThan(long millis) {
     return eventTimes().stream().filter(operator -> operator.longestWaitMillis() > millis);

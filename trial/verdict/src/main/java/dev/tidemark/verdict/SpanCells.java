@@ -7,6 +7,9 @@ public final class SpanCells {
   /** Its records waited at their producers only as long as over the spec's span. */
   public static final String SHORT_WAITS = "hosting/with-short-waits";
 
+  /** Its records were sent again as late as a time to live is trusted to be. */
+  public static final String LATE_RESENDS = "hosting/with-late-resends";
+
   private static final String PREFIX = "hosting/with-span-times-";
 
   private SpanCells() {}

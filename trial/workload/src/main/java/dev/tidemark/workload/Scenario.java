@@ -22,6 +22,14 @@ public record Scenario(
     FormulaScope formulas,
     Runnable onRestart) {
 
+  /** Whether the user's model has set a timer or asked for a watermark so far. */
+  public boolean aModelUsesEventTime() {
+    return model != null
+        ? model.timers().usesEventTime()
+        : stages != null
+            && stages.modelTimers.values().stream().anyMatch(ModelTimers::usesEventTime);
+  }
+
   public Scenario withWorkload(Workload other) {
     return new Scenario(
         other, upstream, lineage, encoder, aggregates, rows, model, stages, formulas, onRestart);

@@ -77,6 +77,7 @@ public final class StageModel implements SequentialModel.Context {
   private final Consumer<String> onBreak;
   private final Function<long[], Values> viewer;
   private final History calls;
+  private final ModelTimers lengths = new ModelTimers();
   private @Nullable SequentialModel instance;
   private Call inHand = new Call(new Key(-1, ""), 0, 0, 0, null);
   private boolean repeating;
@@ -95,6 +96,7 @@ public final class StageModel implements SequentialModel.Context {
     type = model.type();
     emits = model.layout(stage.name());
     viewer = values.viewer(code.incoming());
+    values.modelTimers.putIfAbsent(stage.name(), lengths);
   }
 
   public Map<String, Object> describe(Emitted record) {
@@ -102,6 +104,7 @@ public final class StageModel implements SequentialModel.Context {
   }
 
   public void arrive(Key key, int source, long time, long[] record, long watermark) {
+    lengths.eventArrives(time, watermark);
     call(new Call(key, source, time, watermark, record));
   }
 
@@ -199,6 +202,7 @@ public final class StageModel implements SequentialModel.Context {
 
   @Override
   public long watermark() {
+    lengths.watermarkIsRead();
     return inHand.watermark;
   }
 
@@ -207,6 +211,7 @@ public final class StageModel implements SequentialModel.Context {
     boolean lastTimer = inHand.values == null && inHand.time > timersStopAfter;
     if (!repeating && !lastTimer) {
       inHand.key.timers.putIfAbsent(time, inHand.watermark);
+      lengths.oneIsSet(inHand.key.number, time, inHand.key.reached);
     }
   }
 
@@ -214,6 +219,7 @@ public final class StageModel implements SequentialModel.Context {
   public void deleteTimer(long time) {
     if (!repeating) {
       inHand.key.timers.remove(time);
+      lengths.oneIsDeleted(inHand.key.number, time);
     }
   }
 }

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One trial's compiled stages, and what the longs of their records stand for. */
 public final class StageValues {
+  /** By stage, of the model that is given the surviving history. It is the first to be made. */
+  public final Map<String, ModelTimers> modelTimers = new LinkedHashMap<>();
+
   private final GraphCode code;
   private final Texts texts;
   private final BoundaryWatch watch;

@@ -48,6 +48,8 @@ public final class UserModel {
   private final Map<String, ExpectedRows> expected = new HashMap<>();
   private final List<NamedValues> views = new ArrayList<>();
 
+  private @Nullable ModelTimers ofFirstRun;
+
   UserModel(
       Contract contract, Workload workload, Texts texts, Supplier<SequentialModel> instances) {
     this.contract = contract;
@@ -74,6 +76,11 @@ public final class UserModel {
     return new Run(timersStopAfter, rows);
   }
 
+  /** Of the first pass that reached the end of the input. */
+  public ModelTimers timers() {
+    return ofFirstRun == null ? new ModelTimers() : ofFirstRun;
+  }
+
   private ExpectedRows expectedRowsOf(Contract.Output output) {
     return new ExpectedRows(
         output, new Copies(contract, output, OpaqueField.copiedUnderModel(contract, output)));
@@ -87,13 +94,13 @@ public final class UserModel {
     /** By key and time, the watermark at which each timer was set. */
     private final NavigableMap<Long, NavigableMap<Long, Long>> timers = new TreeMap<>();
 
+    private final ModelTimers lengths = new ModelTimers();
     private final long timersStopAfter;
     private boolean lastTimer;
     private boolean inTimer;
     private long key;
     private long time;
     private long watermark;
-    private boolean usedWatermarks;
     private int emitted;
     private final List<Runnable> pending = new ArrayList<>();
 
@@ -104,6 +111,7 @@ public final class UserModel {
 
     public void arrive(Event event, long met, Reversal reversal) {
       fireTimers(event.key, met, reversal);
+      lengths.eventArrives(event.time, met);
       key = event.key;
       time = event.time;
       watermark = met;
@@ -120,6 +128,7 @@ public final class UserModel {
     public void end(Reversal reversal) {
       List.copyOf(timers.keySet()).forEach(each -> fireTimers(each, Long.MAX_VALUE, reversal));
       call(() -> model.onEnd(this));
+      ofFirstRun = ofFirstRun == null ? lengths : ofFirstRun;
     }
 
     /** Rows are passed on afterwards, so that only the model's own exceptions are blamed on it. */
@@ -173,7 +182,7 @@ public final class UserModel {
 
     /** Whether the rows can depend on watermarks at all. */
     public boolean usedWatermarks() {
-      return usedWatermarks;
+      return lengths.usesEventTime();
     }
 
     @Override
@@ -204,20 +213,22 @@ public final class UserModel {
 
     @Override
     public long watermark() {
-      usedWatermarks = true;
+      lengths.watermarkIsRead();
       return watermark;
     }
 
     @Override
     public void setTimer(long at) {
       if (!lastTimer) {
-        timers.computeIfAbsent(key, first -> new TreeMap<>()).putIfAbsent(at, watermark());
+        timers.computeIfAbsent(key, first -> new TreeMap<>()).putIfAbsent(at, watermark);
+        lengths.oneIsSet(key, at, Math.max(time, watermark));
       }
     }
 
     @Override
     public void deleteTimer(long at) {
       timers.getOrDefault(key, new TreeMap<>()).remove(at);
+      lengths.oneIsDeleted(key, at);
     }
   }
 }

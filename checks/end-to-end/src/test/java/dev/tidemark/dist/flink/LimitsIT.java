@@ -52,7 +52,7 @@ class LimitsIT {
         "producer=max.request.size:5000000",
         "ttl=PT10S",
         "ttl=PT24H assume.harmless-expiry=[value,list,map]",
-        "ttl=PT40M assume.harmless-expiry=[value,list,map]",
+        "ttl=PT40M assume.harmless-expiry=[value after 40m,list after 30m,map after 40m]",
         "timer=PT10S",
         "operator-state=list",
         "operator-state=broadcast",
@@ -68,7 +68,7 @@ class LimitsIT {
 
   @ParameterizedTest
   @CsvSource({
-    "ttl=PT24H, 'harmless-expiry: [list, map, value]'",
+    "ttl=PT24H, 'harmless-expiry: [list after 1d, map after 1d, value after 1d]'",
     "serializer=shallow-copy, a copy that changes with its original",
     "serializer=shared-buffer, shares a buffer with its duplicate",
     "serializer=said-immutable, says that its type is immutable",
@@ -89,7 +89,7 @@ class LimitsIT {
 
   @ParameterizedTest
   @CsvSource({
-    "ttl=PT40M, hazard harmless-expiry value",
+    "ttl=PT40M, hazard harmless-expiry value after 40m",
     "timer=PT40M, hazard harmless-expiry remember"
   })
   void whatAnotherSeedMayShowIsRequiredOfTheRun(String sets, String gap) throws Exception {
@@ -153,7 +153,7 @@ class LimitsIT {
     LoadedSpec spec =
         SpecFile.load(
             Files.writeString(folder.resolve("tidemark.yaml"), yaml),
-            Stream.concat(Stream.of(sets.split(" ")), Stream.of(whole))
+            Stream.concat(Stream.of(sets.split(" (?=\\S+=)")), Stream.of(whole))
                 .map(
                     set ->
                         set.matches("(assume|pipeline|contract)[.].*")

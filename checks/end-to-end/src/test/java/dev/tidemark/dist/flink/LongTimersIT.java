@@ -125,7 +125,7 @@ class LongTimersIT {
       "fires-after=PT1M",
       "lives=PT30M",
       "then=heartbeat/P1D",
-      "assume.harmless-expiry=[sums]",
+      "assume.harmless-expiry=[sums after 30m]",
       "faults.search=none",
       "workload.edges=never",
       "marks=never-idle",

@@ -87,6 +87,11 @@ record TimeRun(List<Verdict> verdicts) {
             TimeJob.class.getName(),
             basis.job,
             basis.output);
+    return of(folder, yaml, seeds, settings);
+  }
+
+  static TimeRun of(Path folder, String yaml, LongStream seeds, String... settings)
+      throws Exception {
     List<String> sets =
         Stream.of(settings)
             .map(each -> each.matches("[\\w-]+=.*") ? "pipeline.options." + each : each)

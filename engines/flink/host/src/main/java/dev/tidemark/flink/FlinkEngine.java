@@ -164,7 +164,8 @@ final class FlinkEngine implements Engine {
         doubts.mayFlushSums(),
         doubts.sums().seen(),
         byTheClock == null ? trial.eventTimers().whyRowsMayWait() : byTheClock,
-        trial.expiries().timersLeft().orElse(null),
+        trial.expiries().timersLeft(),
+        trial.expiries().expiresTooSoon(),
         Set.copyOf(noRowAdded));
   }
 
@@ -179,6 +180,12 @@ final class FlinkEngine implements Engine {
       @Override
       public List<OperatorTime> eventTimes() {
         return trial.eventTimers().summary();
+      }
+
+      @Override
+      public boolean mayUseEventTime() {
+        return trial.eventTimers().anyUsesEventTime()
+            || versions().stream().anyMatch(JobPlan::mayReadWatermarksUnseen);
       }
 
       @Override

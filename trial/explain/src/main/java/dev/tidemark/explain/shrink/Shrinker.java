@@ -82,6 +82,9 @@ public final class Shrinker {
     if (cells.contains(SpanCells.SHORT_WAITS)) {
       best = Stretching.withShortWaits(best, factor);
     }
+    if (cells.contains(SpanCells.LATE_RESENDS)) {
+      best = Stretching.withLateResends(best);
+    }
     List<Fault> plan = lab.ask(Question.of(Question.Kind.PLAN, best, null, Reach.ALL)).plan();
     best = withFaults(plan, best.faults().exclude());
     for (int round = 0; round < MAX_ROUNDS && !outOfTime.getAsBoolean(); round++) {

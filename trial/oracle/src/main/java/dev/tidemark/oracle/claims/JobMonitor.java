@@ -41,6 +41,11 @@ public final class JobMonitor {
   public final @Nullable StepLog steps;
 
   private final Findings findings;
+  private final boolean hasRules;
+
+  /** Where only a stage's model could go by watermarks, these count once one does. */
+  private Findings badWatermarks;
+
   final Workload workload;
   final List<Contract.Watermarks> rules;
   final boolean intervalJoin;
@@ -78,6 +83,8 @@ public final class JobMonitor {
     keepsLost = contract.keepsRolledBackRows();
 
     this.findings = findings;
+    hasRules = contract.withoutWatermarks().isEmpty();
+    badWatermarks = steps == null || contract.needsEventTime() ? findings : findings.aside();
     this.workload = workload;
     this.inputs = inputs;
     ceiling = new WatermarkCeiling(workload, inputs);
@@ -162,6 +169,10 @@ public final class JobMonitor {
   public CheckpointWatermarks checkpointCompleted(long checkpoint, StepListener history) {
     CheckpointWatermarks reached = checkpointCompleted(checkpoint, SurvivorListener.NOBODY);
     Objects.requireNonNull(steps).takeSurvivors(history);
+    if (!badWatermarks.equals(findings) && inputs.scenario.aModelUsesEventTime()) {
+      findings.addAll(badWatermarks);
+      badWatermarks = findings;
+    }
     return reached;
   }
 
@@ -220,9 +231,11 @@ public final class JobMonitor {
 
   void badWatermark(TaskView task, Supplier<Evidence> evidence) {
     overtaken.excuseUpTo(Long.MAX_VALUE); // What a wrong watermark drops is no second finding.
-    findings.add(
-        FindingKind.BAD_WATERMARK,
-        steps == null ? evidence : () -> evidence.get().stage(task.stageName()));
+    if (hasRules) {
+      badWatermarks.add(
+          FindingKind.BAD_WATERMARK,
+          steps == null ? evidence : () -> evidence.get().stage(task.stageName()));
+    }
   }
 
   long windowHighestNow() {

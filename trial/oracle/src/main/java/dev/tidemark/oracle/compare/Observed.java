@@ -74,7 +74,7 @@ public final class Observed implements Judge {
 
   /** The first event that may have been late, in words. */
   @Nullable String lateness() {
-    return lateness;
+    return timers.mayUseEventTime() ? lateness : null;
   }
 
   /** Whether a rescale put a watermark ahead of an event, in a job that goes by event time. */

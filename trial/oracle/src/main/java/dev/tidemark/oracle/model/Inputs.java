@@ -54,6 +54,7 @@ public final class Inputs {
   }
 
   private final List<String> names;
+  public final Scenario scenario;
   private final List<Contract.Input> inputs;
   private final List<String> consumers;
   public final Lineage lineage;
@@ -68,6 +69,7 @@ public final class Inputs {
   private final List<List<Unknown>> unknown = new ArrayList<>();
 
   public Inputs(Spec spec, Scenario scenario) {
+    this.scenario = scenario;
     names = List.copyOf(spec.contract().inputs().keySet());
     inputs = List.copyOf(spec.contract().inputs().values());
     consumers = spec.pipeline().consumers().stream().map(PipelineSpec.Consumer::name).toList();

@@ -62,7 +62,7 @@ public final class Dialect {
     return new CalciteCatalogReader(schema, List.of(), types, SETTINGS);
   }
 
-  private static SqlNode parse(String sql) {
+  public static SqlNode parse(String sql) {
     SqlNode parsed;
     try {
       parsed = SqlParser.create(sql, SYNTAX).parseStmt();

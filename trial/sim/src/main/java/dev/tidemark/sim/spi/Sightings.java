@@ -14,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param sums what the operators did that it was told to take for {@link Instructions#addedUp}
  * @param whyRowsMayWait why a job that has run to its end would yet have emitted rows in production
  * @param timersLeft the timers that only a longer span could test
+ * @param expiresTooSoon whether a time to live, or all of an operator's timers, are shorter than
+ *     the spec trusts
  * @param noRowAdded the outputs to whose tables some statement added no row
  */
 public record Sightings(
@@ -22,9 +24,17 @@ public record Sightings(
     Set<String> mayFlushSums,
     SumsSeen sums,
     @Nullable String whyRowsMayWait,
-    @Nullable TimersLeft timersLeft,
+    TimersLeft timersLeft,
+    boolean expiresTooSoon,
     Set<String> noRowAdded) {
   public static final Sightings NONE =
       new Sightings(
-          null, Set.of(), Set.of(), new SumsSeen(false, false, false), null, null, Set.of());
+          null,
+          Set.of(),
+          Set.of(),
+          new SumsSeen(false, false, false),
+          null,
+          TimersLeft.NONE,
+          false,
+          Set.of());
 }

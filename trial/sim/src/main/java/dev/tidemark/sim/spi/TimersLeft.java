@@ -3,8 +3,10 @@ package dev.tidemark.sim.spi;
 /**
  * The job's own event-time timers of a kind that fired only as a trial's input ended.
  *
- * @param longestMillis how far ahead they were set, at most
+ * @param longestMillis how far ahead they were set, at most, or 0 if there are none
  * @param repeats how many timers were set by others before the end. A longer span has more.
  * @param rowsAwaitATimeOfDay whether some emitted rows, and all those are for a time of day
  */
-public record TimersLeft(long longestMillis, long repeats, boolean rowsAwaitATimeOfDay) {}
+public record TimersLeft(long longestMillis, long repeats, boolean rowsAwaitATimeOfDay) {
+  public static final TimersLeft NONE = new TimersLeft(0, 0, false);
+}

@@ -32,6 +32,11 @@ public final class Nearest {
     return Collections.min(valid, Comparator.comparingInt(name -> distance(typed, name)));
   }
 
+  /** Whether it is a word that is one edit away from one of the names. */
+  public static boolean isSlip(String typed, Collection<String> valid) {
+    return typed.length() > 3 && valid.stream().anyMatch(name -> distance(typed, name) == 1);
+  }
+
   /** A user's text in quotes, cut short if it would drown the message. */
   public static String quoted(String typed) {
     return "'"

@@ -72,7 +72,8 @@ public final class Overrides {
     boolean partial =
         !name.equals(path)
             && (!(entry instanceof Section section)
-                || section.settings().stream().anyMatch(Setting::required));
+                || section.settings().stream().anyMatch(Setting::required)
+                || Nearest.isSlip(name, map.entries.keySet()));
     if (partial && !map.entries.containsKey(name)) {
       throw error(Nearest.unknown("name", name, map.entries.keySet()));
     }

@@ -38,6 +38,11 @@ public final class TableInternals {
     return any.getClass().getName().startsWith(TABLE);
   }
 
+  /** The source of the operator that a factory of generated ones makes. */
+  public static String codeOf(Object factory) {
+    return get(get(factory, "generatedClass"), "code");
+  }
+
   /** Whether it is a serializer of a table's rows, as {@link RowTimes} takes. */
   public static boolean isRowSerializer(@Nullable Object any) {
     return any != null

@@ -14,6 +14,7 @@ import org.apache.flink.runtime.jobgraph.OperatorID;
  * @param stages in the order of the dataflow's
  * @param operatorNames each with its uid, for messages
  * @param uncheckedAssigners the operators whose watermarks the contract has no rule for
+ * @param mayReadWatermarksUnseen as {@link WatermarkReaders} finds
  * @param names what the spec may name in it
  * @param notes where a trial departs from the job's own settings, in sentences
  */
@@ -27,6 +28,7 @@ public record JobPlan(
     OwnSettings own,
     Map<OperatorID, String> operatorNames,
     List<String> uncheckedAssigners,
+    boolean mayReadWatermarksUnseen,
     Buffers buffers,
     JobNames names,
     List<String> notes) {

@@ -152,6 +152,7 @@ public final class Planner {
         own,
         planner.operatorNames,
         planner.landmarks.uncheckedAssigners(),
+        WatermarkReaders.anyOutOfSight(operators),
         Buffers.of(
             operators,
             spec.contract(),

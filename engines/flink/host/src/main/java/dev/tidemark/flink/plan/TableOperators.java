@@ -25,6 +25,11 @@ final class TableOperators {
     return is(node, "WatermarkAssignerOperatorFactory");
   }
 
+  /** Whether it sends the clock in the place of its input's watermarks, to end mini-batches. */
+  static boolean sendsTheClock(StreamNode node) {
+    return is(node, "ProcTimeMiniBatchAssignerOperator");
+  }
+
   /** Whether it runs a WATERMARK clause inside a source. */
   static boolean isGenerator(Object watermarks) {
     return is(watermarks, "DefaultWatermarkGenerator");

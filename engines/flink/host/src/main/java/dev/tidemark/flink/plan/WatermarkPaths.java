@@ -27,12 +27,16 @@ final class WatermarkPaths {
     Deque<StreamNode> open = new ArrayDeque<>(users);
     while (!open.isEmpty()) {
       StreamNode node = open.poll();
-      if (used.add(node.getId()) && !Operators.isAssigner(node)) {
+      if (used.add(node.getId()) && !discardsThem(node)) {
         for (StreamEdge edge : node.getInEdges()) {
           open.add(graph.getStreamNode(edge.getSourceId()));
         }
       }
     }
+  }
+
+  private static boolean discardsThem(StreamNode node) {
+    return Operators.isAssigner(node) || TableOperators.sendsTheClock(node);
   }
 
   boolean isUsedAssigner(StreamNode node) {
@@ -48,14 +52,14 @@ final class WatermarkPaths {
   WatermarkDuty dutyOf(List<StreamNode> chain) {
     boolean isUsed = chain.stream().anyMatch(node -> used.contains(node.getId()));
     if (chain.get(0).getInEdges().isEmpty()) {
-      return isUsed ? WatermarkDuty.USUAL : WatermarkDuty.NONE;
+      return chain.stream().anyMatch(this::isUsedOrigin) ? WatermarkDuty.USUAL : WatermarkDuty.NONE;
     }
     if (chain.stream().anyMatch(node -> isUsedAssigner(node) && carriesEvents.test(node))) {
       return WatermarkDuty.ASSIGNS;
     }
     boolean passesOn =
         (isUsed || afterUsers.contains(chain.get(0).getId()))
-            && chain.stream().noneMatch(Operators::isAssigner);
+            && chain.stream().noneMatch(WatermarkPaths::discardsThem);
     return passesOn ? WatermarkDuty.USUAL : WatermarkDuty.NONE;
   }
 }

@@ -28,6 +28,7 @@ public final class EventTimers {
   private final Map<OperatorID, Course> courses = new LinkedHashMap<>();
   private final boolean rowsMayBeDueLater;
   private long stoppedAfter = Long.MAX_VALUE;
+  private boolean usesEventTime;
 
   public EventTimers(Contract contract) {
     // A window closes before the horizon, and every run of a comparison stops its timers alike.
@@ -43,6 +44,11 @@ public final class EventTimers {
   /** As {@link dev.tidemark.taps.JobTimers#stoppedAfter}. */
   public long stoppedAfter() {
     return stoppedAfter;
+  }
+
+  /** Whether some keyed operator has set an event-time timer, or asked for its watermark. */
+  public boolean anyUsesEventTime() {
+    return usesEventTime;
   }
 
   /** Why missing rows may be those of timers that were never set, or null. */
@@ -193,6 +199,10 @@ public final class EventTimers {
               && (!course.flinks || namespace instanceof GlobalWindow);
     }
 
+    void watermarkIsRead() {
+      usesEventTime = true;
+    }
+
     void timerHasFired() {
       firing = null;
       inLastTimer = false;
@@ -216,6 +226,7 @@ public final class EventTimers {
 
     /** Whether to set a timer. Under the final watermark, a periodic one would fire for ever. */
     boolean admitsTimer(long time, Object namespace) {
+      usesEventTime = true;
       // A bounded job that sends no watermarks fires all its timers at the end in production too.
       if (setsOwn
           && (endless || course.watermark != Long.MIN_VALUE)

@@ -6,14 +6,16 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.TimersLeft;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Expiry;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.TimerLengths;
 import dev.tidemark.spec.text.Quantities;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -34,7 +36,12 @@ public final class Expiries {
   record Owner(OperatorID id, String name) {}
 
   /** One state of one operator. Another version of the job may give it another length. */
-  record Lifetime(Owner owner, String state, long millis, boolean hidesExpired) {}
+  record Lifetime(Owner owner, String state, long millis, boolean hidesExpired) {
+    /** As a spec would trust it. */
+    String subject() {
+      return new Expiry(state, OptionalLong.of(millis)).toString();
+    }
+  }
 
   /** The processing-time timers of one operator. */
   final class Timers {
@@ -42,6 +49,7 @@ public final class Expiries {
     boolean emitted;
     private final String operator;
     private long longestHoldMillis;
+    private long longestSetMillis;
     private long longestLeftMillis = Long.MIN_VALUE;
     private boolean fired;
     private boolean firedInTime;
@@ -52,6 +60,7 @@ public final class Expiries {
     }
 
     void oneIsSet(long nowMillis, long dueMillis) {
+      longestSetMillis = Math.max(longestSetMillis, TimerLengths.length(dueMillis, nowMillis));
       if (dueMillis < nowMillis + LONGEST_WAIT_MILLIS) {
         latestDueMillis = Math.max(latestDueMillis, dueMillis);
         longestHoldMillis = Math.max(longestHoldMillis, Math.max(nowMillis, dueMillis) - nowMillis);
@@ -185,8 +194,8 @@ public final class Expiries {
     repeats++;
   }
 
-  /** Empty if all the event-time timers are tested so far, or are assumed harmless. */
-  public Optional<TimersLeft> timersLeft() {
+  /** The event-time timers that are neither tested so far, nor assumed harmless. */
+  public TimersLeft timersLeft() {
     List<TimerLine> lines =
         ownTimers.entrySet().stream()
             .filter(each -> !assume.has(HARMLESS_EXPIRY, each.getKey().name))
@@ -194,10 +203,24 @@ public final class Expiries {
             .toList();
     List<TimerLine> emitting = lines.stream().filter(TimerLine::emittedAtTheEnd).toList();
     boolean daily = !emitting.isEmpty() && emitting.stream().allMatch(TimerLine::awaitsATimeOfDay);
-    return lines.stream()
-        .map(TimerLine::longestLeftMillis)
-        .max(Long::compare)
-        .map(longestMillis -> new TimersLeft(longestMillis, repeats, daily));
+    long longestMillis =
+        lines.stream().mapToLong(line -> line.lengths.longestLeftMillis()).max().orElse(0);
+    return new TimersLeft(longestMillis, repeats, daily);
+  }
+
+  /** As {@link dev.tidemark.sim.spi.Sightings#expiresTooSoon}. */
+  public boolean expiresTooSoon() {
+    return states.stream().anyMatch(state -> isTooSoon(state.state, state.millis))
+        || timersByOperator.values().stream()
+            .anyMatch(timers -> isTooSoon(timers.operator, timers.longestSetMillis))
+        || ownTimers.entrySet().stream()
+            .anyMatch(each -> isTooSoon(each.getKey().name, each.getValue().longestSetMillis()));
+  }
+
+  private boolean isTooSoon(String name, long millis) {
+    return millis > 0
+        && assume.has(HARMLESS_EXPIRY, name)
+        && !assume.has(HARMLESS_EXPIRY, new Expiry(name, OptionalLong.of(millis)).toString());
   }
 
   /** As {@link dev.tidemark.sim.spi.Instructions#lastingState}. */
@@ -230,13 +253,15 @@ public final class Expiries {
     String needsRead = lives + ". A run passes only if some trial reads it after that.";
     if (!state.hidesExpired) {
       hazards.notModelled(
-          HARMLESS_EXPIRY, state.state, lives + ", and then until a clean-up that no trial makes.");
+          HARMLESS_EXPIRY,
+          state.subject(),
+          lives + ", and then until a clean-up that no trial makes.");
     } else if (readWhenExpired.contains(state)) {
-      hazards.met(HARMLESS_EXPIRY, state.state, needsRead);
+      hazards.met(HARMLESS_EXPIRY, state.subject(), needsRead);
     } else if (state.millis >= spanMillis) {
-      hazards.notModelled(HARMLESS_EXPIRY, state.state, lives + ", which no trial outlasts.");
+      hazards.notModelled(HARMLESS_EXPIRY, state.subject(), lives + ", which no trial outlasts.");
     } else {
-      hazards.missed(HARMLESS_EXPIRY, state.state, needsRead);
+      hazards.missed(HARMLESS_EXPIRY, state.subject(), needsRead);
     }
   }
 

@@ -110,6 +110,7 @@ public final class OperatorWatermark {
 
     @Override
     public long currentWatermark() {
+      events.watermarkIsRead();
       long own = timers.currentWatermark();
       if (lostAtStart == Long.MIN_VALUE) {
         return own;

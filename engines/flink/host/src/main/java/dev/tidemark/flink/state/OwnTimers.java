@@ -1,6 +1,7 @@
 package dev.tidemark.flink.state;
 
 import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.TimerLengths;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -57,7 +58,7 @@ final class OwnTimers {
    * @param firing who set the timer that is firing, or null if none is
    */
   void oneIsSet(@Nullable Object key, long time, @Nullable Set<TimerLine> firing, boolean inTime) {
-    long lengthMillis = TimerLine.length(time, latestTime);
+    long lengthMillis = TimerLengths.length(time, latestTime);
     long count = ++counts[Long.numberOfLeadingZeros(lengthMillis)];
     boolean traced = count <= ALWAYS_TRACED || !untested.isEmpty() || count % THEN_ONE_IN == 0;
     // The last of all is meant for the end, and fires no sooner in production.
@@ -70,8 +71,8 @@ final class OwnTimers {
       line.oneIsSetByATimer(firing.contains(line), inTime);
     }
     // Under the final watermark, a series whose steps grow would outdo any that a trial can test.
-    boolean seriesAtTheEnd = firing != null && !inTime && line.firedInTime();
-    if (!line.outlasts(lengthMillis) && !seriesAtTheEnd) {
+    boolean seriesAtTheEnd = firing != null && !inTime && line.lengths.firedInTime();
+    if (!line.lengths.outlasts(lengthMillis) && !seriesAtTheEnd) {
       line.oneIsSet(lengthMillis);
       pending
           .computeIfAbsent(timer(key, time), first -> new HashMap<>(2))
@@ -104,7 +105,7 @@ final class OwnTimers {
     own.forEach(
         (line, lengthMillis) -> {
           if (inTime) {
-            line.oneFiresInTime(lengthMillis);
+            line.lengths.oneFiresInTime(lengthMillis);
             review(line);
           } else {
             line.oneFiresAtTheEnd(time, lengthMillis);
@@ -113,9 +114,14 @@ final class OwnTimers {
     return own.keySet();
   }
 
+  /** Or 0 if it has set none. */
+  long longestSetMillis() {
+    return lines.values().stream().mapToLong(TimerLine::longestSetMillis).max().orElse(0);
+  }
+
   /** The lines with timers that fired only as the input ended, and for which no other vouches. */
   Stream<TimerLine> leftUntested() {
-    return lines.values().stream().filter(TimerLine::leftSomeUntested);
+    return lines.values().stream().filter(line -> line.lengths.leftSomeUntested());
   }
 
   private static Timer timer(@Nullable Object key, long time) {

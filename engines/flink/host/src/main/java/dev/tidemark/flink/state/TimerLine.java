@@ -2,16 +2,10 @@ package dev.tidemark.flink.state;
 
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.TimerLengths;
 import dev.tidemark.spec.text.Quantities;
-import java.util.List;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
-/**
- * One place in the job's code that sets event-time timers, and how long those were that fired. A
- * timer's length is how far ahead it was set. One that fires with records still to come vouches for
- * the shorter ones of its line, and for those that are hardly longer.
- */
+/** One place in the job's code that sets event-time timers, and what became of them. */
 final class TimerLine {
   private static final long MINUTE_MILLIS = 60_000;
   private static final long QUARTER_HOUR_MILLIS = 15 * MINUTE_MILLIS;
@@ -20,28 +14,11 @@ final class TimerLine {
   /** The day on which summer time ends. */
   private static final long LONGEST_DAY_MILLIS = 25 * 60 * MINUTE_MILLIS;
 
-  private static final long NONE = -1;
-
-  /**
-   * The trials of a run see different lengths, so they tell each other only of these. Each is at
-   * most one and a half times the last.
-   */
-  private static final List<Long> MARKS_MILLIS =
-      Stream.of(
-              LongStream.of(2, 3, 4, 6, 8, 12, 15, 20, 30, 40, 60, 90),
-              LongStream.of(2, 3, 4, 6, 8, 12, 16, 24, 36).map(hours -> hours * 60),
-              LongStream.of(2, 3, 4, 6, 8, 12, 16, 24, 32, 48, 64, 90, 120, 180, 270, 400, 600)
-                  .map(days -> days * 1_440))
-          .flatMap(LongStream::boxed)
-          .map(minutes -> minutes * MINUTE_MILLIS)
-          .toList();
-
   private static final String CURES =
       "A trial that fires none is executed again over longer spans, but that was not enough. Raise workload.span, or workload.keys if they wait for a quiet key.";
 
-  private long longestSetMillis = NONE;
-  private long longestInTimeMillis = NONE;
-  private long longestLeftMillis = NONE;
+  final TimerLengths lengths = new TimerLengths();
+  private long longestSetMillis = TimerLengths.NONE;
   private boolean setByATimerInTime;
   private boolean periodic;
   private boolean emittedAtTheEnd;
@@ -49,13 +26,6 @@ final class TimerLine {
   private long firstLeftTime;
   private boolean leftAtOneTimeOfDay = true;
   private boolean leftOnQuarterHours = true;
-
-  /** Below a minute, lengths differ by the events' disorder alone. */
-  static long length(long time, long nowTime) {
-    boolean known = nowTime != Long.MIN_VALUE && time > nowTime;
-    double millis = known ? (double) time - nowTime : 0;
-    return (long) Math.max(MINUTE_MILLIS, Math.min(Long.MAX_VALUE / 2.0, millis));
-  }
 
   void oneIsSet(long lengthMillis) {
     longestSetMillis = Math.max(longestSetMillis, lengthMillis);
@@ -66,12 +36,8 @@ final class TimerLine {
     setByATimerInTime |= inTime;
   }
 
-  void oneFiresInTime(long lengthMillis) {
-    longestInTimeMillis = Math.max(longestInTimeMillis, lengthMillis);
-  }
-
   void oneFiresAtTheEnd(long time, long lengthMillis) {
-    longestLeftMillis = Math.max(longestLeftMillis, lengthMillis);
+    lengths.oneFiresAtTheEnd(lengthMillis);
     firstLeftTime = left++ == 0 ? time : firstLeftTime;
     leftAtOneTimeOfDay &= Math.floorMod(time - firstLeftTime, DAY_MILLIS) == 0;
     leftOnQuarterHours &= Math.floorMod(time + 1, QUARTER_HOUR_MILLIS) <= 1;
@@ -81,33 +47,12 @@ final class TimerLine {
     emittedAtTheEnd = true;
   }
 
-  boolean firedInTime() {
-    return longestInTimeMillis != NONE;
-  }
-
-  boolean outlasts(long lengthMillis) {
-    return lengthMillis <= longestInTimeMillis;
-  }
-
-  private boolean vouchesFor(long lengthMillis) {
-    return lengthMillis <= reachOf(longestInTimeMillis);
-  }
-
-  /** The longest timer that one of this length vouches for. */
-  private static long reachOf(long lengthMillis) {
-    return lengthMillis + lengthMillis / 4;
+  long longestSetMillis() {
+    return longestSetMillis;
   }
 
   boolean vouchesForAllSet() {
-    return vouchesFor(longestSetMillis);
-  }
-
-  boolean leftSomeUntested() {
-    return !vouchesFor(longestLeftMillis);
-  }
-
-  long longestLeftMillis() {
-    return longestLeftMillis;
+    return lengths.vouchesFor(longestSetMillis);
   }
 
   boolean emittedAtTheEnd() {
@@ -116,7 +61,7 @@ final class TimerLine {
 
   /** Every zone's midnight is on a quarter of an hour, but a job may wait a little longer. */
   boolean awaitsATimeOfDay() {
-    return longestLeftMillis <= LONGEST_DAY_MILLIS + QUARTER_HOUR_MILLIS
+    return lengths.longestLeftMillis() <= LONGEST_DAY_MILLIS + QUARTER_HOUR_MILLIS
         && (leftOnQuarterHours || (leftAtOneTimeOfDay && left > 1));
   }
 
@@ -129,21 +74,16 @@ final class TimerLine {
             + " A run passes only if one of those fires in some trial, with records still to come. "
             + CURES;
     // The first timer of a series may be set elsewhere, and does what the others do.
-    boolean tested = firedInTime() || (periodic && setByATimerInTime);
+    boolean tested = lengths.firedInTime() || (periodic && setByATimerInTime);
     if (tested) {
       hazards.met(Assumption.HARMLESS_EXPIRY, operator, any);
     } else if (left > 0) {
       hazards.missed(Assumption.HARMLESS_EXPIRY, operator, any);
     }
-    long owedMillis = NONE;
-    for (long mark : MARKS_MILLIS) {
-      if (longestInTimeMillis >= mark) {
-        hazards.met(Assumption.HARMLESS_EXPIRY, operator, needsALongOne(sets, mark));
-      } else if (reachOf(mark) <= longestLeftMillis) {
-        owedMillis = mark;
-      }
-    }
-    if (owedMillis != NONE && (firedInTime() || !tested)) {
+    lengths.forEachMarkMet(
+        mark -> hazards.met(Assumption.HARMLESS_EXPIRY, operator, needsALongOne(sets, mark)));
+    long owedMillis = lengths.owedMarkMillis();
+    if (owedMillis != TimerLengths.NONE && (lengths.firedInTime() || !tested)) {
       hazards.missed(Assumption.HARMLESS_EXPIRY, operator, needsALongOne(sets, owedMillis));
     }
   }

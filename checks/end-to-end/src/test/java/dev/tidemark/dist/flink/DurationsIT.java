@@ -1,0 +1,105 @@
+package dev.tidemark.dist.flink;
+
+import static dev.tidemark.dist.flink.LengthsRun.FIELDS;
+import static dev.tidemark.dist.flink.LengthsRun.input;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.dist.flink.jobs.LengthsJob;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A job has another duration than its contract, and the spec's span is too short to show it. */
+class DurationsIT {
+  private static final String EVENTS = input("events", true);
+  private static final String BOTH = EVENTS + ", " + input("partners", true);
+  private static final String PARTNERS =
+      "workload.inputs={events: {share: 50%}, partners: {partitions: 2, share: 50%}}";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aModelsTimerThatTheJobLacks(boolean asAStage) throws Exception {
+    tellsApart(LengthsRun.underAModel(LengthsJob.DailyTotals.class, asAStage, true), "P1D", "PT0S");
+  }
+
+  @Test
+  void aJoinsBound() throws Exception {
+    tellsApart(join("24h"), "PT24H", "PT20H", "step=join", PARTNERS);
+  }
+
+  @Test
+  void aQuerysInterval() throws Exception {
+    String query =
+        "SELECT e.`key`, e.amount + p.amount AS amount FROM events e JOIN partners p ON e.`key` = p.`key`"
+            + " AND p.`time` BETWEEN e.`time` AND e.`time` + INTERVAL '24' HOUR";
+    tellsApart(LengthsRun.underAQuery(query, BOTH), "PT24H", "PT30H", "step=join", PARTNERS);
+  }
+
+  @Test
+  void aWindowsLength() throws Exception {
+    String query =
+        "SELECT `key`, SUM(amount) AS amount FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(`time`), INTERVAL '7' DAY))"
+            + " GROUP BY `key`, window_start";
+    tellsApart(LengthsRun.underAQuery(query, EVENTS), "P7D", "P1D", "step=window");
+  }
+
+  @Test
+  void aSessionsGap_whenNoKeyIsEverSoQuiet() throws Exception {
+    String contract =
+        "inputs: {%s}, stages: {sum: {key: key, window: {session: 30m, late: dropped}, fields: {total: sum(amount)}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"
+            .formatted(EVENTS, FIELDS);
+    tellsApart(contract, "PT30M", "PT25M", "step=session", "workload.keys=5");
+  }
+
+  @Test
+  void aBoundThatNoSpanHoldsKeepsTheRunFromPassing_unlessItIsAssumed() throws Exception {
+    LengthsRun run = new LengthsRun(folder, join("3000d"));
+
+    assertThat(run.with("step=join", "length=P3000D", PARTNERS).shortfall())
+        .contains("hazard harmless-expiry sum", "bound of 3000d");
+    run.with("step=join", "length=P3000D", PARTNERS, "assume.harmless-expiry=[sum]").assertPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"seen", "seen after 24h"})
+  void aTimeToLiveBelowTheOneThatIsTrusted(String trusted) throws Exception {
+    String contract =
+        "inputs: {%s}, stages: {sum: {deduplicate-by: count}}, outputs: {sum: {from: sum, fields: {key: key, amount: amount, %s}}}"
+            .formatted(EVENTS, FIELDS);
+    String assumed = "assume.harmless-expiry=[" + trusted + "]";
+    LengthsRun run = new LengthsRun(folder, contract);
+
+    tellsApart(contract, "PT24H", "PT24M", "step=first", assumed);
+    assertThat(run.with("step=first", "length=PT3H", assumed).verdicts())
+        .allSatisfy(each -> assertThat(each.reason()).contains("seen after 3h]"));
+    run.with("step=first", "length=PT24M", "assume.harmless-expiry=[seen after 24m]")
+        .assertPasses();
+  }
+
+  private static String join(String bound) {
+    return "inputs: {%s}, stages: {sum: {from: events, key: key, join: {with: partners, kind: interval, from: 0, to: %s}}}, outputs: {sum: {from: sum, fields: {key: key, amount: amount + partner.amount, %s}}}"
+        .formatted(BOTH, bound, FIELDS);
+  }
+
+  private void tellsApart(String contract, String right, String wrong, String... settings)
+      throws Exception {
+    LengthsRun run = new LengthsRun(folder, contract);
+
+    run.with(with("length=" + right, settings)).assertPasses();
+    assertThat(run.with(with("length=" + wrong, settings)).verdicts())
+        .map(Verdict::outcome)
+        .filteredOn(Outcome.FAIL::equals)
+        .hasSizeGreaterThan(1);
+  }
+
+  private static String[] with(String first, String... settings) {
+    return Stream.concat(Stream.of(first), Stream.of(settings)).toArray(String[]::new);
+  }
+}

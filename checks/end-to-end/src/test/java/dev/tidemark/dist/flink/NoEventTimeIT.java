@@ -1,0 +1,80 @@
+package dev.tidemark.dist.flink;
+
+import static dev.tidemark.dist.flink.LengthsRun.input;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.dist.flink.jobs.LengthsJob;
+import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Watermarks neither blame nor excuse a job whose rows do not depend on them. */
+class NoEventTimeIT {
+  private static final String NONE = "no-watermarks=true";
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void itPassesWhetherOrNotTheSpecHasARule(boolean asAStage, boolean stated) throws Exception {
+    underAModel(LengthsJob.Totals.class, asAStage, stated).with(NONE).assertPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseModelHasTimersMustHaveWatermarks(boolean asAStage) throws Exception {
+    underAModel(LengthsJob.DailyTotals.class, asAStage, true)
+        .with(NONE)
+        .assertFailsWith(FindingKind.BAD_WATERMARK, "");
+    assertAsksForARule(underAModel(LengthsJob.DailyTotals.class, asAStage, false).with(NONE));
+  }
+
+  @Test
+  void aJobThatHasEventTimeNeedsARule() throws Exception {
+    String compared = "inputs: {%s}, compare: fault-free, outputs: {sum: {}}";
+    String windowed =
+        "inputs: {%s}, stages: {sum: {window: {tumbling: 1m, late: dropped}}}, outputs: {sum: {from: sum}}";
+
+    assertAsksForARule(
+        new LengthsRun(folder, compared.formatted(input("events", false)))
+            .with("step=window", "length=PT1M"));
+    assertThatThrownBy(new LengthsRun(folder, windowed.formatted(input("events", false)))::with)
+        .isInstanceOf(BadInputException.class)
+        .hasMessageContaining("'watermarks' is missing");
+  }
+
+  /** The job sends watermarks that nothing reads, and each repeat is behind them. */
+  @Test
+  void lateEventsExcuseNoneOfItsRows() throws Exception {
+    String query = "SELECT `key`, amount FROM (SELECT DISTINCT `key`, amount, `count` FROM events)";
+    LengthsRun run = new LengthsRun(folder, LengthsRun.underAQuery(query, input("events", true)));
+    String[] repeats = {
+      "workload.inputs.events.resent=20%", "workload.inputs.events.resent-within=1h", "step=first"
+    };
+
+    run.with(repeats[0], repeats[1], repeats[2], "length=P1D", "assume.harmless-expiry=[seen]")
+        .assertPasses();
+    run.with(repeats[0], repeats[1], repeats[2], "length=PT5M")
+        .assertFailsWith(FindingKind.DUPLICATE, "");
+  }
+
+  private LengthsRun underAModel(Class<?> model, boolean asAStage, boolean stated) {
+    return new LengthsRun(folder, LengthsRun.underAModel(model, asAStage, stated));
+  }
+
+  private static void assertAsksForARule(TimeRun run) {
+    assertThat(run.verdicts())
+        .allSatisfy(
+            verdict -> {
+              assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+              assertThat(verdict.reason()).contains("Add 'watermarks' to contract.inputs.events");
+            });
+  }
+}

@@ -1,0 +1,156 @@
+package dev.tidemark.dist.flink.jobs;
+
+import dev.tidemark.api.contract.SequentialModel;
+import dev.tidemark.api.contract.Values;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.OpenContext;
+import org.apache.flink.api.common.state.StateTtlConfig;
+import org.apache.flink.api.common.state.ValueState;
+import org.apache.flink.api.common.state.ValueStateDescriptor;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.datastream.KeyedStream;
+import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.KeyedProcessFunction;
+import org.apache.flink.streaming.api.functions.co.ProcessJoinFunction;
+import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.util.Collector;
+
+/** One keyed step, whose one duration is an option. Its rows do not show that duration. */
+public final class LengthsJob {
+  private static final long DAY_MILLIS = 86_400_000;
+
+  private LengthsJob() {}
+
+  public static void main(String[] arguments) throws Exception {
+    Options options = Options.of(arguments);
+    StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
+    flink.enableCheckpointing(10_000);
+    Duration length = Duration.parse(options.get("length", "PT0S"));
+    DataStream<Row> events = read(flink, "events", options);
+    KeyedStream<Row, String> keyed = events.keyBy(row -> row.key);
+    SingleOutputStreamOperator<Row> rows =
+        switch (options.get("step", "total")) {
+          case "window" -> keyed.window(TumblingEventTimeWindows.of(length)).reduce(Row::plus);
+          case "session" -> keyed.window(EventTimeSessionWindows.withGap(length)).reduce(Row::plus);
+          case "join" ->
+              keyed
+                  .intervalJoin(read(flink, "partners", options).keyBy(row -> row.key))
+                  .between(Duration.ZERO, length)
+                  .process(new Pairs());
+          case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length));
+          default -> keyed.process(new Total(length.toMillis()));
+        };
+    Topics.write(rows.uid("sum"), "sum");
+    flink.execute();
+  }
+
+  private static DataStream<Row> read(
+      StreamExecutionEnvironment flink, String topic, Options options) {
+    WatermarkStrategy<Row> marks =
+        options.has("no-watermarks")
+            ? WatermarkStrategy.noWatermarks()
+            : WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofSeconds(5))
+                .withTimestampAssigner((row, unused) -> row.time);
+    return Topics.read(flink, topic, "", marks);
+  }
+
+  private static final class Pairs extends ProcessJoinFunction<Row, Row, Row> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void processElement(
+        Row event,
+        Row partner,
+        ProcessJoinFunction<Row, Row, Row>.Context context,
+        Collector<Row> out) {
+      out.collect(event.plus(partner));
+    }
+  }
+
+  /** A key's total so far. Unless its time is 0, it begins again so long after its first event. */
+  private static final class Total extends KeyedProcessFunction<String, Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+    private transient ValueState<Long> sum;
+
+    Total(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public void open(OpenContext unused) {
+      sum = getRuntimeContext().getState(new ValueStateDescriptor<>("total", Long.class));
+    }
+
+    @Override
+    public void processElement(Row event, Context context, Collector<Row> out) throws Exception {
+      if (sum.value() == null && millis > 0) {
+        context.timerService().registerEventTimeTimer(event.time + millis);
+      }
+      sum.update(event.amount + (sum.value() == null ? 0 : sum.value()));
+      out.collect(TimeSteps.total(event.key, 0, sum.value()));
+    }
+
+    @Override
+    public void onTimer(long time, OnTimerContext context, Collector<Row> out) {
+      sum.clear();
+    }
+  }
+
+  private static final class FirstOfItsId extends KeyedProcessFunction<Long, Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final Duration timeToLive;
+    private transient ValueState<Boolean> seen;
+
+    FirstOfItsId(Duration timeToLive) {
+      this.timeToLive = timeToLive;
+    }
+
+    @Override
+    public void open(OpenContext unused) {
+      ValueStateDescriptor<Boolean> descriptor = new ValueStateDescriptor<>("seen", Boolean.class);
+      descriptor.enableTimeToLive(StateTtlConfig.newBuilder(timeToLive).build());
+      seen = getRuntimeContext().getState(descriptor);
+    }
+
+    @Override
+    public void processElement(Row event, Context context, Collector<Row> out) throws Exception {
+      if (seen.value() == null) {
+        seen.update(true);
+        out.collect(event);
+      }
+    }
+  }
+
+  /** A key's total so far. */
+  public static class Totals implements SequentialModel {
+    final Map<String, Long> sums = new HashMap<>();
+
+    @Override
+    public void onEvent(String input, Values event, SequentialModel.Context context) {
+      long sum = sums.merge(context.key(), event.getLong("amount"), Long::sum);
+      context.emit("sum", Map.of("key", context.key(), "amount", sum));
+    }
+  }
+
+  /** It begins again a day after its first event. */
+  public static final class DailyTotals extends Totals {
+    @Override
+    public void onEvent(String input, Values event, SequentialModel.Context context) {
+      if (!sums.containsKey(context.key())) {
+        context.setTimer(context.time() + DAY_MILLIS);
+      }
+      super.onEvent(input, event, context);
+    }
+
+    @Override
+    public void onTimer(SequentialModel.Context context) {
+      sums.remove(context.key());
+    }
+  }
+}

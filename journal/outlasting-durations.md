@@ -1,0 +1,51 @@
+# Outlasting the contract's durations
+
+**Problem.** [Longer spans](longer-spans.md) went by the job's own timers. A job that lacked a timer, or had 4 hours for a bound of 24, [passed](bug-duration-never-reached.md), since nothing looked at the durations on the contract's side.
+
+**What was built.** `Durations` lists them once for a commit, and says after each trial which it has reached. What it has not is a target that the run must meet, and asks for a longer span if that would help.
+
+| Duration | Known from | Reached if |
+|---|---|---|
+| A model's timer | `ModelTimers`, as the model runs | An event meets a watermark that has passed one so long. It shares its marks with the job's timers (`TimerLengths`) |
+| A window, also in a query | The contract; `Intervals` | The span is a quarter longer |
+| A session's gap | The same | Some key's next event comes within the last quarter of the gap, and some key's within a quarter beyond it |
+| A join's bound; an `INTERVAL` in a comparison or an `OVER` | The same | The same, for any two events of one key |
+| A lateness | | Always: late events are delayed to both sides of it, over any span |
+
+A gap can be too long for busy keys in a span that holds it many times. The eightfold span that [a quiet key's timer](bug-short-cleanup-timer-passes.md) gets serves there too.
+
+## Options, weighed on paper
+
+| Option | Why not |
+|---|---|
+| Count what each rule of the oracle really meets | Exact, but six places under `window` and `stages`, and none under a query. The true events serve all three in one place |
+| Ask only that the span is long enough | Says nothing if no key lives that long |
+| Ask for pairs at exactly the bound | Of 2,000 events over 200 keys and four days, two hardly ever are, so right jobs would get no verdict. Aiming at the millisecond stays with `Boundaries` |
+| Raise the default span to three times the longest duration | No execution more. But every seed's traffic would be sparse, and a spec with its own span would only be inconclusive |
+| **A seed draws its span** | See below |
+
+## Why a seed does not yet draw its span
+
+A contract's durations are known beforehand, but timers only once the job or the model has run, and a trial may learn nothing from another. We saw two ways.
+
+- **Execute only one seed in eight again.** It meets 1.2 executions a seed. But a bug that every longer span shows is then caught once in about 11 executions, and today once in 4.
+- **Rehearse once for each commit,** small and without faults, as `LookBacks` does, and let half of the seeds begin on the span that it finds. That keeps the rate. But a rare timer escapes a small rehearsal, so the second execution must stay.
+  A long seed's ordinary failure would also need the controls that a sparse trial needs, and its scope would have to hide its size and its rows.
+
+The second is the one to build. It is a change to `LongerSpans.judge` alone, whose first plan would have the drawn factor. Neither is simpler than executing again, which leaves every first execution's digests as they were. These figures are counted, not measured.
+
+## A time to live
+
+`harmless-expiry: [seen after 24h]` covers a time to live of 24 hours or more. A name alone stands for a day, so most specs keep their meaning, and the stored form is the same list of strings.
+Refusing the bare name would also have caught 30 days cut to 3, but would have stopped every gate that has the line.
+
+A time to live of 24 minutes is then no longer covered, but would only be inconclusive, since repeats come within a minute. So if what the spec names expires sooner than it trusts, the seed is executed again with repeats that come as late as that.
+We first meant to make that the default delay for every spec with the line. A right deduplication of ten minutes would then have failed because of a line about another state.
+
+## Limits
+
+- A duration that a formula or a query writes as a plain number is not seen here. Nor is one that only a job has, unless it is a timer or a time to live.
+- Durations below a minute are taken as reached.
+- Where a stage computes its key, or a query joins by other fields, pairs are counted by the inputs' own keys. Filters between stages are not applied.
+- A model's long timer vouches for its shorter ones, from whichever line.
+- An operator's name under `harmless-expiry` covers its timers of any length. Only the later repeats test a shorter one.
