@@ -108,6 +108,7 @@
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
         <include>h2.jar</include>
+        <include>xz.jar</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -116,6 +117,18 @@
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
         <include>h2.jar</include>
+        <include>xz.jar</include>
+      </includes>
+    </fileSet>
+    <fileSet>
+      <directory>../engines/flink/jdbc/target/postgres</directory>
+      <outputDirectory>flink/postgres</outputDirectory>
+    </fileSet>
+    <fileSet>
+      <directory>../engines/flink/jdbc/target</directory>
+      <outputDirectory>flink/postgres/driver</outputDirectory>
+      <includes>
+        <include>postgresql.jar</include>
       </includes>
     </fileSet>
     <fileSet>

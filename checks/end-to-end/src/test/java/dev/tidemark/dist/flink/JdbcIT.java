@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Flink's own JDBC sink and the job's own statements, on the simulated database. */
+/** Flink's own JDBC sink and the job's own statements, on a trial's database. */
 class JdbcIT {
   private static final String STATEMENT = "pipeline.options.statement=";
   private static final String TABLE =
@@ -191,16 +191,16 @@ class JdbcIT {
   }
 
   @Test
-  void aStatementThatTheEngineCannotRunIsNoFailureOfTheJob() {
+  void aStatementThatCannotBeReplayedIsNoFailureOfTheJob() {
     try (Harness harness =
         open(
             STATEMENT
                 + INSERT
-                + " ON CONFLICT ON CONSTRAINT spending_pkey DO UPDATE SET cents = 0")) {
+                + " ON CONFLICT ON CONSTRAINT spending_pkey DO UPDATE SET cents = pg_backend_pid()")) {
       Verdict verdict = harness.run(1, new Progress());
 
       assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
-      assertThat(verdict.reason()).contains("cannot run a statement");
+      assertThat(verdict.reason()).contains("the function pg_backend_pid");
     }
   }
 

@@ -7,6 +7,7 @@ import java.net.URL;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
@@ -16,6 +17,7 @@ final class Overlays {
   private static final String CONNECTOR = "org/apache/flink/connector/kafka/sink/KafkaSink.class";
   private static final String RELOCATED_CLIENT =
       "org/apache/flink/kafka/shaded/org/apache/kafka/clients/producer/ProducerRecord.class";
+  private static final String POSTGRES_DRIVER = "org/postgresql/Driver.class";
 
   private Overlays() {}
 
@@ -24,22 +26,28 @@ final class Overlays {
     URL host = Overlays.class.getProtectionDomain().getCodeSource().getLocation();
     try {
       Path folder = Path.of(host.toURI()).resolveSibling("overlay");
-      return hasRelocatedConnector(jars)
-          ? Stream.of(jarsIn(folder.resolve("relocated")), jarsIn(folder))
-              .flatMap(List::stream)
-              .toList()
-          : jarsIn(folder);
+      List<Path> overlays = new ArrayList<>();
+      // The first jar with the connector is the one that it is loaded from.
+      if (firstWith(CONNECTOR, jars, RELOCATED_CLIENT)) {
+        overlays.addAll(jarsIn(folder.resolve("relocated")));
+      }
+      overlays.addAll(jarsIn(folder));
+      // A job may count on the driver in its cluster's lib folder.
+      if (!firstWith(POSTGRES_DRIVER, jars, POSTGRES_DRIVER)) {
+        overlays.addAll(jarsIn(folder.resolve("../../postgres/driver").normalize()));
+      }
+      return overlays;
     } catch (IOException | URISyntaxException e) {
       throw new EngineFailure("The stand-ins beside " + host + " cannot be listed.", e);
     }
   }
 
-  /** The first jar with the connector is the one that it is loaded from. */
-  private static boolean hasRelocatedConnector(List<Path> jars) throws IOException {
+  /** Whether there is a jar with this file, and the first of them also has the other. */
+  private static boolean firstWith(String file, List<Path> jars, String other) throws IOException {
     for (Path jar : jars.stream().filter(Files::isRegularFile).toList()) {
       try (ZipFile zip = new ZipFile(jar.toFile())) {
-        if (zip.getEntry(CONNECTOR) != null) {
-          return zip.getEntry(RELOCATED_CLIENT) != null;
+        if (zip.getEntry(file) != null) {
+          return zip.getEntry(other) != null;
         }
       }
     }

@@ -2,6 +2,7 @@ package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.hooks.Statics;
 import dev.tidemark.determinism.rewrite.Plans;
+import dev.tidemark.determinism.rewrite.PostgresDriverVisitor;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
@@ -123,7 +124,9 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     if (item == null) {
       throw new ClassNotFoundException(name);
     }
-    Rewriter.Result result = Hooks.rewriting(name, () -> Rewriter.pipeline(item.read(), plans));
+    Rewriter.Result result =
+        Hooks.rewriting(
+            name, () -> Rewriter.pipeline(PostgresDriverVisitor.rewrite(name, item.read()), plans));
     if (result.companion().length > 0) {
       companions.put(name + Statics.COMPANION_SUFFIX, result.companion());
     }

@@ -7,8 +7,8 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /** What a trial makes of a driver's settings, from its URL or beside it. */
-final class DriverRules {
-  static final String ISOLATION = "transaction-isolation";
+public final class DriverRules {
+  public static final String ISOLATION = "transaction-isolation";
   static final String STRING_TYPE = "stringtype";
 
   static final SettingRules RULES =

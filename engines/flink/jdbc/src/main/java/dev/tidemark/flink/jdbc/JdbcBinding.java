@@ -6,9 +6,12 @@ import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.SpecTables;
+import dev.tidemark.flink.jdbc.postgres.Postgres;
+import dev.tidemark.flink.jdbc.tables.TableStore;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.OutsideSystem;
+import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
@@ -51,6 +54,9 @@ public final class JdbcBinding implements Binding {
   private final Map<String, String> tables;
   private final boolean flushesEachRecord;
   private final Set<String> sinks = new TreeSet<>();
+  private final long seed;
+  private final TableStore store;
+  private @Nullable Postgres postgres;
   private @Nullable Database database;
   private boolean mayHaveCommitters;
   private boolean showsFineDigits;
@@ -59,7 +65,10 @@ public final class JdbcBinding implements Binding {
 
   private JdbcBinding(Spec spec, long seed) {
     this.spec = spec;
+    this.seed = seed;
     tables = SpecTables.inDatabase(spec);
+    store = new TableStore(tables, spec.contract().outputs());
+    store.mayDeleteFrom = this::mayDeleteFrom;
     // A row that is bound from a batch has no lineage, and an upsert's last row is judged by that.
     boolean needsLineage =
         (spec.contract().basis() == Contract.Basis.WINDOW || spec.contract().graph() != null)
@@ -92,11 +101,28 @@ public final class JdbcBinding implements Binding {
     return session;
   }
 
-  private Database database(Dialect dialect) {
+  /** The trial's database, which is made when a task first connects. */
+  public Postgres postgres(TaskHost host) {
+    if (postgres == null) {
+      requireOneDatabase(database);
+      postgres = Postgres.create(store, seed, host.epochNowMillis());
+    }
+    return postgres;
+  }
+
+  private void requireOneDatabase(@Nullable Object other) {
     if (tables.isEmpty()) {
       throw new EngineFailure(
           "The job connects to a database. Give each output that it writes there a table under pipeline.tables.");
     }
+    if (other != null) {
+      throw new EngineFailure(
+          "The job connects to both PostgreSQL and MySQL. A trial has one database.");
+    }
+  }
+
+  private Database database(Dialect dialect) {
+    requireOneDatabase(postgres);
     if (database == null) {
       database =
           new Database(
@@ -111,10 +137,6 @@ public final class JdbcBinding implements Binding {
       database.rows = new TableRows(spec.contract().outputs());
       database.rows.shownInFull = shownInFull;
     }
-    if (database.dialect != dialect) {
-      throw new EngineFailure(
-          "The job connects to both PostgreSQL and MySQL. A trial has one database.");
-    }
     return database;
   }
 
@@ -127,6 +149,7 @@ public final class JdbcBinding implements Binding {
   public Optional<Sink<?>> bindSink(Sink<?> sink, Site site) {
     boolean bound = bindSinkFunction(sink, site);
     mayHaveCommitters |= bound;
+    store.mayHaveCommitters |= bound;
     return bound ? Optional.of(sink) : Optional.empty();
   }
 
@@ -145,16 +168,19 @@ public final class JdbcBinding implements Binding {
   @Override
   public void showEveryRowOf(Set<String> outputs) {
     shownInFull = outputs;
+    store.showEveryRowOf(outputs);
   }
 
   @Override
   public void showFineDigits() {
     showsFineDigits = true;
+    store.showsFineDigits = true;
   }
 
   @Override
   public void onNoRowAdded(Consumer<String> listener) {
     onNoRowAdded = listener;
+    store.onNoRowAdded = listener;
   }
 
   @Override
@@ -162,6 +188,7 @@ public final class JdbcBinding implements Binding {
     if (database != null) {
       DriverRules.RULES.report("A connection to the database", database.settings, hazards);
     }
+    DriverRules.RULES.report("A connection to the database", store.settings, hazards);
     for (String sink : sinks) {
       hazards.exercised(
           Assumption.FENCED_STORE, "Sink \"%s\" writes to a database.".formatted(sink));
@@ -172,7 +199,7 @@ public final class JdbcBinding implements Binding {
   public List<String> describe() {
     return sinks.stream()
         .map(
-            "Sink \"%s\": all of it is real, and its statements run. The driver and the database are simulated."
+            "Sink \"%s\": all of it is real, and its statements run. PostgreSQL and its driver are real too, and MySQL is simulated."
                 ::formatted)
         .toList();
   }

@@ -1,9 +1,9 @@
 package dev.tidemark.flink.jdbc;
 
-import dev.tidemark.api.StoreException;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.sim.spi.BackingStore;
+import dev.tidemark.sim.spi.StoreCall;
 import dev.tidemark.sim.spi.TaskHost;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
@@ -13,23 +13,41 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * A world with no faults, whose store keeps the last committed row of each number in the table, or
  * where rows have none, of each first column.
  */
-final class VisibleRows {
-  final List<String> deadlocks = new ArrayList<>();
-  boolean refusesNext;
-  int writes;
+public final class VisibleRows {
+  public final List<String> deadlocks = new ArrayList<>();
+
+  /** The kind of each remote call, and the lineage of each write. */
+  public final List<StoreCall> calls = new ArrayList<>();
+
+  public final List<Long> lineages = new ArrayList<>();
+
+  /** Makes the next remote call, in place of the network. */
+  public Consumer<Runnable> nextCall = Runnable::run;
+
+  public long epochMillis;
+  public int writes;
+  private final List<TaskHost> hosts = new ArrayList<>();
+  private int replaced;
   private final Map<String, List<Runnable>> pending = new HashMap<>();
   private final Map<String, String> byKey = new TreeMap<>();
 
-  List<String> rows() {
+  public List<String> rows() {
     return List.copyOf(byKey.values());
   }
 
-  RunningTask task() {
+  /** Replaces all tasks so far. */
+  public void restart() {
+    replaced = hosts.size();
+  }
+
+  public RunningTask task() {
+    int number = hosts.size();
     BackingStore store =
         proxy(
             BackingStore.class,
@@ -48,27 +66,31 @@ final class VisibleRows {
             (method, arguments) ->
                 switch (method) {
                   case "localStore" -> store;
-                  case "rolledBack", "inputEnded" -> false;
+                  case "rolledBack" -> number < replaced;
+                  case "inputEnded" -> false;
+                  case "epochNowMillis" -> epochMillis;
+                  case "schedule" -> null;
                   case "stage" -> 0;
                   case "deadlocks" -> deadlocks.add((String) arguments[0]);
                   case "stageName" -> "sink";
                   case "reaches" -> true;
                   case "remoteCall" -> {
-                    if (refusesNext) {
-                      refusesNext = false;
-                      throw new StoreException(StoreException.Reason.REFUSED, "as the test asked");
-                    }
-                    ((Runnable) arguments[2]).run();
+                    calls.add((StoreCall) arguments[0]);
+                    Consumer<Runnable> network = nextCall;
+                    nextCall = Runnable::run;
+                    network.accept((Runnable) arguments[2]);
                     yield null;
                   }
                   default -> throw new UnsupportedOperationException(method);
                 });
+    hosts.add(host);
     return new RunningTask(host, List.of(), new Doubts(false));
   }
 
   private BackingStore.RecordWriter writer(List<Runnable> transaction) {
     return (output, bytes, length, lineage, envelope) -> {
       writes++;
+      lineages.add(lineage);
       String row = new String(bytes, 0, length, StandardCharsets.UTF_8);
       String key = envelope == null ? row.split(",", 2)[0] : Arrays.toString(envelope.key());
       boolean deletes = envelope != null && envelope.tombstone();

@@ -1,0 +1,51 @@
+package dev.tidemark.flink.jdbc.postgres;
+
+import dev.tidemark.flink.jdbc.postgres.Lexer.Kind;
+import dev.tidemark.flink.jdbc.postgres.Lexer.Token;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+
+/**
+ * The ways in which SQL reads the clock. The functions are replaced in {@code template.sql}. A
+ * keyword cannot be, so it becomes a call. Text that a type reads as a time is refused.
+ */
+final class Clocks {
+  private static final Set<String> FUNCTIONS =
+      Set.of("now", "transaction_timestamp", "statement_timestamp", "clock_timestamp");
+  private static final Set<String> KEYWORDS =
+      Set.of("current_timestamp", "localtimestamp", "current_time", "localtime", "current_date");
+  private static final Set<String> TEXTS = Set.of("now", "today", "tomorrow", "yesterday");
+
+  private Clocks() {}
+
+  static boolean areReadBy(List<Token> tokens) {
+    return tokens.stream()
+        .anyMatch(token -> FUNCTIONS.contains(token.text()) || KEYWORDS.contains(token.text()));
+  }
+
+  /** Whether a timestamp would take this text for the machine's time, as in 'today 08:00'. */
+  static boolean isRelative(String text) {
+    String[] words = text.strip().toLowerCase(Locale.ROOT).split(" ", 2);
+    return TEXTS.contains(words[0])
+        && (words.length == 1 || Character.isDigit(words[1].strip().charAt(0)));
+  }
+
+  /** The only change that is made to a job's SQL. */
+  static String withCalls(String sql, List<Token> tokens) {
+    StringBuilder changed = new StringBuilder(sql);
+    for (int i = tokens.size() - 1; i > 0; i--) {
+      Token token = tokens.get(i);
+      boolean isName = tokens.get(i - 1).is(".") || tokens.get(i - 1).is("as");
+      if (token.kind() == Kind.WORD && KEYWORDS.contains(token.text()) && !isName) {
+        boolean hasPlaces = i + 1 < tokens.size() && tokens.get(i + 1).is("(");
+        changed.insert(token.end(), hasPlaces ? "" : "()").insert(token.start(), " tidemark.");
+      }
+    }
+    return changed.toString();
+  }
+
+  static String setting(long beganMillis, long nowMillis) {
+    return "SET tidemark.began = " + beganMillis + "; SET tidemark.now = " + nowMillis;
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tidemark.flink.jdbc.postgres;
+
+import dev.tidemark.determinism.hooks.PostgresDriver;
+import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.flink.jdbc.JdbcBinding;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.util.ArrayDeque;
+import java.util.Properties;
+import java.util.Set;
+import javax.net.SocketFactory;
+
+/** Hears from a job's own driver, and makes its sockets. The driver finds it by its name. */
+public class DriverCalls extends SocketFactory implements PostgresDriver.Listener {
+  /** The driver's own names for the parts of a URL. */
+  private static final Set<String> ADDRESS = Set.of("PGHOST", "PGPORT", "PGDBNAME");
+
+  /** The others are harmless, or bar a pass until they are assumed to be. */
+  private static final Set<String> PASSED_ON =
+      Set.of("stringtype", "currentSchema", "prepareThreshold");
+
+  private static Postgres database() {
+    RunningTask task = RunningTask.current();
+    return task.binding(JdbcBinding.class).postgres(task.host());
+  }
+
+  @Override
+  public Properties connects(Properties settings) {
+    Properties used = new Properties();
+    for (String key : settings.stringPropertyNames()) {
+      if (!ADDRESS.contains(key)) {
+        database().store.settings.put(key, settings.getProperty(key));
+      }
+      if (PASSED_ON.contains(key)) {
+        used.setProperty(key, settings.getProperty(key));
+      }
+    }
+    used.setProperty("PGHOST", "database");
+    used.setProperty("PGPORT", "5432");
+    used.setProperty("PGDBNAME", "trial");
+    used.setProperty("user", "job");
+    used.setProperty("sslmode", "disable");
+    used.setProperty("gssEncMode", "disable");
+    used.setProperty("socketFactory", DriverCalls.class.getName());
+    return used;
+  }
+
+  @Override
+  public void addsToBatch(Object statement) {
+    database().batches.add(statement, RunningTask.current());
+  }
+
+  @Override
+  public void clearsBatch(Object statement) {
+    if (RunningTask.currentOrNull() != null) {
+      database().batches.take(statement, RunningTask.current());
+    }
+  }
+
+  @Override
+  public void executesBatch(Object statement) {
+    Batches batches = database().batches;
+    batches.begin(batches.take(statement, RunningTask.current()));
+  }
+
+  @Override
+  public void executesOnce(Object statement) {
+    database().batches.begin(new ArrayDeque<>());
+  }
+
+  @Override
+  public Socket createSocket() throws IOException {
+    return new DriverSocket(database(), RunningTask.current());
+  }
+
+  @Override
+  public Socket createSocket(String host, int port) throws IOException {
+    return createSocket();
+  }
+
+  @Override
+  public Socket createSocket(String host, int port, InetAddress from, int fromPort)
+      throws IOException {
+    return createSocket();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port) throws IOException {
+    return createSocket();
+  }
+
+  @Override
+  public Socket createSocket(InetAddress host, int port, InetAddress from, int fromPort)
+      throws IOException {
+    return createSocket();
+  }
+}

@@ -1,0 +1,58 @@
+package dev.tidemark.flink.jdbc.postgres;
+
+import dev.tidemark.flink.jdbc.DriverRules;
+import dev.tidemark.flink.jdbc.tables.Table;
+import java.sql.Connection;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the simulator must know of one statement.
+ *
+ * @param target the table that it writes to
+ * @param upserts whether an update may follow the proposal of a row
+ * @param castsToTime whether it could turn a parameter that is text into a time
+ */
+record Statement(
+    Sql sql,
+    Sql.Verb verb,
+    @Nullable Table target,
+    boolean upserts,
+    boolean castsToTime,
+    boolean readsPrepared) {
+
+  /**
+   * @param settings gets the isolation that the statement asks for
+   */
+  static Statement of(Sql sql, List<Table> tables, Map<String, String> settings) {
+    Sql.Verb verb = sql.verb();
+    Table table =
+        sql.relations().stream()
+            .flatMap(name -> tables.stream().filter(each -> each.name.equals(name)))
+            .findFirst()
+            .orElse(null);
+    if (verb == Sql.Verb.WRITE && table == null) {
+      throw sql.refusal("a table that is not one of pipeline.tables");
+    }
+    if (verb == Sql.Verb.READ && table != null) {
+      throw sql.refusal("a query of an output's table");
+    }
+    if (verb != Sql.Verb.WRITE && (sql.has("serializable") || sql.has("repeatable"))) {
+      settings.put(DriverRules.ISOLATION, String.valueOf(Connection.TRANSACTION_SERIALIZABLE));
+    }
+    return new Statement(
+        sql,
+        verb,
+        table,
+        sql.has("conflict"),
+        Stream.of("timestamp", "timestamptz", "date", "time", "timetz").anyMatch(sql::has),
+        sql.has("pg_prepared_xacts"));
+  }
+
+  Table table() {
+    return Objects.requireNonNull(target);
+  }
+}
