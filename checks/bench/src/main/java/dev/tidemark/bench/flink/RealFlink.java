@@ -2,6 +2,7 @@ package dev.tidemark.bench.flink;
 
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.flink.api.common.JobID;
@@ -77,7 +78,23 @@ public final class RealFlink {
   JobID submit(
       String mainClass, int parallelism, List<String> arguments, SavepointRestoreSettings from)
       throws Exception {
+    return submit(mainClass, parallelism, arguments, from, Map.of());
+  }
+
+  JobID submit(String mainClass, int parallelism, List<String> arguments, Map<String, String> more)
+      throws Exception {
+    return submit(mainClass, parallelism, arguments, SavepointRestoreSettings.none(), more);
+  }
+
+  private JobID submit(
+      String mainClass,
+      int parallelism,
+      List<String> arguments,
+      SavepointRestoreSettings from,
+      Map<String, String> more)
+      throws Exception {
     Configuration job = new Configuration(settings);
+    more.forEach(job::setString);
     job.setString("parallelism.default", String.valueOf(parallelism));
     try (PackagedProgram program =
         PackagedProgram.newBuilder()

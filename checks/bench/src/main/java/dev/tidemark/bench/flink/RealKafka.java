@@ -13,14 +13,18 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
@@ -85,7 +89,10 @@ final class RealKafka implements AutoCloseable {
   }
 
   private static Process start(Path folder, String... command) throws IOException {
-    return Jvms.java(List.of("-Xmx1g"), System.getProperty("java.class.path"), command)
+    // The broker's Scala is not that of Flink's planner, so a JVM with the planner names another
+    // path.
+    String path = System.getProperty("kafka.class.path", System.getProperty("java.class.path"));
+    return Jvms.java(List.of("-Xmx1g"), path, command)
         .redirectErrorStream(true)
         .redirectOutput(folder.resolve("kafka.log").toFile())
         .start();
@@ -140,6 +147,20 @@ final class RealKafka implements AutoCloseable {
         .offset();
   }
 
+  /** A commit returns before the broker has marked its records, and readers can see them. */
+  void awaitCommits(String topic) throws Exception {
+    TopicPartition first = new TopicPartition(topic, 0);
+    var committed = new ListOffsetsOptions(IsolationLevel.READ_COMMITTED);
+    Polling.until(
+        () ->
+            admin
+                    .listOffsets(Map.of(first, OffsetSpec.latest()), committed)
+                    .partitionResult(first)
+                    .get()
+                    .offset()
+                == endOffset(topic));
+  }
+
   /** What a group has committed for a topic's first partition, or 0. */
   long groupOffset(String group, String topic) throws ExecutionException, InterruptedException {
     var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
@@ -165,6 +186,12 @@ final class RealKafka implements AutoCloseable {
 
   /** What a read-committed consumer finds in a topic of one partition now. */
   List<byte[]> committed(String topic) {
+    return committedRecords(topic).stream()
+        .map(ConsumerRecord::value)
+        .collect(Collectors.toCollection(ArrayList::new));
+  }
+
+  List<ConsumerRecord<byte[], byte[]>> committedRecords(String topic) {
     Map<String, Object> settings =
         Map.of(
             "bootstrap.servers", address,
@@ -175,11 +202,11 @@ final class RealKafka implements AutoCloseable {
         new KafkaConsumer<>(settings, new ByteArrayDeserializer(), new ByteArrayDeserializer())) {
       consumer.assign(List.of(partition));
       long end = consumer.endOffsets(List.of(partition)).getOrDefault(partition, 0L);
-      List<byte[]> values = new ArrayList<>();
+      List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
       for (int polls = 0; consumer.position(partition) < end && polls < MAX_POLLS; polls++) {
-        consumer.poll(Duration.ofMillis(50)).forEach(record -> values.add(record.value()));
+        consumer.poll(Duration.ofMillis(50)).forEach(records::add);
       }
-      return values;
+      return records;
     }
   }
 

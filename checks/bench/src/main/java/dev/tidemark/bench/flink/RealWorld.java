@@ -7,21 +7,16 @@ import com.sun.net.httpserver.HttpServer;
 import dev.tidemark.flink.kafka.registry.RegistryApi;
 import dev.tidemark.flink.kafka.registry.Subjects;
 import dev.tidemark.spec.Spec;
-import dev.tidemark.workload.Event;
-import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
-import dev.tidemark.workload.Workload;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.apache.flink.api.common.JobID;
-import org.apache.kafka.clients.producer.ProducerRecord;
 
 /** What a spec's job needs outside Tidemark: Flink, Kafka and a registry, all on loopback. */
 final class RealWorld {
@@ -82,24 +77,8 @@ final class RealWorld {
   /** Writes to the topics exactly the bytes and timestamps that the seed's trial reads. */
   Scenario load(long seed) throws Exception {
     Scenario scenario = reset(seed);
-    Workload workload = scenario.workload();
-    Event event = workload.newEvent();
-    byte[] buffer = new byte[scenario.encoder().maxLength()];
     try (var producer = kafka.producer()) {
-      for (int input = 0; input < inputs.size(); input++) {
-        for (int partition = 0; partition < workload.partitions(input); partition++) {
-          for (int offset = 0; offset < workload.length(input, partition); offset++) {
-            workload.load(EventIds.of(input, partition, offset), event);
-            int length = scenario.encoder().encode(event, buffer);
-            byte[] value =
-                scenario.encoder().isTombstone(event) ? null : Arrays.copyOf(buffer, length);
-            var unused =
-                producer.send(
-                    new ProducerRecord<>(
-                        inputs.get(input), partition, workload.timestamp(event.id), null, value));
-          }
-        }
-      }
+      InputRecords.forEach(scenario, inputs, producer::send);
     }
     return scenario;
   }
