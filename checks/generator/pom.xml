@@ -57,6 +57,18 @@
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
+      <artifactId>flink-connector-files</artifactId>
+      <version>1.20.3</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-connector-jdbc-core</artifactId>
+      <version>3.3.0-1.20</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
       <artifactId>flink-json</artifactId>
       <version>1.20.3</version>
       <scope>provided</scope>
@@ -155,6 +167,17 @@
                   <artifactId>kafka-clients</artifactId>
                   <version>4.2.0</version>
                   <outputDirectory>${project.build.directory}/lib/kafka-2.3</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-jdbc-core</artifactId>
+                  <outputDirectory>${project.build.directory}/lib/jdbc-1.20</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.postgresql</groupId>
+                  <artifactId>postgresql</artifactId>
+                  <version>42.7.15</version>
+                  <outputDirectory>${project.build.directory}/lib/jdbc-1.20</outputDirectory>
                 </artifactItem>
               </artifactItems>
             </configuration>

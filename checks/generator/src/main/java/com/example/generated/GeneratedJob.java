@@ -45,7 +45,12 @@ public final class GeneratedJob {
     for (Terms step : Terms.ofEachLine(option("steps"))) {
       items = take(step, items);
     }
-    topics.write(items, new Terms(option("sink")));
+    Terms sink = new Terms(option("sink"));
+    switch (sink.has("store") ? sink.text("store") : "KAFKA") {
+      case "FILES" -> ToFiles.write(items, sink);
+      case "TABLE" -> ToTable.write(items, sink);
+      default -> topics.write(items, sink);
+    }
     flink.execute("generated");
   }
 

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListOffsetsOptions;
@@ -24,6 +25,7 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
@@ -172,6 +174,16 @@ final class RealKafka implements AutoCloseable {
     var description =
         admin.describeTransactions(List.of(transactionalId)).description(transactionalId);
     return description.get().state() == TransactionState.COMPLETE_ABORT;
+  }
+
+  /** Writes the records that the source hands to its argument. */
+  void send(Consumer<Consumer<ProducerRecord<byte[], byte[]>>> source) {
+    try (var producer = producer()) {
+      source.accept(
+          record -> {
+            var unused = producer.send(record);
+          });
+    }
   }
 
   KafkaProducer<byte[], byte[]> producer() {

@@ -77,9 +77,7 @@ final class RealWorld {
   /** Writes to the topics exactly the bytes and timestamps that the seed's trial reads. */
   Scenario load(long seed) throws Exception {
     Scenario scenario = reset(seed);
-    try (var producer = kafka.producer()) {
-      InputRecords.forEach(scenario, inputs, producer::send);
-    }
+    kafka.send(send -> InputRecords.forEach(scenario, inputs, send));
     return scenario;
   }
 

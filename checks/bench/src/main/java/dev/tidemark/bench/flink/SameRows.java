@@ -131,9 +131,7 @@ public final class SameRows implements Recording {
     for (String output : loaded.spec().contract().outputs().keySet()) {
       kafka.create(prefix + output, 1);
     }
-    try (var producer = kafka.producer()) {
-      input.forEach(producer::send);
-    }
+    kafka.send(input::forEach);
     PipelineSpec pipeline = loaded.spec().pipeline();
     List<String> arguments =
         new ArrayList<>(List.of("--brokers", kafka.address(), "--prefix", prefix));

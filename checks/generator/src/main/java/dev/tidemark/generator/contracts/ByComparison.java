@@ -18,7 +18,7 @@ final class ByComparison {
       return false;
     }
     draft.contract.put("compare", "fault-free");
-    if (job.first(Deduplication.class).isPresent()) {
+    if (job.has(Deduplication.class)) {
       draft.traffic.put("trades", section("resent", "2%"));
     }
     draft.nameUpsertKey();

@@ -26,8 +26,9 @@ final class ByStages {
     draft.contract.put("stages", stages);
     job.first(RunningTotal.class)
         .ifPresent(total -> ByModel.describe(draft, List.of(total), job.nameOf(total)));
-    // Where it can, an output lists no fields, and so has its stream's.
-    if (draft.rows.containsKey("record-key") || job.inputs().size() > 1) {
+    // Where it can, an output lists no fields, and so has those that its stages compute.
+    boolean computes = !job.columns().equals(job.columnsBefore(0));
+    if (!computes || draft.rows.containsKey("record-key") || job.inputs().size() > 1) {
       draft.rows.put("fields", Draft.copiesOf(job.columns()));
     }
     draft.nameUpsertKey();

@@ -72,7 +72,7 @@ public final class Draft {
     if (sink.avro()) {
       output.put("schema", Column.avroSchema("rows", job.columns()));
     }
-    if (sink.key().size() == 1 && !job.inSql()) {
+    if (sink.inKafka() && sink.key().size() == 1 && !job.inSql()) {
       output.put("record-key", job.source().key());
     }
     return output;
@@ -115,8 +115,16 @@ public final class Draft {
     contract.put("outputs", outputs);
     Map<String, Object> spec =
         section("pipeline", pipeline, "workload", workload, "contract", contract);
+    Map<String, Object> assumed = section();
     if (losesItsWatermark()) {
-      spec.put("assume", section("no-too-late-after-restore", true));
+      assumed.put("no-too-late-after-restore", true);
+    }
+    if (job.sink().store() == Sink.Store.TABLE) {
+      // A plain upsert lets a task that has been replaced write over its successor's row.
+      assumed.put("fenced-store", true);
+    }
+    if (!assumed.isEmpty()) {
+      spec.put("assume", assumed);
     }
     return spec;
   }
@@ -127,6 +135,6 @@ public final class Draft {
         job.inSql()
             && job.flink().equals("1.20")
             && job.first(Window.class).filter(it -> it.kind() != Window.Kind.TUMBLING).isPresent();
-    return sqlWindow || job.first(IntervalJoin.class).isPresent();
+    return sqlWindow || job.has(IntervalJoin.class);
   }
 }

@@ -38,13 +38,15 @@ public record Job(
   }
 
   public List<String> inputs() {
-    return steps.stream().anyMatch(Join.class::isInstance)
-        ? List.of("trades", "quotes")
-        : List.of("trades");
+    return has(Join.class) ? List.of("trades", "quotes") : List.of("trades");
   }
 
   public <T> Optional<T> first(Class<T> kind) {
     return steps.stream().filter(kind::isInstance).map(kind::cast).findFirst();
+  }
+
+  public boolean has(Class<?> kind) {
+    return first(kind).isPresent();
   }
 
   public String nameOf(Step step) {
@@ -67,11 +69,12 @@ public record Job(
 
   /** One line for a person. */
   public String summary() {
-    return "%s on %s: %s, %s"
+    return "%s on %s: %s > %s, %s"
         .formatted(
             api,
             flink,
             steps.stream().map(this::nameOf).collect(Collectors.joining(" > ")),
+            sink.store(),
             sink.guarantee());
   }
 

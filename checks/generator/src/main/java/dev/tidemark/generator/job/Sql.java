@@ -72,7 +72,7 @@ public final class Sql {
     return declare(source.columns(input)) + (source.timed() ? time : "");
   }
 
-  private static String declare(List<Column> columns) {
+  static String declare(List<Column> columns) {
     return columns.stream()
         .map(column -> column.name() + " " + column.sqlType())
         .collect(Collectors.joining(", "));

@@ -20,6 +20,10 @@ public final class Submission {
     }
     Map<String, Object> pipeline = section("name", "generated-" + job.seed(), "engine", "flink");
     pipeline.put("flink-version", job.flink());
+    if (job.sink().store() == Sink.Store.TABLE) {
+      jars.add("../lib/jdbc-1.20/*.jar");
+      pipeline.put("tables", section("rows", table(job)));
+    }
     pipeline.put("jars", jars);
     pipeline.put("parallelism", job.parallelism());
     if (job.inSql()) {
@@ -31,6 +35,13 @@ public final class Submission {
       pipeline.put("options", options(job));
     }
     return pipeline;
+  }
+
+  private static String table(Job job) {
+    return "CREATE TABLE results (%s, PRIMARY KEY (%s))"
+        .formatted(
+            Sql.declare(job.columns()).replace("STRING", "TEXT"),
+            String.join(", ", job.sink().key()));
   }
 
   private static Map<String, Object> settings(Job job) {
@@ -58,8 +69,9 @@ public final class Submission {
         job.steps().stream().map(step -> step.terms(job) + "\n").collect(Collectors.joining()));
     options.put(
         "sink",
-        "rows delivery=%s fields=%s%s"
+        "rows store=%s delivery=%s fields=%s%s"
             .formatted(
+                sink.store(),
                 sink.transactional() ? "EXACTLY_ONCE" : "AT_LEAST_ONCE",
                 String.join(",", Column.names(job.columns())),
                 sink.key().isEmpty() ? "" : " key=" + String.join(",", sink.key())));

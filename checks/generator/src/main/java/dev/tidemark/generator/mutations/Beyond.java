@@ -2,53 +2,78 @@ package dev.tidemark.generator.mutations;
 
 import static dev.tidemark.generator.contracts.Contract.COMPARE;
 import static dev.tidemark.generator.contracts.Contract.QUERY;
+import static dev.tidemark.generator.contracts.Contract.STAGES;
 
 import dev.tidemark.generator.contracts.Contract;
 import dev.tidemark.generator.job.Job;
 import dev.tidemark.generator.job.Sink;
+import dev.tidemark.generator.steps.Deduplication;
+import dev.tidemark.generator.steps.RunningTotal;
 import dev.tidemark.generator.steps.Window;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
-/** The one table of the mistakes that a contract does not claim to see, each with the reason. */
-public final class Beyond {
-  private record Row(
-      Set<Contract> contracts, Predicate<String> mutations, Predicate<Job> jobs, String reason) {}
+/** The one table of the mistakes that a contract does not claim to fail, each with the reason. */
+public record Beyond(
+    Set<Contract> contracts,
+    Predicate<String> mutations,
+    Predicate<Job> jobs,
+    Limit limit,
+    String reason) {
 
-  private static final List<Row> TABLE =
+  /** What becomes of such a mistake. */
+  public enum Limit {
+    /** The run may pass. */
+    UNSEEN,
+    /** The run need not fail, but it must not pass. */
+    UNDECIDED
+  }
+
+  private static final List<Beyond> TABLE =
       List.of(
-          new Row(
+          new Beyond(
               Set.of(COMPARE),
               name -> !Set.of("weak-sink", "unsaved-state").contains(name),
               job -> true,
+              Limit.UNSEEN,
               "The job is wrong in the same way without faults."),
-          new Row(
+          new Beyond(
               Set.of(Contract.values()),
               "repeat"::equals,
               job -> job.sink().guarantee() == Sink.Guarantee.AT_LEAST_ONCE,
+              Limit.UNSEEN,
               "An at-least-once output may repeat a row."),
-          new Row(Set.of(QUERY), "lateness"::equals, job -> true, "Nothing is late."),
-          new Row(
+          new Beyond(
+              Set.of(QUERY), "lateness"::equals, job -> true, Limit.UNSEEN, "Nothing is late."),
+          new Beyond(
               Set.of(QUERY),
               Set.of("reorder", "delete-first")::contains,
               job -> true,
+              Limit.UNSEEN,
               "A query gives the rows in the end, with no order and no history."),
-          new Row(
+          new Beyond(
               Set.of(QUERY),
               "delay"::equals,
-              job -> job.first(Window.class).isEmpty(),
-              "Only a window tells a query when a row is due."));
+              job -> !job.has(Window.class) || job.has(Deduplication.class),
+              Limit.UNDECIDED,
+              "A query says when a row is due only if all its groups keep to one window."),
+          new Beyond(
+              Set.of(STAGES),
+              "delay"::equals,
+              job ->
+                  Stream.of(Window.class, RunningTotal.class, Job.Join.class).noneMatch(job::has),
+              Limit.UNDECIDED,
+              "No stage goes by event time, so none says when a row is due."));
 
-  private Beyond() {}
-
-  /** Empty if the contract must see the mistake. */
-  public static Optional<String> why(Contract contract, Mutant mutant) {
+  /** Empty if the contract must fail the mistake. */
+  public static Optional<Limit> limit(Contract contract, Mutant mutant) {
     return TABLE.stream()
         .filter(row -> row.contracts.contains(contract))
         .filter(row -> row.mutations.test(mutant.name()) && row.jobs.test(mutant.job()))
-        .map(Row::reason)
+        .map(Beyond::limit)
         .findFirst();
   }
 }

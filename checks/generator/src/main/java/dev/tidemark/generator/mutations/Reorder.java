@@ -28,10 +28,10 @@ record Reorder() implements Step {
 
   /** A field that shows the order of a key's rows. */
   private static @Nullable String risingField(Job job) {
-    if (job.first(RunningTotal.class).isPresent()) {
+    if (job.has(RunningTotal.class)) {
       return "events";
     }
-    return job.first(Window.class).isPresent() ? "closes" : null;
+    return job.has(Window.class) ? "closes" : null;
   }
 
   @Override

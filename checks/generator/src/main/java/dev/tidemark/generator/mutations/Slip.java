@@ -18,7 +18,7 @@ record Slip(String name, String otherField) implements Step {
     List<String> names = new ArrayList<>(List.of("drop", "change", "swap"));
     if (!right.sink().upserts()) {
       names.add("repeat");
-    } else if (!right.inSql()) {
+    } else if (!right.inSql() && right.sink().inKafka()) {
       names.add("delete-first");
     }
     return names.stream()

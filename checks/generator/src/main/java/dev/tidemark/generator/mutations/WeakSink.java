@@ -11,10 +11,10 @@ final class WeakSink {
 
   static Stream<Mutant> mutants(Job right) {
     Sink sink = right.sink();
-    if (sink.guarantee() != Sink.Guarantee.EXACTLY_ONCE) {
+    if (sink.guarantee() != Sink.Guarantee.EXACTLY_ONCE || !sink.inKafka()) {
       return Stream.empty();
     }
-    Sink weak = new Sink(sink.guarantee(), false, sink.key(), sink.avro());
+    Sink weak = new Sink(sink.store(), sink.guarantee(), false, sink.key(), sink.avro());
     return Stream.of(
         new Mutant(
             "weak-sink",

@@ -17,6 +17,7 @@ public final class Grammar {
     DEDUPLICATION,
     WINDOW,
     DEDUPLICATED_WINDOW,
+    JOINED_WINDOW,
     ROLLUP,
     TOTAL,
     TIMER,
@@ -37,7 +38,7 @@ public final class Grammar {
     List<Core> cores = new ArrayList<>(List.of(Core.values()));
     cores.addAll(List.of(Core.NONE, Core.WINDOW, Core.WINDOW, Core.TOTAL));
     if (inSql) {
-      cores.removeAll(List.of(Core.TIMER, Core.AS_OF_JOIN));
+      cores.removeAll(List.of(Core.TIMER, Core.AS_OF_JOIN, Core.JOINED_WINDOW));
     }
     core = dice.among(cores);
     boolean timeless = List.of(Core.NONE, Core.DEDUPLICATION, Core.TOTAL).contains(core);
@@ -64,7 +65,7 @@ public final class Grammar {
         steps.add(new Deduplication(false));
         afterTrades("qty");
       }
-      case WINDOW, DEDUPLICATED_WINDOW, ROLLUP -> windows();
+      case WINDOW, DEDUPLICATED_WINDOW, JOINED_WINDOW, ROLLUP -> windows();
       case TOTAL, TIMER -> total();
       case INTERVAL_JOIN, AS_OF_JOIN -> {
         steps.add(core == Core.AS_OF_JOIN ? new AsOfJoin(0) : IntervalJoin.draw(dice));
@@ -73,8 +74,9 @@ public final class Grammar {
     }
     boolean batched = core == Core.TOTAL && dice.percent(50);
     Job.Api api = !inSql ? Job.Api.DATA_STREAM : batched ? Job.Api.MINI_BATCH_SQL : Job.Api.SQL;
-    String flink = dice.percent(20) ? "1.20" : "2.3";
-    return new Job(seed, api, flink, dice.between(1, 4), source, List.copyOf(steps), sink());
+    Sink sink = sink();
+    String flink = dice.percent(15) || sink.store() == Sink.Store.TABLE ? "1.20" : "2.3";
+    return new Job(seed, api, flink, dice.between(1, 4), source, List.copyOf(steps), sink);
   }
 
   private void afterTrades(String factor) {
@@ -98,9 +100,13 @@ public final class Grammar {
     if (core == Core.DEDUPLICATED_WINDOW) {
       steps.add(new Deduplication(false));
     }
-    boolean rounded = dice.percent(40);
+    boolean joined = core == Core.JOINED_WINDOW;
+    if (joined) {
+      steps.add(new AsOfJoin(0));
+    }
+    boolean rounded = joined || dice.percent(40);
     if (rounded) {
-      steps.add(Rounding.draw(dice, source, inSql, "qty", "price"));
+      steps.add(Rounding.draw(dice, source, inSql, joined ? "rate" : "qty", "price"));
     }
     Window.Kind kind =
         core == Core.ROLLUP ? Window.Kind.TUMBLING : dice.oneOf(Window.Kind.values());
@@ -109,18 +115,14 @@ public final class Grammar {
     if (core == Core.ROLLUP) {
       steps.add(window.rollup(dice));
     }
-    long count = window.usualCount(source);
-    if (kind == Window.Kind.SESSION) {
-      afterTotals(rounded, 0);
-      return;
-    }
-    if (dice.percent(25) && !inSql) {
+    long count = core == Core.ROLLUP ? 0 : window.usualCount(source);
+    if (dice.percent(25) && !inSql && kind != Window.Kind.SESSION) {
       upsertKey = List.of(source.key(), "opens");
-    } else if (core != Core.ROLLUP && !hasFilter() && !rounded && dice.percent(30)) {
+    } else if (count > 0 && !hasFilter() && !rounded && dice.percent(30)) {
       steps.add(new Filter(Threshold.onCount(dice, count)));
       return;
     }
-    afterTotals(rounded, core == Core.ROLLUP ? 0 : count);
+    afterTotals(rounded, count);
   }
 
   private void total() {
@@ -148,12 +150,18 @@ public final class Grammar {
   }
 
   private Sink sink() {
+    if (!inSql && dice.percent(upsertKey.isEmpty() ? 12 : 25)) {
+      return upsertKey.isEmpty()
+          ? new Sink(Sink.Store.FILES, Sink.Guarantee.EXACTLY_ONCE, true, List.of(), false)
+          : new Sink(Sink.Store.TABLE, Sink.Guarantee.UPSERT, false, upsertKey, false);
+    }
     boolean avro = !inSql && dice.percent(20);
     if (!upsertKey.isEmpty()) {
-      return new Sink(Sink.Guarantee.UPSERT, true, upsertKey, avro);
+      return new Sink(Sink.Store.KAFKA, Sink.Guarantee.UPSERT, true, upsertKey, avro);
     }
     boolean once = dice.percent(75);
     return new Sink(
+        Sink.Store.KAFKA,
         once ? Sink.Guarantee.EXACTLY_ONCE : Sink.Guarantee.AT_LEAST_ONCE,
         once,
         !inSql && dice.percent(60) ? List.of(source.key()) : List.of(),

@@ -55,13 +55,13 @@ public record RunningTotal(long resetMillis, boolean announced, boolean unsaved)
     if (job.inSql()) {
       return List.of();
     }
+    // The end of the input fires every timer, and of an upsert only the row that this leaves
+    // counts.
+    Boundary early = announced && job.sink().upserts() ? Boundary.NONE : Boundary.DURATION;
     return resetMillis > 0
         ? List.of(
             new Variant("no-timer", Boundary.DURATION, new RunningTotal(0, false, false)),
-            new Variant(
-                "early-timer",
-                Boundary.DURATION,
-                new RunningTotal(resetMillis / 2, announced, false)))
+            new Variant("early-timer", early, new RunningTotal(resetMillis / 2, announced, false)))
         : List.of(new Variant("unsaved-state", Boundary.NONE, new RunningTotal(0, false, true)));
   }
 }

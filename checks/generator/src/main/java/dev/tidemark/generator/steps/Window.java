@@ -48,9 +48,11 @@ public record Window(
     return new Window("window", kind, size, slide, lateness, late, dice.percent(30));
   }
 
-  /** A count of records that windows of the quieter keys often have, and often exceed. */
+  /** A count of records that windows of the quieter keys often have, and often exceed; or 0. */
   long usualCount(Source source) {
-    return Math.max(2, Source.EVENTS * sizeMillis / Source.SPAN_MILLIS / source.keys() / 3);
+    return kind == Kind.SESSION || sizeMillis < 60_000
+        ? 0
+        : Math.max(2, Source.EVENTS * sizeMillis / Source.SPAN_MILLIS / source.keys() / 3);
   }
 
   Window rollup(Dice dice) {
@@ -126,7 +128,13 @@ public record Window(
       rule.put("updates", "add");
     }
     String worth = Column.names(given).contains("worth") ? "worth" : null;
-    return section("key", job.source().key(), "window", rule, "fields", formulas(worth));
+    Map<String, String> fields = formulas(worth);
+    if (name.equals("window")
+        && job.steps().stream().filter(Window.class::isInstance).count() > 1) {
+      // The rollup reads none of these, and a formula that no row depends on bars a pass.
+      fields.keySet().removeAll(List.of("opens", "closes", "events"));
+    }
+    return section("key", job.source().key(), "window", rule, "fields", fields);
   }
 
   @Override

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param mutant null for the right job
  */
 public record Case(Job job, Contract contract, @Nullable Mutant mutant) {
-  /** Each right job comes before its mutants. Those that are beyond a contract are left out. */
+  /** Each right job comes before its mutants. Those that a contract cannot see are left out. */
   public static List<Case> of(long seed) {
     Job job = Grammar.draw(seed);
     List<Case> cases = new ArrayList<>();
@@ -25,7 +25,7 @@ public record Case(Job job, Contract contract, @Nullable Mutant mutant) {
       if (contract.state(job).isPresent()) {
         cases.add(new Case(job, contract, null));
         Mutant.of(job).stream()
-            .filter(mutant -> Beyond.why(contract, mutant).isEmpty())
+            .filter(mutant -> Beyond.limit(contract, mutant).orElse(null) != Beyond.Limit.UNSEEN)
             .forEach(mutant -> cases.add(new Case(job, contract, mutant)));
       }
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.generator.sweep;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.tidemark.generator.mutations.Beyond;
 import dev.tidemark.generator.mutations.Committed;
 import dev.tidemark.generator.mutations.Mutant;
 import dev.tidemark.spec.SpecFile;
@@ -63,6 +64,10 @@ final class Examiner {
       throws IOException, InterruptedException {
     if (run.outcome() == Outcome.FAIL) {
       return new Result(each, Result.Kind.CAUGHT, run.why(), command);
+    }
+    if (run.outcome() == Outcome.INCONCLUSIVE
+        && Beyond.limit(each.contract(), mutant).isPresent()) {
+      return new Result(each, Result.Kind.BARRED, run.why(), command);
     }
     Result.Kind missed =
         run.outcome() == Outcome.PASS ? Result.Kind.FALSE_PASS : Result.Kind.INCONCLUSIVE;

@@ -6,12 +6,14 @@ package dev.tidemark.generator.sweep;
  * @param command runs the same trials
  */
 public record Result(Case subject, Kind kind, String why, String command) {
-  /** Only the first three are right. */
+  /** Only the first four are right. */
   public enum Kind {
     PASSED,
     CAUGHT,
     /** A mutant did not fail, and had committed what the right job did. */
     UNCHANGED,
+    /** A mutant that the contract cannot decide was kept from passing. */
+    BARRED,
     FALSE_FAIL,
     FALSE_PASS,
     INCONCLUSIVE,
@@ -19,7 +21,7 @@ public record Result(Case subject, Kind kind, String why, String command) {
   }
 
   public boolean isRight() {
-    return kind == Kind.PASSED || kind == Kind.CAUGHT || kind == Kind.UNCHANGED;
+    return kind.compareTo(Kind.FALSE_FAIL) < 0;
   }
 
   @Override
