@@ -28,7 +28,8 @@ import java.util.function.UnaryOperator;
  */
 record Build(Path home, JobJars jars, Path out) {
 
-  SortedMap<String, List<Entry>> run(List<Job> jobs, int runners)
+  /** Each JVM runs so many jobs, and is then replaced. */
+  SortedMap<String, List<Entry>> run(List<Job> jobs, int runners, int jobsOfJvm)
       throws IOException, InterruptedException, ExecutionException {
     Files.createDirectories(out);
     Path log = Files.writeString(out.resolve("runners.log"), "");
@@ -37,11 +38,17 @@ record Build(Path home, JobJars jars, Path out) {
     SortedMap<String, List<Entry>> entries = new ConcurrentSkipListMap<>();
     Callable<Integer> work =
         () -> {
-          try (Runner runner = new Runner(command, log)) {
-            for (Job job = waiting.poll(); job != null; job = waiting.poll()) {
-              entries.put(job.name(), run(job, runner));
-              if (entries.size() % 50 == 0) {
-                System.err.printf("%d of %d jobs on %s%n", entries.size(), jobs.size(), home);
+          while (!waiting.isEmpty()) {
+            try (Runner runner = new Runner(command, log)) {
+              for (int done = 0; done < jobsOfJvm; done++) {
+                Job job = waiting.poll();
+                if (job == null) {
+                  break;
+                }
+                entries.put(job.name(), run(job, runner));
+                if (entries.size() % 50 == 0) {
+                  System.err.printf("%d of %d jobs on %s%n", entries.size(), jobs.size(), home);
+                }
               }
             }
           }

@@ -49,6 +49,13 @@ final class CorpusCommand implements Callable<Integer> {
           "For a change to the inputs. Exits with 1 only if a job turned: its worst outcome is another, it fails under half as often, or no kind of finding stays.")
   boolean byJob;
 
+  @Option(
+      names = "--alone",
+      paramLabel = "N",
+      description =
+          "Runs N of the seeds in a shuffled order on shared JVMs, and each alone in a new one. Exits with 1 if any byte of a verdict differs.")
+  int alone;
+
   @Option(names = "--freeze", description = "Saves these jobs' verdicts as the frozen ones.")
   boolean freeze;
 
@@ -101,7 +108,7 @@ final class CorpusCommand implements Callable<Integer> {
     List<Job> all = Catalogue.read(root.resolve("checks/corpus/jobs"));
     List<Job> jobs = choose(all);
     SortedMap<String, List<Entry>> frozen = Frozen.read(frozenFile);
-    if (against == null && !freeze) {
+    if (against == null && !freeze && alone == 0) {
       requireFrozen(jobs, frozen);
     }
     JobJars jars = new JobJars(root, out.toAbsolutePath());
@@ -110,7 +117,11 @@ final class CorpusCommand implements Callable<Integer> {
             Objects.requireNonNullElse(home, root.resolve("dist/target/tidemark")), jars, "after");
     Build other = against == null ? null : build(against, jars, "before");
     jars.prepare(jobs, build.home());
-    SortedMap<String, List<Entry>> after = build.run(jobs, runners);
+    if (alone > 0) {
+      Build fresh = build(build.home(), jars, "before");
+      return new Isolation(build, fresh, runners).holds(jobs, alone, printer) ? 0 : 1;
+    }
+    SortedMap<String, List<Entry>> after = build.run(jobs, runners, jobs.size());
     if (freeze) {
       frozen.putAll(after);
       frozen.keySet().retainAll(all.stream().map(Job::name).toList());
@@ -118,7 +129,8 @@ final class CorpusCommand implements Callable<Integer> {
       printer.printf("Froze %d jobs in %s%n", jobs.size(), frozenFile);
       return 0;
     }
-    Map<String, List<Entry>> before = other == null ? frozen : other.run(jobs, runners);
+    Map<String, List<Entry>> before =
+        other == null ? frozen : other.run(jobs, runners, jobs.size());
     List<Change> changes = new ArrayList<>();
     after.forEach(
         (name, now) ->
