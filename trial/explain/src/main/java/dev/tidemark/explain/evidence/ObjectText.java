@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -25,6 +26,15 @@ final class ObjectText {
   /** Their fields are the engine's business, and no user's state. */
   private static final List<String> ENGINES =
       List.of("org.apache.flink.", "dev.tidemark.toolkit.", "dev.tidemark.guard.");
+
+  /**
+   * Flink SQL encodes and decodes these when they are first used, and keeps both forms. Their
+   * {@code toString} is Flink's, and gives the value.
+   */
+  private static final Set<String> LAZY_VALUES =
+      Set.of(
+          "org.apache.flink.table.data.binary.BinaryStringData",
+          "org.apache.flink.table.data.DecimalData");
 
   private ObjectText() {}
 
@@ -46,9 +56,14 @@ final class ObjectText {
       return elements(value, depth - 1).toString();
     }
     return fieldsOf(value)
-        .filter(field -> !Modifier.isStatic(field.getModifiers()))
+        .filter(ObjectText::isContent)
         .map(field -> field.getName() + "=" + of(read(field, value), depth - 1))
         .collect(Collectors.joining(", ", value.getClass().getSimpleName() + "{", "}"));
+  }
+
+  /** Protobuf memoizes a message's size and hash when it is first asked for them. */
+  private static boolean isContent(Field field) {
+    return !Modifier.isStatic(field.getModifiers()) && !field.getName().startsWith("memoized");
   }
 
   /** A field that holds a value or a JDK collection, and not Flink's state. */
@@ -97,7 +112,8 @@ final class ObjectText {
     boolean ofJdk = type.getName().startsWith("java.");
     return value instanceof Enum<?>
         || (ofJdk && (value instanceof Comparable<?> || value instanceof Number))
-        || type.getName().equals("org.apache.avro.util.Utf8");
+        || type.getName().equals("org.apache.avro.util.Utf8")
+        || LAZY_VALUES.contains(type.getName());
   }
 
   private static boolean isContainer(Object value) {
