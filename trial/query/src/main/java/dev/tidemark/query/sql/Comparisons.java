@@ -3,6 +3,7 @@ package dev.tidemark.query.sql;
 import java.util.List;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
@@ -42,18 +43,17 @@ record Comparisons(Calls calls) {
               SqlTypeName.INTEGER, doubles[doubles[0].getType().isNullable() ? 0 : 1].getType());
       return List.of(calls.of(Decimals.class, "order", order, doubles), calls.number(0));
     }
-    RexNode scale =
-        calls.number(
-            Math.max(sides.get(0).getType().getScale(), sides.get(1).getType().getScale()));
-    return sides.stream()
-        .map(
-            side ->
-                calls.of(
-                    Decimals.class,
-                    "round",
-                    calls.type(SqlTypeName.DECIMAL, side.getType()),
-                    side,
-                    scale))
-        .toList();
+    int scale = Math.max(sides.get(0).getType().getScale(), sides.get(1).getType().getScale());
+    return sides.stream().map(side -> scaled(side, scale)).toList();
+  }
+
+  /** Unlike a cast, it does not mind more than 38 digits. */
+  private RexNode scaled(RexNode number, int scale) {
+    RelDataTypeFactory types = calls.rex().getTypeFactory();
+    RelDataType type =
+        types.createTypeWithNullability(
+            types.createSqlType(SqlTypeName.DECIMAL, Types.DECIMAL_DIGITS, scale),
+            number.getType().isNullable());
+    return calls.of(Decimals.class, "round", type, number, calls.number(scale));
   }
 }
