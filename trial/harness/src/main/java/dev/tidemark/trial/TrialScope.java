@@ -140,17 +140,18 @@ final class TrialScope {
     if (contract.join() != null && contract.join().lineage() != Contract.LineageCheck.CHECKED) {
       add("lineage of the join's partners", "the contract checks values only");
     }
+    boolean deletes =
+        contract.inputs().values().stream().anyMatch(input -> input.changelog() != null);
+    String none = "the workload has none" + (deletes ? "" : ", and so no tombstones");
     if (spec.workload().inputs().values().stream().allMatch(feed -> feed.corrupt() == 0)) {
-      add("unreadable records", "the workload has none, and so no tombstones");
+      add("unreadable records", none);
     } else {
       spec.workload()
           .inputs()
           .forEach(
               (name, feed) -> {
                 if (feed.corrupt() == 0) {
-                  add(
-                      "unreadable records in " + name,
-                      "the workload has none, and so no tombstones");
+                  add("unreadable records in " + name, none);
                 }
               });
     }
@@ -198,7 +199,7 @@ final class TrialScope {
           if (field.equals(Cell.OTHERS)) {
             add(
                 "other fields of " + name,
-                "it names none, so only what stages compute is compared");
+                "it names none, so only those with the names of its stream's are compared, and no copied time");
           } else if (formula.equals(Cell.IGNORED)) {
             add(Subject.field(field, name), "the contract ignores it");
           }

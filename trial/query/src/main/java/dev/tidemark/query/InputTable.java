@@ -24,21 +24,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One input as a table: a row for each readable event, and a column for each true or opaque field.
+ * A changelog is two: the rows that it ends with, and all its changes.
  */
 final class InputTable extends AbstractTable implements ScannableTable {
   /** A column of an input that keeps its event time in no field. */
   private static final String EVENT_TIME = "event_time";
 
+  /** Ends the name of a changelog's second table. */
+  static final String CHANGES = "_changes";
+
   private static final int DIGITS_OF_A_LONG = 19;
 
-  private final int input;
+  final int input;
+
   private final List<Field> fields;
   private final List<OpaqueField> opaque;
   private final boolean addsTime;
+  private final boolean ofChanges;
   private final String timeColumn;
   private final Supplier<TrueEvents> events;
 
-  InputTable(int input, Contract.Input rule, Supplier<TrueEvents> events) {
+  InputTable(int input, Contract.Input rule, boolean ofChanges, Supplier<TrueEvents> events) {
+    this.ofChanges = ofChanges;
     this.input = input;
     this.events = events;
     fields = rule.fields();
@@ -55,12 +62,16 @@ final class InputTable extends AbstractTable implements ScannableTable {
   public RelDataType getRowType(RelDataTypeFactory types) {
     RelDataTypeFactory.Builder row = types.builder();
     for (Field field : fields) {
-      row.add(field.name(), typeOf(field, types)).nullable(field.type().nullable());
+      row.add(field.name(), typeOf(field, types))
+          .nullable(field.type().nullable() || (ofChanges && !isEventTime(field.name())));
     }
     if (addsTime) {
       row.add(EVENT_TIME, SqlTypeName.TIMESTAMP, 3);
     }
     opaque.forEach(field -> row.add(field.name(), SqlTypeName.ANY).nullable(true));
+    if (ofChanges) {
+      row.add("is_delete", SqlTypeName.BOOLEAN).add("change_order", SqlTypeName.BIGINT);
+    }
     return row.build();
   }
 
@@ -108,23 +119,32 @@ final class InputTable extends AbstractTable implements ScannableTable {
   public Enumerable<@Nullable Object[]> scan(DataContext root) {
     TrueEvents now = events.get();
     return Linq4j.<@Nullable Object[]>asEnumerable(
-        () -> IntStream.range(0, now.count(input)).mapToObj(index -> row(now, index)).iterator());
+        () ->
+            (ofChanges ? IntStream.range(0, now.count(input)) : now.current(input))
+                .mapToObj(index -> row(now, index))
+                .iterator());
   }
 
   /** Calcite holds a timestamp as its milliseconds since 1970. */
   private @Nullable Object[] row(TrueEvents now, int index) {
     Map<String, Object> values = now.fields(input, index);
-    @Nullable Object[] row = new Object[fields.size() + (addsTime ? 1 : 0) + opaque.size()];
+    int width = fields.size() + (addsTime ? 1 : 0) + opaque.size();
+    @Nullable Object[] row = new Object[width + (ofChanges ? 2 : 0)];
     for (int column = 0; column < fields.size(); column++) {
       Field field = fields.get(column);
-      Object value = values.get(field.name());
+      Object value =
+          isEventTime(field.name()) ? (Object) now.time(input, index) : values.get(field.name());
       row[column] =
           field.wholeDecimal() && value instanceof Long whole ? BigDecimal.valueOf(whole) : value;
     }
     if (addsTime) {
       row[fields.size()] = now.time(input, index);
     }
-    int column = row.length - opaque.size();
+    if (ofChanges) {
+      row[width] = now.deletes(input, index);
+      row[width + 1] = (long) index;
+    }
+    int column = width - opaque.size();
     for (Content content : opaque.isEmpty() ? List.<Content>of() : now.contents(input, index)) {
       row[column++] = content.value() == null ? null : content;
     }

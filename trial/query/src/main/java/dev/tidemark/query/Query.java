@@ -76,13 +76,17 @@ public final class Query implements AutoCloseable {
     this.name = name;
     Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
     Map<String, InputTable> tables = new LinkedHashMap<>();
-    contract
-        .inputs()
-        .forEach(
-            (input, rule) ->
-                tables.put(
-                    input,
-                    new InputTable(tables.size(), rule, () -> Objects.requireNonNull(events))));
+    Supplier<TrueEvents> now = () -> Objects.requireNonNull(events);
+    int number = 0;
+    for (var input : contract.inputs().entrySet()) {
+      tables.put(input.getKey(), new InputTable(number, input.getValue(), false, now));
+      if (input.getValue().changelog() != null) {
+        tables.putIfAbsent(
+            input.getKey() + InputTable.CHANGES,
+            new InputTable(number, input.getValue(), true, now));
+      }
+      number++;
+    }
     try {
       String sql = Objects.requireNonNull(stated.query());
       Dialect dialect = new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest));

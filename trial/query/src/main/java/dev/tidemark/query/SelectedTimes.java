@@ -35,7 +35,6 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.util.SqlBasicVisitor;
-import org.apache.calcite.util.Util;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the columns of a query that are an input's times as they are. */
@@ -106,8 +105,9 @@ final class SelectedTimes {
       return Optional.empty();
     }
     if (step instanceof TableScan scan) {
+      int input = scan.getTable().unwrapOrThrow(InputTable.class).input;
       return CopiedTime.of(
-          contract, Util.last(scan.getTable().getQualifiedName()), column.getName());
+          contract, List.copyOf(contract.inputs().keySet()).get(input), column.getName());
     }
     if (step instanceof Project project) {
       return of(project.getProjects().get(place), project.getInput());

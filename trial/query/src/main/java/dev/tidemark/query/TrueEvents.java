@@ -6,8 +6,12 @@ import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.format.OpaqueFields;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -15,12 +19,17 @@ import java.util.stream.LongStream;
  * they are made there, and a query reads them afterwards.
  */
 public final class TrueEvents {
+  private static final long DELETES = -1;
+
   private final Workload workload;
   private final Runnable onStep;
   private final Event event;
 
-  /** By input: each event's time and version, and then its values. */
+  /** By input: each event's time, its version or {@link #DELETES}, and then its values. */
   private final List<long[]> rows = new ArrayList<>();
+
+  /** By input, the events that are rows of its table in the end. */
+  private final List<BitSet> current = new ArrayList<>();
 
   private final List<OpaqueFields> opaque = new ArrayList<>();
 
@@ -31,10 +40,29 @@ public final class TrueEvents {
     this.workload = workload;
     this.onStep = onStep;
     event = workload.newEvent();
-    while (rows.size() < contract.inputs().size()) {
+    for (Contract.Input input : contract.inputs().values()) {
       opaque.add(workload.opaqueFields(rows.size()));
       rows.add(load(rows.size()));
+      current.add(rowsOf(current.size(), input));
     }
+  }
+
+  /** In a changelog each key's last event, unless it deletes, and otherwise all. */
+  private BitSet rowsOf(int input, Contract.Input rule) {
+    BitSet kept = new BitSet();
+    Set<List<Long>> keys = new HashSet<>();
+    int[] key = rule.keySlots();
+    for (int index = count(input) - 1; index >= 0; index--) {
+      kept.set(
+          index,
+          rule.changelog() == null
+              || (keys.add(valuesAt(key, event(input, index))) && !deletes(input, index)));
+    }
+    return kept;
+  }
+
+  private static List<Long> valuesAt(int[] slots, Event event) {
+    return IntStream.of(slots).mapToObj(slot -> event.values[slot]).toList();
   }
 
   private long[] load(int input) {
@@ -44,7 +72,7 @@ public final class TrueEvents {
         workload.load(EventIds.of(input, partition, offset), event);
         onStep.run();
         if (!event.corrupt) {
-          longs.add(event.time).add(event.version);
+          longs.add(event.time).add(event.deletes ? DELETES : event.version);
           for (long value : event.values) {
             longs.add(value);
           }
@@ -58,6 +86,14 @@ public final class TrueEvents {
     return rows.get(input).length / width();
   }
 
+  IntStream current(int input) {
+    return current.get(input).stream();
+  }
+
+  boolean deletes(int input, int index) {
+    return rows.get(input)[index * width() + 1] == DELETES;
+  }
+
   long time(int input, int index) {
     return rows.get(input)[index * width()];
   }
@@ -69,7 +105,7 @@ public final class TrueEvents {
 
   List<OpaqueFields.Content> contents(int input, int index) {
     Event found = event(input, index);
-    return opaque.get(input).of(found.version, found.values);
+    return deletes(input, index) ? List.of() : opaque.get(input).of(found.version, found.values);
   }
 
   private Event event(int input, int index) {

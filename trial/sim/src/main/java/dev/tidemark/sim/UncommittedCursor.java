@@ -90,7 +90,7 @@ final class UncommittedCursor implements Partition {
 
   @Override
   public boolean isTombstone() {
-    return !onAborted && committed.isTombstone();
+    return onAborted ? world.scenario.encoder().isTombstone(aborted) : committed.isTombstone();
   }
 
   @Override

@@ -186,6 +186,12 @@ public record Contract(
   /** In place of an output's name: a join takes late partners into account from then on. */
   public static final String USED = "used";
 
+  /** How an input's records insert, update and delete the rows of its keys. */
+  public enum Changelog {
+    /** A record is its key's whole row, and one with a null value deletes it. */
+    UPSERT
+  }
+
   /** What a record's timestamp in the log is. */
   public enum Timestamp {
     /** When its producer sent it, by the clock that tasks read. */
@@ -203,6 +209,7 @@ public record Contract(
    * @param envelope null if its records have no headers, and the {@code key} field as their key
    * @param deduplicateBy the field by which the pipeline drops a record that was sent again
    * @param maxAheadMillis an event stamped further ahead of its timestamp counts as unreadable
+   * @param changelog null if each record is a fact by itself
    */
   public record Input(
       Watermarks watermarks,
@@ -216,7 +223,8 @@ public record Contract(
       @Nullable String filter,
       @Nullable Envelope envelope,
       @Nullable String deduplicateBy,
-      @Nullable Long maxAheadMillis) {
+      @Nullable Long maxAheadMillis,
+      @Nullable Changelog changelog) {
 
     public Input withFields(List<Field> others) {
       return with(timestamp, others);
@@ -239,7 +247,8 @@ public record Contract(
           filter,
           envelope,
           deduplicateBy,
-          maxAheadMillis);
+          maxAheadMillis,
+          changelog);
     }
 
     /** The key and the headers of its records. */
@@ -269,8 +278,16 @@ public record Contract(
    * What an input's records hold beside their value, each as UTF-8 text.
    *
    * @param headers each with its name as its column
+   * @param keyObject in place of {@code key}, the members of a JSON object
    */
-  public record Envelope(@Nullable Mapping key, List<Mapping> headers) {}
+  public record Envelope(
+      @Nullable Mapping key, List<Mapping> headers, @Nullable List<Mapping> keyObject) {}
+
+  /** How a record's key holds the input's. */
+  public enum KeyFormat {
+    TEXT,
+    JSON
+  }
 
   /**
    * One producer's way to write an input.

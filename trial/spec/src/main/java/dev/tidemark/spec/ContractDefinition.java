@@ -126,6 +126,11 @@ final class ContractDefinition {
               TEXT,
               "The field that a record's [key](workloads.md#record-keys-and-headers) holds, as text, or `none`. By default the `key`, if that is one field."),
           defaulted(
+              "key-format",
+              choice(Contract.KeyFormat.class),
+              "text",
+              "With `json`, the record's key is an object with the fields of `key`, as Flink's `'key.format' = 'json'` reads it."),
+          defaulted(
               "key-in-value",
               FLAG,
               "true",
@@ -134,6 +139,10 @@ final class ContractDefinition {
               "headers",
               TEXTS,
               "The field that each header holds, as text, as in `source-system: source`. A null leaves the header out."),
+          optional(
+              "changelog",
+              choice(Contract.Changelog.class),
+              "Its records [insert, update and delete](workloads.md#changelogs) the row of their `key`."),
           optional("filter", TEXT, "An expression; only events for which it is true count."),
           optional(
               "deduplicate-by",

@@ -67,6 +67,7 @@ final class ContractReader {
                     : graph != null
                         ? new InputReader(input, pipeline, folder).readBeside(keys, main)
                         : new InputReader(input, pipeline, folder).read(keys, main));
+    inputs.forEach((name, input) -> ChangelogChecks.check(node, name, input));
     if (join != null
         && !main.keyFields().isEmpty()
         && !inputNodes.at(join.input()).at("key").given()) {

@@ -15,13 +15,22 @@ final class EnvelopeReader {
 
   private final Node input;
   private final @Nullable MappingSyntax key;
+  private final List<String> members;
   private final Map<String, MappingSyntax> headers;
 
   EnvelopeReader(Node input) {
     this.input = input;
     Node named = input.at(KEY);
     List<String> keyFields = input.at("key").list(Node::text);
-    if (named.given()) {
+    boolean json = input.at("key-format").as(Contract.KeyFormat.class) == Contract.KeyFormat.JSON;
+    members = json ? keyFields : List.of();
+    if (json && (named.given() || keyFields.isEmpty())) {
+      throw input
+          .at("key-format")
+          .error("a key in JSON has the fields of the input's 'key', and no '" + KEY + "'");
+    } else if (json) {
+      key = null;
+    } else if (named.given()) {
       key = named.text().equals(NONE) ? null : parse(named);
     } else {
       key = keyFields.size() == 1 ? MappingSyntax.sameName(keyFields.get(0)) : null;
@@ -30,7 +39,7 @@ final class EnvelopeReader {
     if (headers.size() > MAX_HEADERS) {
       throw input.at("headers").error("a record has at most " + MAX_HEADERS + " headers");
     }
-    if (key == null && !keyInValue()) {
+    if (key == null && !json && !keyInValue()) {
       throw input
           .at("key-in-value")
           .error("these records have no key: name one with '" + KEY + "'");
@@ -43,7 +52,8 @@ final class EnvelopeReader {
         key.size() == 1
             ? MappingSyntax.sameName(key.get(0).name()).resolve(KEY, key.get(0), null)
             : null,
-        List.of());
+        List.of(),
+        null);
   }
 
   /** Whether the spec says that the key or a header holds a field, so that the value need not. */
@@ -58,13 +68,20 @@ final class EnvelopeReader {
 
   /** Null if the spec says nothing of them, and the key is among those that inputs share. */
   @Nullable Envelope read(Map<String, Field> fields, boolean ownKey) {
-    if (!ownKey && !input.at(KEY).given() && headers.isEmpty()) {
+    if (!ownKey && !input.at(KEY).given() && headers.isEmpty() && members.isEmpty()) {
       return null;
     }
     List<Mapping> written = new ArrayList<>();
     headers.forEach(
         (name, header) -> written.add(resolve(name, header, fields, input.at("headers").at(name))));
-    return new Envelope(key == null ? null : resolve(KEY, key, fields, input.at(KEY)), written);
+    List<Mapping> object =
+        members.stream()
+            .map(name -> resolve(name, MappingSyntax.sameName(name), fields, input.at("key")))
+            .toList();
+    return new Envelope(
+        key == null ? null : resolve(KEY, key, fields, input.at(KEY)),
+        written,
+        object.isEmpty() ? null : object);
   }
 
   private static Mapping resolve(
@@ -86,7 +103,7 @@ final class EnvelopeReader {
   }
 
   private boolean inKey(String field) {
-    return key != null && key.field().equals(field);
+    return members.contains(field) || (key != null && key.field().equals(field));
   }
 
   private boolean inHeader(String field) {

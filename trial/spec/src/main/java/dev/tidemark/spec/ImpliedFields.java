@@ -16,8 +16,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Gives fields to an output that names none, if stages compute some of its stream's. So a formula
- * is compared with the job without being named a second time.
+ * Gives fields to an output that names none, if stages compute some of its stream's, or it has a
+ * key. So a formula is compared with the job without being named a second time.
  */
 final class ImpliedFields {
   private final Contract contract;
@@ -55,7 +55,8 @@ final class ImpliedFields {
     Output output = Objects.requireNonNull(contract.outputs().get(name));
     Layout layout = code.layoutOf(stream);
     List<Slot> computed = layout.slots().stream().filter(this::isComputed).toList();
-    if (computed.isEmpty() || code.graph().unchecked(stream)) {
+    boolean keyed = output.key() != null || !RecordFields.formulas(output).isEmpty();
+    if ((computed.isEmpty() && !keyed) || code.graph().unchecked(stream)) {
       return Map.of();
     }
     if (output.wire().schema() != null) {
@@ -80,7 +81,8 @@ final class ImpliedFields {
         owed.add(slot.name());
       }
     }
-    for (Slot slot : computed) {
+    for (Slot slot :
+        layout.slots().stream().filter(any -> isComputed(any) || isPlain(any)).toList()) {
       fields.putIfAbsent(
           slot.name(), copyOf(slot) + (owed.contains(slot.name()) ? "" : Cell.IF_WRITTEN));
     }
@@ -106,6 +108,19 @@ final class ImpliedFields {
     return maker != null
         && (maker.fields().containsKey(slot.name())
             || (maker.model() != null && maker.model().emits().containsKey(slot.name())));
+  }
+
+  /** Whether it is an input's, and has one spelling. A time has many. */
+  private boolean isPlain(Slot slot) {
+    Contract.Input input = contract.inputs().get(slot.maker());
+    int place = input == null ? -1 : input.indexOf(slot.name());
+    return input != null
+        && place >= 0
+        && input.fields().get(place).draw() != Field.Draw.TIME
+        && input.versions().stream()
+            .flatMap(version -> version.mappings().stream())
+            .filter(each -> each.field().equals(slot.name()))
+            .allMatch(each -> each.style().equals(Style.PLAIN) && each.times() == each.per());
   }
 
   /** As the stage that computes it spells it. */

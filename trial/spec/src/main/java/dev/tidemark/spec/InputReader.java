@@ -136,7 +136,8 @@ final class InputReader {
         node.at("filter").textOrNull(),
         beside,
         deduplicateBy(),
-        maxAheadMillis());
+        maxAheadMillis(),
+        node.at("changelog").given() ? node.at("changelog").as(Contract.Changelog.class) : null);
   }
 
   private @Nullable String deduplicateBy() {

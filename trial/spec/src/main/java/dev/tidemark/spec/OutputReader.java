@@ -311,8 +311,8 @@ final class OutputReader {
       throw node.at("fields")
           .error("its stream is unchecked, so nothing says what a row must hold");
     }
-    if (fields.isEmpty() && (node.at("record-key").given() || node.at("headers").given())) {
-      throw node.error("its key and headers are read with its rows: give it its 'fields' too");
+    if (unchecked && (node.at("record-key").given() || node.at("headers").given())) {
+      throw node.error("its stream is unchecked, so nothing says what its key and headers must be");
     }
     checkUpsertKey(node);
   }

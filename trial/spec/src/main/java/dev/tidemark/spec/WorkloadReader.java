@@ -161,7 +161,8 @@ final class WorkloadReader {
     double usualLate = compared && !node.at("late").given() ? 0 : node.at("late").asDouble();
     double usualTooLate =
         node.at("too-late").given() ? node.at("too-late").asDouble() : usualLate / 10;
-    boolean windowed = main || reaches(name, Stage.Kind.WINDOW);
+    boolean table = input.changelog() != null;
+    boolean windowed = !table && (main || reaches(name, Stage.Kind.WINDOW));
     double late = setting(name, "late", Node::asDouble, windowed ? usualLate : 0);
     double tooLate = setting(name, "too-late", Node::asDouble, windowed ? usualTooLate : 0);
     boolean routed = contractInputs.at(name).at("unreadable").given();
@@ -182,7 +183,7 @@ final class WorkloadReader {
     if (compared && late + tooLate > 0) {
       throw place.error(NOTHING_LATE);
     }
-    boolean byKey = setting(name, "by-key", Node::asBoolean, compared);
+    boolean byKey = setting(name, "by-key", Node::asBoolean, compared || table);
     boolean preloaded = setting(name, "preloaded", Node::asBoolean, false);
     if (preloaded && (main || (!compared && contract.accountsFor(name)))) {
       throw place
@@ -205,23 +206,26 @@ final class WorkloadReader {
             && late + tooLate > 0
             && !bounded.contains(name)
             && lastIsOneOfSeveral(partitions, weights);
-    return new Feed(
-        partitions,
-        share,
-        weights,
-        setting(
-            name,
-            "skew",
-            skew -> skew.as(Skew.class),
-            main ? node.at("skew").as(Skew.class) : new Skew(0, 0)),
-        late,
-        tooLate,
-        corrupt,
-        setting(name, "versions", shares -> versions(shares, input), List.of()),
-        byKey,
-        preloaded,
-        growing,
-        resends(name, input));
+    Feed feed =
+        new Feed(
+            partitions,
+            share,
+            weights,
+            setting(
+                name,
+                "skew",
+                skew -> skew.as(Skew.class),
+                main ? node.at("skew").as(Skew.class) : new Skew(0, 0)),
+            late,
+            tooLate,
+            corrupt,
+            setting(name, "versions", shares -> versions(shares, input), List.of()),
+            byKey,
+            preloaded,
+            growing,
+            resends(name, input));
+    ChangelogChecks.check(place, input, feed, keys(input));
+    return feed;
   }
 
   private static boolean lastIsOneOfSeveral(int partitions, List<Double> weights) {

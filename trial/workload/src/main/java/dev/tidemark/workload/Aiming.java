@@ -32,6 +32,7 @@ final class Aiming implements Events {
 
   @Override
   public void forEach(int input, int partition, int from, int to, ObjIntConsumer<Draft> action) {
+    Changelog table = sources[input].changelog;
     for (int first = from & ~1; first < to; first += EventRun.MOST) {
       try {
         workload.load(
@@ -40,7 +41,7 @@ final class Aiming implements Events {
         return;
       }
       for (int index = 0; index < run.size; index++) {
-        if (run.flaws[index] == 0) {
+        if (run.flaws[index] == 0 && (table == null || table.isCurrent(run.firstId + index))) {
           run.get(index, event);
           action.accept(inHand(), first + index);
         }
@@ -90,6 +91,7 @@ final class Aiming implements Events {
     into.id = draft.id;
     into.version = draft.version;
     into.key = draft.key;
+    into.deletes = false;
     into.time = draft.time;
     System.arraycopy(draft.values, 0, into.values, 0, draft.values.length);
   }

@@ -27,6 +27,9 @@ public final class Event {
   /** Whether it repeats an earlier record, and the contract has the pipeline drop it. */
   public boolean duplicate;
 
+  /** Whether it removes its key's row from a changelog. It then has no value but its key. */
+  public boolean deletes;
+
   /** By field, in the order of the input's fields. */
   public final long[] values;
 

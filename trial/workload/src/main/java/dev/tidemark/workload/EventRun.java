@@ -27,6 +27,7 @@ public final class EventRun {
   public final long[] times = new long[MOST];
   public final byte[] versions = new byte[MOST];
   public final byte[] flaws = new byte[MOST];
+  public final boolean[] deletes = new boolean[MOST];
 
   /** By field, and then by event. */
   public final long[][] values;
@@ -41,6 +42,7 @@ public final class EventRun {
     into.key = keys[index];
     into.time = times[index];
     into.version = versions[index];
+    into.deletes = deletes[index];
     into.corrupt = (flaws[index] & CORRUPT) != 0;
     into.implausible = (flaws[index] & IMPLAUSIBLE) != 0;
     into.duplicate = (flaws[index] & DUPLICATE) != 0;
@@ -53,6 +55,7 @@ public final class EventRun {
     keys[index] = event.key;
     times[index] = event.time;
     versions[index] = (byte) event.version;
+    deletes[index] = event.deletes;
     flaws[index] =
         (byte)
             ((event.corrupt ? CORRUPT : 0)

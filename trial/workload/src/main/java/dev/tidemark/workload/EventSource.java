@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class EventSource {
   final Lane[] lanes;
   final @Nullable Resender resender;
-  final long disorderMillis;
+  final @Nullable Changelog changelog;
+  private final long disorderMillis;
   final AimedEvents aimed = new AimedEvents();
 
   private final KeyRanks ranks;
@@ -85,6 +86,16 @@ final class EventSource {
     // An event has a spare value at its end, which stands in for a field that the input lacks.
     keySlot = input.key() == null ? input.fields().size() : input.indexOf(input.key());
     timeSlot = input.time() == null ? input.fields().size() : input.indexOf(input.time());
+    changelog =
+        input.changelog() == null
+            ? null
+            : new Changelog(
+                model,
+                keySpace.keys(),
+                lanes,
+                timeline.dice(800 + model.index()),
+                this::draw,
+                new EventRun(cursor));
   }
 
   Events.Input forAiming(InputModel model) {
@@ -92,13 +103,21 @@ final class EventSource {
         model.input(),
         fields,
         List.of(lanes),
-        disorderMillis,
+        changelog == null ? disorderMillis : 0,
         homes > 1,
         id -> resender != null && resender.originalOf(id) != Resender.NONE);
   }
 
   /** The first id is even, so that no pair is split. */
   void make(long firstId, int count, EventRun run) {
+    draw(firstId, count, run);
+    if (changelog != null) {
+      changelog.revise(run);
+    }
+    aimed.putInto(run);
+  }
+
+  private void draw(long firstId, int count, EventRun run) {
     run.firstId = firstId;
     run.size = count;
     Lane lane = lanes[EventIds.partition(firstId)];
@@ -118,6 +137,7 @@ final class EventSource {
       fields.drawEven(column, fieldBits, run.versions, run.values, count);
     }
     Arrays.fill(run.flaws, (byte) 0);
+    Arrays.fill(run.deletes, false);
     edgeCases.revise(run, bits, lane);
     for (int i = 0; homes > 1 && i < count; i++) {
       long key = run.keys[i] - run.keys[i] % homes + EventIds.partition(firstId) % homes;
@@ -130,6 +150,5 @@ final class EventSource {
       keyParts.fill(event.key, keyPartSlots, event.values);
       run.set(i, event, false);
     }
-    aimed.putInto(run);
   }
 }

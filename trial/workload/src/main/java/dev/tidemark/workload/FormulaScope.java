@@ -21,11 +21,13 @@ public final class FormulaScope {
   private final Model model;
   private final BoundaryWatch watch;
   private final Map<Aim, Result> aimed;
+  private final List<Target> deletes;
 
-  FormulaScope(Model model, BoundaryWatch watch, Map<Aim, Result> aimed) {
+  FormulaScope(Model model, BoundaryWatch watch, SeededWorkload workload) {
     this.model = model;
     this.watch = watch;
-    this.aimed = aimed;
+    aimed = workload.aimed;
+    deletes = workload.deletes();
   }
 
   /** The boundaries that the spec does not assume away. */
@@ -37,9 +39,11 @@ public final class FormulaScope {
 
   /** What a run must meet in some trial. */
   public List<Target> targets() {
-    return Stream.concat(
+    return Stream.of(
             model.formulas().uncompared().stream().map(FormulaScope::targetOf),
-            aimsOf(model).stream().filter(this::isOwed).map(this::targetOf))
+            aimsOf(model).stream().filter(this::isOwed).map(this::targetOf),
+            deletes.stream())
+        .flatMap(some -> some)
         .toList();
   }
 

@@ -19,6 +19,7 @@ final class NamedValues implements Values {
   private long[] values = {};
   private @Nullable OpaqueFields opaque;
   private int version;
+  private boolean deletes;
 
   NamedValues(Texts texts) {
     this.texts = texts;
@@ -34,6 +35,7 @@ final class NamedValues implements Values {
 
   void show(Event event) {
     version = event.version;
+    deletes = event.deletes;
     values = event.values;
   }
 
@@ -52,7 +54,7 @@ final class NamedValues implements Values {
   @Override
   public @Nullable Object get(String name) {
     if (opaque != null && !slots.containsKey(name) && opaque.indexOf(name) >= 0) {
-      return opaque.of(version, values).get(opaque.indexOf(name)).value();
+      return deletes ? null : opaque.of(version, values).get(opaque.indexOf(name)).value();
     }
     Slot slot = slot(name);
     return Boxing.box(values[slot.index()], slot.type(), texts);

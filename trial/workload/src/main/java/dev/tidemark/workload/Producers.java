@@ -28,6 +28,7 @@ final class Producers implements RecordEncoder {
   private final RecordWriter[][] writers;
   private final @Nullable AvroColumns[] columns;
   private final int maxLength;
+  private final byte[] scratch;
 
   Producers(Model model, Formats formats, boolean fineDigits) {
     contract = model.spec().contract();
@@ -51,7 +52,8 @@ final class Producers implements RecordEncoder {
     byCodec = new boolean[writers.length];
     for (int input = 0; input < writers.length; input++) {
       byCodec[input] = model.inputs().get(input).input().versions().get(0).wire().codec() != null;
-      columns[input] = AvroColumns.of(writers[input], EventRun.MOST);
+      boolean deletes = model.inputs().get(input).input().changelog() != null;
+      columns[input] = deletes ? null : AvroColumns.of(writers[input], EventRun.MOST);
     }
     maxLength =
         Arrays.stream(writers)
@@ -59,6 +61,7 @@ final class Producers implements RecordEncoder {
             .mapToInt(RecordWriter::maxLength)
             .max()
             .orElseThrow();
+    scratch = new byte[maxLength];
   }
 
   @Override
@@ -68,16 +71,27 @@ final class Producers implements RecordEncoder {
 
   @Override
   public int encode(Event event, byte[] into) {
-    if (isTombstone(event)) {
+    if (isSentAsTombstone(event)) {
       return 0;
     }
     RecordWriter writer = writers[EventIds.input(event.id)][event.version];
-    int length = writer.write(event.values, into);
+    int length = Math.max(0, writer.write(event.values, into));
     return isDamaged(event) ? writer.damage(into, length, damageBits(event)) : length;
   }
 
   @Override
   public boolean isTombstone(Event event) {
+    int input = EventIds.input(event.id);
+    return isSentAsTombstone(event)
+        || (byCodec[input]
+            && writers[input][event.version].write(event.values, scratch) == RecordWriter.NO_VALUE);
+  }
+
+  private boolean isSentAsTombstone(Event event) {
+    return event.deletes || isDamagedToNothing(event);
+  }
+
+  private boolean isDamagedToNothing(Event event) {
     return isDamaged(event)
         && (byCodec[EventIds.input(event.id)]
             || (tombstones && Dice.below(CORRUPT_PER_TOMBSTONE, Dice.mix(damageBits(event))) == 0));

@@ -14,7 +14,7 @@ public interface RecordEncoder {
    */
   int encode(Event event, byte[] into);
 
-  /** Whether an event is one of the corrupt ones whose record has a null value. */
+  /** Whether its record has a null value: as a delete, by its codec, or by damage. */
   boolean isTombstone(Event event);
 
   EnvelopeWriter envelope(int input);

@@ -155,7 +155,7 @@ public final class Scenarios {
         List.copyOf(rows),
         user.model(whole, texts),
         user.stages(model.formulas().graph(), texts, watch),
-        new FormulaScope(model, watch, whole.aimed),
+        new FormulaScope(model, watch, whole),
         user::restarted);
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.EventFormula;
@@ -7,6 +8,7 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer;
 import dev.tidemark.workload.draw.KeyParts;
@@ -16,6 +18,7 @@ import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.OpaqueFields;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Timeline;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -166,7 +169,9 @@ final class SeededWorkload implements Workload {
   @Override
   public long timestamp(long id) {
     int input = EventIds.input(id);
-    if (models.get(input).input().timestamp() == Contract.Timestamp.SEND_TIME) {
+    Changelog changelog = sources[input].changelog;
+    if (models.get(input).input().timestamp() == Contract.Timestamp.SEND_TIME
+        && (changelog == null || !changelog.deletes(id))) {
       Lane lane = lane(input, EventIds.partition(id));
       return epochMillis + lane.appendedAtMillis(EventIds.offset(id)) - lane.leadMillis();
     }
@@ -249,7 +254,7 @@ final class SeededWorkload implements Workload {
 
   /** Applies the user's code and the contract's limit on times to the event in hand. */
   private void finish(@Nullable LongConsumer subjects) {
-    if (userEvents != null) {
+    if (userEvents != null && !finishing.deletes) {
       userEvents.finish(finishing, subjects);
     }
     Long maxAheadMillis = models.get(EventIds.input(finishing.id)).input().maxAheadMillis();
@@ -293,7 +298,26 @@ final class SeededWorkload implements Workload {
         values.put(fields.get(slot).name(), value);
       }
     }
+    if (event.deletes) {
+      values.put(SequentialModel.Outputs.TOMBSTONE, true);
+    }
     return values;
+  }
+
+  /** For each changelog, that its last state shows a delete. */
+  List<Target> deletes() {
+    List<Target> targets = new ArrayList<>();
+    for (InputModel input : models) {
+      Changelog changelog = sources[input.index()].changelog;
+      if (changelog != null) {
+        targets.add(
+            new Target(
+                "deletes in " + input.name(),
+                "no key ended with one (raise workload.events or that input's share, or lower workload.keys)",
+                changelog.endsWithoutARow()));
+      }
+    }
+    return targets;
   }
 
   @Override

@@ -88,7 +88,8 @@ final class UserCode {
     Current<Codec> codec = new Current<>(name, Codec.class);
     return new Codec() {
       @Override
-      public byte[] encode(String input, String version, Map<String, @Nullable Object> fields) {
+      public byte @Nullable [] encode(
+          String input, String version, Map<String, @Nullable Object> fields) {
         return codec.get().encode(input, version, fields);
       }
 

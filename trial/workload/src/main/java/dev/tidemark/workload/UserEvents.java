@@ -124,6 +124,11 @@ final class UserEvents {
 
     @Override
     public void setKey(int index) {
+      if (view.model().input().changelog() != null) {
+        throw new UnsupportedOperationException(
+            "'%s' is a changelog, so the workload decides which key each change has"
+                .formatted(view.model().name()));
+      }
       event.key = Objects.checkIndex(index, keys());
       KeyParts parts = keySpace.parts();
       for (int part = 0; part < view.keySlots().size(); part++) {

@@ -117,7 +117,11 @@ public final class UserModel {
       watermark = met;
       int input = EventIds.input(event.id);
       views.get(input).show(event);
-      call(() -> model.onEvent(inputNames.get(input), views.get(input), this));
+      if (event.deletes) {
+        call(() -> model.onDelete(inputNames.get(input), views.get(input), this));
+      } else {
+        call(() -> model.onEvent(inputNames.get(input), views.get(input), this));
+      }
     }
 
     /** Fires what a watermark makes due for the key of the last event. */

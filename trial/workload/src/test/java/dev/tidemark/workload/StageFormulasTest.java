@@ -25,7 +25,7 @@ class StageFormulasTest {
       workload: {events: 100, keys: 5, edges: never}
       contract:
         inputs:
-          trades: {key: account, time: t, fields: {x: long}, watermarks: 5s}
+          trades: {key: account, time: t, fields: {account: long 1..5, x: long}, watermarks: 5s}
           rates: {key: account, time: t, fields: {rate: long}, watermarks: 5s}
         stages:
           doubled: {from: rates, fields: {twice: 2 * rate}}
@@ -59,6 +59,7 @@ class StageFormulasTest {
           {"start": "1970-01-01T00:01:00Z", "usd": -200, "large": true}         | false
           {"start": "1970-01-01T00:01:00Z", "usd": 200, "large": false}         | false
           {"start": "1970-01-01T00:02:00Z", "usd": 200, "large": true}          | false
+          {"account": 2, "start": "1970-01-01T00:01:00Z", "large": true}        | false
           {"start": "1970-01-01T00:01:00Z", "usd": 200}                         | false
           """)
   void anOutputWithNoFieldsIsHeldToWhatItsStagesCompute(String row, boolean right) {
@@ -76,12 +77,22 @@ class StageFormulasTest {
   }
 
   @Test
+  void anUpsertWithNoFieldsHasItsKeyAndItsRecordKeyRead() {
+    Spec spec =
+        spec(
+            "contract.outputs.copy={from: trades, guarantee: upsert, key: account, record-key: account}");
+
+    assertThat(Objects.requireNonNull(spec.contract().outputs().get("copy")).fields())
+        .hasToString("{account=`account`, x=`x` if written, *=ignored}");
+  }
+
+  @Test
   void aSchemasColumnsAreHeldToTheFieldsOfTheirNames() throws IOException {
     Files.writeString(
         folder.resolve("out.avsc"),
         """
         {"type": "record", "name": "Out", "fields": [{"name": "usd", "type": ["null", "long"]},
-          {"name": "account", "type": "string"}, {"name": "host", "type": "string"}]}
+          {"name": "account", "type": "long"}, {"name": "host", "type": "string"}]}
         """);
     String set = "contract.outputs.out.schema=out.avsc";
 

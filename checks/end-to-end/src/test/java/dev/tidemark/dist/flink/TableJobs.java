@@ -15,13 +15,15 @@ final class TableJobs {
   private TableJobs() {}
 
   /** Makes {@code job.jar} in the folder. The class may use those of the SQL example. */
-  static void compile(Path folder, String className, String text) throws IOException {
+  static void compile(Path folder, String className, String text, Path... libraries)
+      throws IOException {
     Path example = Examples.file("flink-sql", "target/flink-sql.jar");
     String classPath;
     try (Stream<Path> host =
         Files.walk(Path.of(System.getProperty("tidemark.home"), "flink", "2.3"))) {
       classPath =
-          Stream.concat(Stream.of(example), host)
+          Stream.of(Stream.of(example), host, Stream.of(libraries))
+              .flatMap(some -> some)
               .map(Path::toString)
               .filter(name -> name.endsWith(".jar"))
               .collect(Collectors.joining(File.pathSeparator));

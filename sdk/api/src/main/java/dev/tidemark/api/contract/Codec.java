@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * {@link Values#get}, under the names and in the units that the spec gives the record.
  */
 public interface Codec {
-  /** Writes an input's record as a producer version would, in at most 64 KiB. */
-  default byte[] encode(String input, String version, Map<String, @Nullable Object> fields) {
+  /**
+   * Writes an input's record as a producer version would, in at most 64 KiB. Null is a tombstone.
+   */
+  default byte @Nullable [] encode(
+      String input, String version, Map<String, @Nullable Object> fields) {
     throw new UnsupportedOperationException(getClass().getName() + " has no encode method");
   }
 

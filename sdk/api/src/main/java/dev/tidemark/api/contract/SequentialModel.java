@@ -16,6 +16,15 @@ public interface SequentialModel {
   void onEvent(String input, Values event, Context context);
 
   /**
+   * Comes in place of {@link #onEvent} for a tombstone in an input with {@code changelog: upsert}.
+   * All fields but the key are null.
+   */
+  default void onDelete(String input, Values key, Context context) {
+    throw new UnsupportedOperationException(
+        "'" + input + "' is a changelog: say what a delete does, in onDelete");
+  }
+
+  /**
    * A timer fires before the first event of its key that meets a watermark at or past its time, or
    * else after the last event. As in Flink, one that is set in the past waits for the watermark to
    * move.

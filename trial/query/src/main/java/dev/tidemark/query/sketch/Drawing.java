@@ -24,6 +24,10 @@ final class Drawing {
     prefix = output + " ";
   }
 
+  boolean hasInput(String name) {
+    return inputs.containsKey(name);
+  }
+
   Graph graph() {
     return new Graph(stages, ends);
   }

@@ -66,7 +66,9 @@ public final class Sketch {
       List<String> path = table.getTable().getQualifiedName();
       String input = path.get(path.size() - 1);
       List<@Nullable String> columns = new ArrayList<>(step.getRowType().getFieldNames());
-      return Optional.of(new Rows(input, columns, ALL_TIME));
+      // Of a changelog's changes, those that it ends with are aimed.
+      String stream = drawing.hasInput(input) ? input : input.substring(0, input.lastIndexOf('_'));
+      return Optional.of(new Rows(stream, columns, ALL_TIME));
     }
     List<Rows> inputs = step.getInputs().stream().flatMap(each -> rowsOf(each).stream()).toList();
     Optional<Rows> rows =

@@ -23,7 +23,12 @@ public interface Events {
       List<Lane> lanes,
       long disorderMillis,
       boolean byKey,
-      LongPredicate resent) {}
+      LongPredicate resent) {
+    /** Whether only each key's last event counts, whenever it comes. It must keep its key. */
+    boolean isTable() {
+      return rules.changelog() != null;
+    }
+  }
 
   List<Input> inputs();
 

@@ -60,7 +60,10 @@ final class Headcount implements Knob {
 
   private static boolean isMovable(Node record, Drafts drafts) {
     Leaf event = record.carrier();
-    return event != null && record.fresh().passes && drafts.mayChange(event);
+    return event != null
+        && !event.input().isTable()
+        && record.fresh().passes
+        && drafts.mayChange(event);
   }
 
   private static boolean maySwapKeys(Leaf one, Leaf other) {

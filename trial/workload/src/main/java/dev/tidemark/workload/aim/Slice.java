@@ -20,7 +20,7 @@ final class Slice {
   /** How many earlier events of an input it takes as partners. */
   private static final int EARLIER_PARTNERS = 8_192;
 
-  /** How many events it holds. */
+  /** How many events it has gone through. */
   int size;
 
   private final Drafts drafts;
@@ -93,11 +93,19 @@ final class Slice {
     long last = to + aheadMillis + input.rules().watermarks().disorderMillis();
     int[] firsts =
         lanes.stream()
-            .mapToInt(lane -> Math.max(0, lane.happenedBefore(from) - earlier / lanes.size()))
+            .mapToInt(
+                lane ->
+                    input.isTable()
+                        ? 0
+                        : Math.max(0, lane.happenedBefore(from) - earlier / lanes.size()))
             .toArray();
-    int[] ends = lanes.stream().mapToInt(lane -> lane.happenedBefore(last + 1)).toArray();
+    int[] ends =
+        lanes.stream()
+            .mapToInt(lane -> input.isTable() ? lane.length() : lane.happenedBefore(last + 1))
+            .toArray();
     hasAllPartners &= earlier == 0 || IntStream.of(firsts).sum() == 0;
-    int sample = 1 + (IntStream.of(ends).sum() - IntStream.of(firsts).sum()) / MOST_EVENTS;
+    int count = IntStream.of(ends).sum() - IntStream.of(firsts).sum();
+    int sample = input.isTable() ? 1 : 1 + count / MOST_EVENTS;
     List<Leaf> leaves = new ArrayList<>();
     for (int partition : Steps.firstPlaces(firsts.length)) {
       drafts.events.forEach(
@@ -111,7 +119,7 @@ final class Slice {
             }
           });
     }
-    size += leaves.size() * sample;
+    size += count;
     leaves.sort(Comparator.comparingLong(leaf -> leaf.nominalTime));
     return List.copyOf(leaves);
   }

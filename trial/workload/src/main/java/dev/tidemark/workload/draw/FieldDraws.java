@@ -36,6 +36,7 @@ public final class FieldDraws {
   private final int[] otherSlots;
   private final int[] drawnSlots;
   private final long[] timeSteps;
+  private final long commonTimeMillis;
 
   /**
    * @param lateByRounding whether a time may be rounded down by more than the disorder
@@ -66,9 +67,10 @@ public final class FieldDraws {
         Arrays.stream(rules)
             .mapToLong(version -> timeSlot < 0 ? 1 : version[timeSlot].step)
             .toArray();
+    commonTimeMillis = Arrays.stream(timeSteps).reduce(1, FieldDraws::leastCommonMultiple);
     if (!lateByRounding && coarsestTimeMillis() - 1 > input.watermarks().disorderMillis()) {
       // Times that are all rounded alike keep their order.
-      Arrays.fill(timeSteps, Arrays.stream(timeSteps).reduce(1, FieldDraws::leastCommonMultiple));
+      Arrays.fill(timeSteps, commonTimeMillis);
     }
     coarse = coarsestTimeMillis() > 1;
     plain = otherSlots.length == 0 && !coarse;
@@ -106,6 +108,11 @@ public final class FieldDraws {
   /** The coarsest unit in which a version writes the event time. */
   public long coarsestTimeMillis() {
     return Arrays.stream(timeSteps).max().orElse(1);
+  }
+
+  /** The finest unit in which every version can write an event time. */
+  public long commonTimeMillis() {
+    return commonTimeMillis;
   }
 
   public long narrowTime(int version, long time) {

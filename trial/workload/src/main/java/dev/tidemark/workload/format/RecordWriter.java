@@ -4,6 +4,9 @@ import dev.tidemark.workload.draw.Dice;
 
 /** Writes an input's records as one producer version does. */
 public interface RecordWriter {
+  /** In place of a length: the record's value is null. Only a codec says so. */
+  int NO_VALUE = -1;
+
   /** How long a buffer {@link #write} needs. */
   int maxLength();
 

@@ -24,6 +24,9 @@ record UserFormat(Codec codec, String topic) {
         sources.forEach(
             source -> fields.put(source.mapping.column(), source.boxed(values[source.slot])));
         byte[] record = codec.encode(topic, version, fields);
+        if (record == null) {
+          return NO_VALUE;
+        }
         if (record.length > MAX_RECORD_BYTES) {
           throw new IllegalStateException(
               "the codec wrote " + record.length + " bytes; a record has at most 64 KiB");
