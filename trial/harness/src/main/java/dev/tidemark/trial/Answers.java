@@ -14,11 +14,13 @@ import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
 import dev.tidemark.verdict.Check;
 import dev.tidemark.verdict.Checks;
+import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,24 @@ final class Answers {
         clean.apply(Check.NOTHING_WRITTEN_TWICE).and(any(findings, DUPLICATE)),
         clean.apply(Check.NOTHING_LOST).and(any(findings, LOST, UNREADABLE_DROPPED)),
         clean.apply(Check.LINEAGE_RECONCILES).and(any(findings, LINEAGE_MISMATCH)));
+  }
+
+  /** The digests and the scope of one execution, with what others have shown since. */
+  static Verdict revised(
+      Verdict first, List<Finding> found, Ending ending, boolean judged, List<Happening> faults) {
+    String reason = ending.kind() == Ending.Kind.FINISHED ? null : ending.reason();
+    Outcome outcome = outcome(found, reason);
+    return new Verdict(
+        first.seed(),
+        outcome,
+        first.traceSha256(),
+        first.outputSha256(),
+        checks(first.scope(), found, judged),
+        found,
+        reason,
+        outcome == Outcome.PASS ? List.of() : faults,
+        first.coverage(),
+        ending.kind());
   }
 
   static List<Happening> faultsIn(List<Happening> timeline) {

@@ -11,7 +11,6 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.trial.Execution.Setup;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
-import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenario;
 import java.util.List;
@@ -124,19 +123,9 @@ final class Comparisons implements Comparison.Runs {
     boolean judged = compared.kind() == Ending.Kind.FINISHED;
     // A finding stands whatever is assumed.
     boolean ownStands = judged && (findings.isEmpty() || first.ending() != Ending.Kind.UNASSUMED);
-    String reason = ownStands ? first.reason() : judged ? null : compared.reason();
-    Outcome outcome = Answers.outcome(findings, reason);
-    return new Verdict(
-        first.seed(),
-        outcome,
-        first.traceSha256(),
-        first.outputSha256(),
-        Answers.checks(first.scope(), findings, judged),
-        findings,
-        reason,
-        outcome == Outcome.PASS ? List.of() : faulty.seen.faults(),
-        first.coverage(),
-        ownStands ? first.ending() : compared.kind());
+    Ending ending =
+        ownStands ? new Ending(first.ending(), String.valueOf(first.reason())) : compared;
+    return Answers.revised(first, findings, ending, judged, faulty.seen.faults());
   }
 
   /**

@@ -52,15 +52,6 @@ final class Execution {
     Judge of(Scenario scenario, Findings findings, Scratch scratch, Hindsight hindsight);
   }
 
-  /** What exists while the trial runs. */
-  private record Parts(
-      Simulation simulation,
-      Engine engine,
-      Judge oracle,
-      Trace trace,
-      OutputLog outputs,
-      Scenario scenario) {}
-
   private static final Ending UNFINISHED =
       new Ending(Ending.Kind.STOPPED, "the trial did not run to its end");
 
@@ -75,7 +66,6 @@ final class Execution {
   private final Hindsight hindsight;
   private @Nullable Parts parts;
   private long beforeStartMillis;
-  private List<Fault> planned = List.of();
   private @Nullable Standstills standstills;
   private @Nullable String wholeTrace;
 
@@ -109,9 +99,9 @@ final class Execution {
         found,
         mayBeMisnamed,
         wholeTrace,
-        planned,
-        end == null ? List.of() : Answers.faultsIn(end.simulation.timeline()),
-        end != null && end.oracle instanceof FineTimeJudge copies ? copies : null);
+        end == null ? List.of() : end.plan(),
+        end == null ? List.of() : Answers.faultsIn(end.simulation().timeline()),
+        end != null && end.oracle() instanceof FineTimeJudge copies ? copies : null);
   }
 
   private Verdict judge() {
@@ -149,6 +139,7 @@ final class Execution {
         .exhaustion()
         .filter(ending -> refused.isEmpty() || ending.kind() == Ending.Kind.EXHAUSTED)
         .or(() -> refused)
+        .or(machine::breach)
         .map(this::cutShort)
         .orElse(verdict);
   }
@@ -185,7 +176,7 @@ final class Execution {
       Scenario scenario, Engine engine, ScratchFile scratch, BooleanSupplier undisturbed) {
     Findings findings =
         new Findings(
-            () -> parts().simulation.nowMillis(),
+            () -> parts().simulation().nowMillis(),
             first -> {
               // After a refusal or a machine's failure, nothing counts against the pipeline.
               if (undisturbed.getAsBoolean() && setup.plan.lessons().addedUp().isEmpty()) {
@@ -202,7 +193,19 @@ final class Execution {
     Simulation simulation =
         new Simulation(
             spec, seed, scenario, outputs, trace, MemoryBudgets.OF_THIS_JVM.forRows(scratch));
-    parts = new Parts(simulation, engine, oracle, trace, outputs, scenario);
+    List<Fault> planned = Simulation.plan(spec, seed, engine.dataflow(), scenario.workload());
+    parts =
+        new Parts(
+            spec,
+            seed,
+            scenario,
+            simulation,
+            engine,
+            oracle,
+            trace,
+            outputs,
+            planned,
+            hindsight.byValues());
 
     simulation.countSleeps(Clocks::sleptMillis);
     simulation.afterEachStep(
@@ -214,7 +217,6 @@ final class Execution {
     Unassumed.reportDraft(spec, simulation.hazards());
     engine.report(simulation.hazards());
     recording.hazards(simulation.hazards());
-    planned = Simulation.plan(spec, seed, engine.dataflow(), scenario.workload());
     Ending ending;
     try {
       ending =
@@ -271,20 +273,9 @@ final class Execution {
           false,
           new Ending(ranToEnd ? Ending.Kind.UNDECIDED : ending.kind(), Withdrawal.reason(gap)));
     }
-    String doubt = oracle.doubt() != null ? oracle.doubt() : whyWatermarksAreNeeded(scenario);
+    String doubt = oracle.doubt() != null ? oracle.doubt() : parts().whyWatermarksAreNeeded();
     return verdict(
         findings.list(), ranToEnd && doubt == null, ending.or(Ending.Kind.UNDECIDED, doubt));
-  }
-
-  private @Nullable String whyWatermarksAreNeeded(Scenario scenario) {
-    List<String> inputs = spec.contract().withoutWatermarks();
-    boolean byTimers =
-        parts().engine.timers().eventTimes().stream()
-            .anyMatch(operator -> operator.firedInTime() || operator.wasSilent());
-    return inputs.isEmpty() || !(byTimers || scenario.aModelUsesEventTime())
-        ? null
-        : "the %s goes by event time, so the job's watermarks must be held to a rule. Add 'watermarks' to contract.inputs.%s"
-            .formatted(byTimers ? "job" : "model", inputs.get(0));
   }
 
   /** A case has few events on purpose, and a control is never the trial's pass. */
@@ -335,27 +326,14 @@ final class Execution {
   }
 
   private Verdict verdict(List<Finding> findings, boolean ranToEnd, Ending judged) {
-    Parts now = parts();
-    return new Conclusion(
-            spec,
-            seed,
-            now.simulation,
-            now.engine,
-            now.oracle,
-            now.scenario.formulas(),
-            now.trace,
-            now.outputs,
-            planned,
-            hindsight.byValues(),
-            standstills)
-        .verdict(findings, ranToEnd, judged);
+    return parts().verdict(findings, ranToEnd, judged, standstills);
   }
 
   private long epochNowMillis() {
     Parts now = parts;
     return now == null
         ? beforeStartMillis
-        : now.scenario.workload().epochMillis() + now.simulation.nowMillis();
+        : now.scenario().workload().epochMillis() + now.simulation().nowMillis();
   }
 
   private Parts parts() {

@@ -4,6 +4,7 @@ import dev.tidemark.oracle.fine.FineColumn;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.CopiedTimes;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
@@ -60,18 +61,10 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
 
   /** Of a seed that has passed, and then with such digits has these findings or did not end. */
   static Verdict verdict(Verdict first, Observations fine, List<Finding> found) {
-    boolean ranToEnd = fine.verdict().ending().ranToEnd();
-    String reason = ranToEnd ? null : fine.verdict().reason() + "\n" + HOW;
-    return new Verdict(
-        first.seed(),
-        Answers.outcome(found, reason),
-        first.traceSha256(),
-        first.outputSha256(),
-        Answers.checks(first.scope(), found, ranToEnd),
-        found.stream().map(finding -> finding.withSentence(HOW)).toList(),
-        reason,
-        fine.faults(),
-        first.coverage(),
-        ranToEnd ? first.ending() : fine.verdict().ending());
+    Ending.Kind kind = fine.verdict().ending();
+    Ending ending =
+        kind.ranToEnd() ? Ending.FINISHED : new Ending(kind, fine.verdict().reason() + "\n" + HOW);
+    List<Finding> told = found.stream().map(finding -> finding.withSentence(HOW)).toList();
+    return Answers.revised(first, told, ending, kind.ranToEnd(), fine.faults());
   }
 }

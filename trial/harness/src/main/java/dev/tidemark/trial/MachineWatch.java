@@ -1,21 +1,23 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.determinism.runtime.Troubles;
+import dev.tidemark.taps.Invariant;
 import dev.tidemark.verdict.Ending;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** What the machine has failed at since one execution began, whoever caught it. */
+/** What the machine or the harness has failed at since one execution began, whoever caught it. */
 final class MachineWatch {
   private final @Nullable Throwable earlier = Troubles.latest();
 
   MachineWatch() {
     Troubles.forgetExhaustion();
+    Invariant.forget();
   }
 
   /** If not, nothing that is found from now on counts against the pipeline. */
   boolean isSound() {
-    return failure() == null && Troubles.exhaustion() == null;
+    return failure() == null && Troubles.exhaustion() == null && Invariant.breach() == null;
   }
 
   void throwIfFailed() {
@@ -28,6 +30,10 @@ final class MachineWatch {
   /** How the trial ends, if it has run out of heap or stack. */
   Optional<Ending> exhaustion() {
     return Optional.ofNullable(Troubles.exhaustion()).map(Breakdowns::endingBy);
+  }
+
+  Optional<Ending> breach() {
+    return Optional.ofNullable(Invariant.breach()).map(Breakdowns::endingBy);
   }
 
   private @Nullable Throwable failure() {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.Rows;
+import dev.tidemark.taps.TaskTap;
+import dev.tidemark.taps.Witness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
@@ -12,6 +15,7 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.MessageDigest;
@@ -165,6 +169,42 @@ class HarnessTest {
       assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
       assertThat(verdict.reason()).contains("the judge broke");
     }
+  }
+
+  @Test
+  void aBrokenInvariantInsideACallOfThePipelinesIsNoCrashOfIts() {
+    Recording broken =
+        new Recording() {
+          @Override
+          public Witness around(Witness judge) {
+            return (Witness)
+                Proxy.newProxyInstance(
+                    Witness.class.getClassLoader(),
+                    new Class<?>[] {Witness.class},
+                    (proxy, method, arguments) -> {
+                      Object result = method.invoke(judge, arguments);
+                      return result instanceof TaskTap tap ? breaking(tap) : result;
+                    });
+          }
+        };
+    try (Harness harness = open()) {
+      Verdict verdict = harness.run(1, new Progress(), broken);
+
+      assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+      assertThat(verdict.reason()).contains("the harness failed", "nothing is read");
+      assertThat(harness.run(1, new Progress()).ending()).isEqualTo(Ending.Kind.FINISHED);
+    }
+  }
+
+  private static TaskTap breaking(TaskTap tap) {
+    return (TaskTap)
+        Proxy.newProxyInstance(
+            TaskTap.class.getClassLoader(),
+            new Class<?>[] {TaskTap.class},
+            (proxy, method, arguments) -> {
+              Invariant.check(!method.getName().equals("read"), "nothing is read", method);
+              return method.invoke(tap, arguments);
+            });
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import static dev.tidemark.taps.Invariant.check;
+
 import dev.tidemark.sim.spi.Inlet;
 import dev.tidemark.sim.spi.Outlet;
 import dev.tidemark.sim.trace.Trace;
@@ -84,6 +86,7 @@ final class Channel implements Inlet, Outlet {
   public Object take() {
     Parcel parcel = Objects.requireNonNull(head);
     head = parcel.next;
+    check((head == null) == (size == 1), "a channel counts its parcels", receiver.placement);
     if (--size == 0) {
       tail = null;
     }

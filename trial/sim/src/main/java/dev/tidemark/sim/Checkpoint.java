@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import static dev.tidemark.sim.Invariants.check;
+import static dev.tidemark.taps.Invariant.check;
 
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -35,6 +35,10 @@ final class Checkpoint {
 
   /** Returns whether every task's snapshot is here now. */
   boolean add(TaskRun task, Object state) {
+    check(
+        tasks.get(task.placement.number()).equals(task),
+        "a checkpoint holds one attempt's snapshots",
+        id);
     if (states[task.placement.number()] == null) {
       states[task.placement.number()] = state;
       uploads++;
@@ -44,7 +48,7 @@ final class Checkpoint {
 
   /** Hands the snapshots over, by stage and subtask. */
   List<List<Object>> takeStates() {
-    check(uploads == tasks.size(), "a checkpoint completes without every snapshot");
+    check(uploads == tasks.size(), "a complete checkpoint has every snapshot", id);
     List<List<Object>> byStage = new ArrayList<>();
     for (TaskRun task : tasks) {
       if (task.placement.subtask() == 0) {
@@ -60,6 +64,7 @@ final class Checkpoint {
 
   /** Returns whether that was the last task's. */
   boolean noticeHandled() {
+    check(uploads == tasks.size(), "only a complete checkpoint is announced", id);
     return ++noticesHandled == tasks.size();
   }
 }

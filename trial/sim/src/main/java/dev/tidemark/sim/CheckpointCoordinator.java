@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import static dev.tidemark.sim.Invariants.check;
+import static dev.tidemark.taps.Invariant.check;
 
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.spi.TaskHost.PendingSnapshot;
@@ -73,7 +73,7 @@ final class CheckpointCoordinator {
   }
 
   void attach(List<TaskRun> attempt) {
-    check(tasks.isEmpty() && pending.isEmpty(), "two attempts share the checkpoint coordinator");
+    check(tasks.isEmpty() && pending.isEmpty(), "one attempt at a time has checkpoints", term);
     tasks = attempt;
     drain.reset();
   }
@@ -97,7 +97,7 @@ final class CheckpointCoordinator {
 
   /** Makes an older checkpoint the one that the next start has. */
   void rewindTo(long id, List<List<Object>> states) {
-    check(tasks.isEmpty() && id < storedId, "a rewind goes back, while no job runs");
+    check(tasks.isEmpty() && id < storedId, "a rewind goes back, while no job runs", id);
     storedId = id;
     settledId = id;
     storedByStage = states;
@@ -105,7 +105,7 @@ final class CheckpointCoordinator {
 
   /** A new job counts on from the checkpoint that it is given, so ids may be used again. */
   void restartNumbering() {
-    check(pending.isEmpty(), "ids are used again while a checkpoint is under way");
+    check(pending.isEmpty(), "no id is used again while a checkpoint is under way", nextId);
     nextId = storedId + 1;
   }
 
@@ -140,6 +140,10 @@ final class CheckpointCoordinator {
 
   private void begin(boolean last) {
     Checkpoint checkpoint = new Checkpoint(world, nextId++, last, tasks);
+    check(
+        checkpoint.id > storedId && !isPending(checkpoint.id),
+        "a checkpoint has a new id",
+        checkpoint.id);
     begun++;
     pending.put(checkpoint.id, checkpoint);
     String kind = stopping() ? "savepoint" : last ? "final" : "";
@@ -220,7 +224,7 @@ final class CheckpointCoordinator {
       return;
     }
     pending.headMap(checkpoint.id, true).clear();
-    check(checkpoint.id > storedId, "an older checkpoint replaces a newer");
+    check(checkpoint.id > storedId, "a checkpoint replaces only older ones", checkpoint.id);
     storedId = checkpoint.id;
     storedByStage = checkpoint.takeStates();
     if (world.faults.plans(FaultKind.REWIND)) {

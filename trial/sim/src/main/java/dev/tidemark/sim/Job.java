@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import static dev.tidemark.sim.Invariants.check;
+import static dev.tidemark.taps.Invariant.check;
 
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.spi.Dataflow;
@@ -119,6 +119,7 @@ final class Job {
       hosts.add(host);
     }
     List<SimTask> created = hosted.createTasks(hosts, world.checkpoints.stored());
+    check(created.size() == fresh.size(), "the engine makes a task for each host", restarts);
     if (restarts > 0) {
       recordRestore(fresh);
     }
@@ -192,7 +193,7 @@ final class Job {
   }
 
   private void restart(long delayMillis) {
-    check(failing, "a job restarts that has not failed");
+    check(failing, "a job restarts only after a failure", restarts);
     List<TaskRun> running = spared();
     List<TaskRun> replaced = tasks.stream().filter(task -> !running.contains(task)).toList();
     if (running.isEmpty()) {
@@ -208,6 +209,7 @@ final class Job {
       }
     }
     replaced.forEach(task -> task.taps.decideRest(stretch -> stretch.rollBack(restarts)));
+    check(replaced.stream().noneMatch(TaskRun::live), "no replaced task lives on", restarts);
     tasks = running;
     world.witness.rolledBack();
     world.store.forgetRolledBack();
@@ -254,6 +256,10 @@ final class Job {
   }
 
   private void finish() {
+    check(
+        tasks.stream().allMatch(TaskRun::ended),
+        "a job finishes only once all its tasks have ended",
+        restarts);
     world.store.lateCalls.landHeld();
     tasks.forEach(TaskRun::stop);
     tasks.forEach(task -> task.taps.decideRest(stretch -> stretch.decide(Stretch.Fate.SURVIVED)));

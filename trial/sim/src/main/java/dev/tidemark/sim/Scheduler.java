@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import static dev.tidemark.taps.Invariant.check;
+
 import java.util.Objects;
 import java.util.PriorityQueue;
 import org.jspecify.annotations.Nullable;
@@ -89,6 +91,7 @@ final class Scheduler {
   }
 
   private Runnable takeNear(long dueMillis) {
+    check(dueMillis >= nowMillis, "the clock never goes back", "on the wheel");
     nowMillis = dueMillis;
     int slot = (int) dueMillis & (SLOTS - 1);
     Near last = Objects.requireNonNull(lastInSlot[slot]);
@@ -103,10 +106,9 @@ final class Scheduler {
   }
 
   private Runnable takeFar() {
-    Far first = far.poll();
-    if (first == null) {
-      throw new IllegalStateException("nothing is due");
-    }
+    check(!far.isEmpty(), "something is always due", nowMillis);
+    Far first = far.remove();
+    check(first.atMillis >= nowMillis, "the clock never goes back", first);
     nowMillis = first.atMillis;
     firstFarMillis = far.isEmpty() ? Long.MAX_VALUE : far.element().atMillis;
     return first.action;

@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import static dev.tidemark.taps.Invariant.check;
+
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.ReadBackStore;
 import dev.tidemark.sim.spi.SimTask;
@@ -76,6 +78,7 @@ final class TaskRun {
 
   /** Starts the engine's task after a seeded delay. */
   void start(SimTask created, boolean afterRestart) {
+    check(task == null, "a task starts once", placement);
     task = created;
     mailbox.occupy(world.pace.taskStartMillis());
     run(
@@ -121,6 +124,10 @@ final class TaskRun {
   }
 
   private void execute(Action action) {
+    check(
+        !running && hasEffects(),
+        "a task does one thing at a time, and nothing once it is dead",
+        placement);
     running = true;
     try {
       action.run();
@@ -285,6 +292,7 @@ final class TaskRun {
   }
 
   private void close() {
+    check(life == Life.STOPPING, "a task is closed once, after it was stopped", placement);
     life = Life.CLOSING;
     if (begun) {
       execute(task()::close);
@@ -294,6 +302,7 @@ final class TaskRun {
   }
 
   private void discard() {
+    check(life == Life.DEAD, "only a dead task is discarded", placement);
     overtaking = null;
     task().discard();
   }

@@ -1,6 +1,6 @@
 package dev.tidemark.sim;
 
-import static dev.tidemark.sim.Invariants.check;
+import static dev.tidemark.taps.Invariant.check;
 
 import dev.tidemark.sim.spi.RecoverySettings;
 
@@ -75,7 +75,7 @@ final class TransactionClock {
   /** Every task has been told of the checkpoint that began at this time of this clock. */
   void settled(long barrierMillis) {
     long nowMillis = nowMillis();
-    check(barrierMillis <= nowMillis, "a checkpoint settles before it begins");
+    check(barrierMillis <= nowMillis, "a checkpoint settles after it begins", barrierMillis);
     settledBarrierMillis = Math.max(settledBarrierMillis, barrierMillis);
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.sim;
 
+import static dev.tidemark.taps.Invariant.check;
+
 import dev.tidemark.api.Store.State;
 import dev.tidemark.api.StoreException;
 import dev.tidemark.sim.trace.Trace;
@@ -77,6 +79,10 @@ final class TransactionalStore {
   Transaction begin(String id, TaskPlacement caller) {
     Transaction transaction = transactions.get(id);
     if (transaction == null || transaction.state == State.ABORTED) {
+      check(
+          transaction == null || transaction.rows.isEmpty(),
+          "an aborted transaction holds no rows",
+          id);
       transaction = new Transaction(id, caller);
       transactions.put(id, transaction);
       unresolved.add(transaction);
@@ -161,9 +167,7 @@ final class TransactionalStore {
 
   /** Makes rows visible. */
   void publish(Rows rows, TaskPlacement caller) {
-    if (rows.isCommitted()) {
-      throw new IllegalStateException("the rows of " + rows.transaction() + " are published twice");
-    }
+    check(!rows.isCommitted(), "rows are published once", rows.transaction());
     rows.markCommitted(clock.nowMillis());
     rows.markEnd(writesAtTheEnd);
     recorder.trace(Trace.Kind.ROWS, caller, rows.output(), rows.size());
@@ -219,6 +223,8 @@ final class TransactionalStore {
     Optional<String> left = Optional.empty();
     for (Transaction transaction : transactions.values()) {
       for (Rows rows : transaction.rows) {
+        check(
+            !rows.isCommitted(), "no transaction keeps rows that it has published", transaction.id);
         witness.neverCommitted(rows);
         if (rows.stretch().fate() == Stretch.Fate.SURVIVED && left.isEmpty()) {
           left = Optional.of(transaction.id);

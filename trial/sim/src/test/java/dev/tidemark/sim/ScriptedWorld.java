@@ -9,6 +9,7 @@ import dev.tidemark.sim.trace.Trace;
 import dev.tidemark.spec.Role;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.RowSpill;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.Witness;
@@ -84,7 +85,7 @@ final class ScriptedWorld implements Engine {
 
   void runUntil(BooleanSupplier condition) {
     for (int step = 0; !condition.getAsBoolean(); step++) {
-      Invariants.check(step < MOST_STEPS, "the test waits for ever");
+      Invariant.check(step < MOST_STEPS, "the test comes to an end", step);
       world.scheduler.runNext();
     }
   }

@@ -17,6 +17,11 @@ public interface JobTimers {
     return List.of();
   }
 
+  /** Whether an event-time timer has fired, in time or as the input ended. */
+  default boolean anyEventTimer() {
+    return eventTimes().stream().anyMatch(each -> each.firedInTime() || each.wasSilent());
+  }
+
   /** False only if no row can depend on a watermark, so that no event is late for the job. */
   default boolean mayUseEventTime() {
     return true;

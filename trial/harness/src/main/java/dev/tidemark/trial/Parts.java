@@ -16,7 +16,7 @@ import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
-import dev.tidemark.workload.FormulaScope;
+import dev.tidemark.workload.Scenario;
 import java.util.List;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -25,24 +25,36 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the verdict of an execution, from its findings and from what its parts have seen so far.
+ * What exists while an execution runs. Its verdict is made of what they have seen so far.
  *
- * @param byValues whether rows were judged by their values, and not by their lineage
- * @param standstills null unless endless input came to its end without a rescale
+ * @param byValues whether rows are judged by their values, and not by their lineage
  */
-record Conclusion(
+record Parts(
     Spec spec,
     long seed,
+    Scenario scenario,
     Simulation simulation,
     Engine engine,
     Judge oracle,
-    FormulaScope formulas,
     Trace trace,
     OutputLog outputs,
     List<Fault> plan,
-    boolean byValues,
-    @Nullable Standstills standstills) {
-  Verdict verdict(List<Finding> findings, boolean ranToEnd, Ending judged) {
+    boolean byValues) {
+  /** Why the spec cannot do without the rule that it leaves out, or null. */
+  @Nullable String whyWatermarksAreNeeded() {
+    List<String> inputs = spec.contract().withoutWatermarks();
+    boolean byTimers = engine.timers().anyEventTimer();
+    return inputs.isEmpty() || !(byTimers || scenario.aModelUsesEventTime())
+        ? null
+        : "the %s goes by event time, so the job's watermarks must be held to a rule. Add 'watermarks' to contract.inputs.%s"
+            .formatted(byTimers ? "job" : "model", inputs.get(0));
+  }
+
+  /**
+   * @param standstills null unless endless input came to its end without a rescale
+   */
+  Verdict verdict(
+      List<Finding> findings, boolean ranToEnd, Ending judged, @Nullable Standstills standstills) {
     SortedSet<String> coverage = new TreeSet<>(simulation.cellsHit());
     coverage.addAll(simulation.coverage());
     coverage.addAll(engine.coverage());
@@ -64,8 +76,8 @@ record Conclusion(
     RareCases rare = new RareCases(spec);
     rare.hazards(hazards);
     rare.add(oracle.targets());
-    rare.add(formulas.targets());
-    coverage.addAll(new Scope(List.of(), formulas.gaps(), null).cells());
+    rare.add(scenario.formulas().targets());
+    coverage.addAll(new Scope(List.of(), scenario.formulas().gaps(), null).cells());
     if (standstills != null) {
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);
