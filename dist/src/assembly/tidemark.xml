@@ -107,7 +107,7 @@
       <outputDirectory>flink/2.3</outputDirectory>
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
-        <include>h2.jar</include>
+        <include>jsqlparser.jar</include>
         <include>xz.jar</include>
       </includes>
     </fileSet>
@@ -116,7 +116,7 @@
       <outputDirectory>flink/1.20</outputDirectory>
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
-        <include>h2.jar</include>
+        <include>jsqlparser.jar</include>
         <include>xz.jar</include>
       </includes>
     </fileSet>

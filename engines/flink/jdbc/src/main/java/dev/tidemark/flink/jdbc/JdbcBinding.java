@@ -6,16 +6,17 @@ import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.SpecTables;
+import dev.tidemark.flink.jdbc.mysql.Mysql;
+import dev.tidemark.flink.jdbc.mysql.Session;
 import dev.tidemark.flink.jdbc.postgres.Postgres;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.flink.jdbc.tables.TableStore;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Hazards;
-import dev.tidemark.sim.spi.OutsideSystem;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -27,12 +28,11 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import javax.sql.XAConnection;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.jspecify.annotations.Nullable;
 
 /** Runs a sink as it is if the spec gives its output a table, and holds the trial's database. */
-public final class JdbcBinding implements Binding {
+public final class JdbcBinding implements Binding, Postgres.Source {
   /** Found by the host. */
   public static final class Provider implements BindingProvider {
 
@@ -57,11 +57,7 @@ public final class JdbcBinding implements Binding {
   private final long seed;
   private final TableStore store;
   private @Nullable Postgres postgres;
-  private @Nullable Database database;
-  private boolean mayHaveCommitters;
-  private boolean showsFineDigits;
-  private Set<String> shownInFull = Set.of();
-  private Consumer<String> onNoRowAdded = output -> {};
+  private @Nullable Mysql mysql;
 
   private JdbcBinding(Spec spec, long seed) {
     this.spec = spec;
@@ -76,35 +72,25 @@ public final class JdbcBinding implements Binding {
     flushesEachRecord = needsLineage || new SplittableRandom(seed).nextBoolean();
   }
 
-  /** For a driver's class: a connection of the running task. */
-  public static Connection connect(Dialect dialect, String url, Properties settings)
-      throws SQLException {
-    return session(dialect, url, settings).connection();
-  }
-
-  /** The same, with two-phase commits. */
-  public static XAConnection connectXa(Dialect dialect, String url) throws SQLException {
-    return new XaSession(session(dialect, url, new Properties())).connection();
-  }
-
-  private static Session session(Dialect dialect, String url, Properties settings)
-      throws SQLException {
+  /** For MySQL's driver: a connection of the running task. */
+  public static Session connect(String url, Properties settings) throws SQLException {
     RunningTask task = RunningTask.current();
-    Database database = task.binding(JdbcBinding.class).database(dialect);
-    Map<String, String> given = DriverRules.settingsOf(url, settings);
-    database.settings.putAll(given);
-    if (!task.host().reaches(OutsideSystem.STORE, 0)) {
-      throw DriverErrors.of(dialect, new SQLException("The connection attempt failed.", "08001"));
-    }
-    Session session = new Session(task, database);
-    session.sendsTextUntyped = "unspecified".equalsIgnoreCase(given.get(DriverRules.STRING_TYPE));
-    return session;
+    Mysql database = task.binding(JdbcBinding.class).mysql();
+    return new Session(task, database, DriverRules.settingsOf(url, settings));
   }
 
-  /** The trial's database, which is made when a task first connects. */
+  private Mysql mysql() {
+    if (mysql == null) {
+      requireOneDatabase(postgres);
+      mysql = new Mysql(store);
+    }
+    return mysql;
+  }
+
+  @Override
   public Postgres postgres(TaskHost host) {
     if (postgres == null) {
-      requireOneDatabase(database);
+      requireOneDatabase(mysql);
       postgres = Postgres.create(store, seed, host.epochNowMillis());
     }
     return postgres;
@@ -121,25 +107,6 @@ public final class JdbcBinding implements Binding {
     }
   }
 
-  private Database database(Dialect dialect) {
-    requireOneDatabase(postgres);
-    if (database == null) {
-      database =
-          new Database(
-              dialect,
-              tables,
-              output ->
-                  Objects.requireNonNull(spec.contract().outputs().get(output)).fields().keySet());
-      database.mayHaveCommitters = mayHaveCommitters;
-      database.showsFineDigits = showsFineDigits;
-      database.onNoRowAdded = onNoRowAdded;
-      database.mayDeleteFrom = this::mayDeleteFrom;
-      database.rows = new TableRows(spec.contract().outputs());
-      database.rows.shownInFull = shownInFull;
-    }
-    return database;
-  }
-
   @Override
   public Optional<BoundSource<?, ?>> bindSource(Object source, Site site) {
     return Optional.empty();
@@ -148,7 +115,6 @@ public final class JdbcBinding implements Binding {
   @Override
   public Optional<Sink<?>> bindSink(Sink<?> sink, Site site) {
     boolean bound = bindSinkFunction(sink, site);
-    mayHaveCommitters |= bound;
     store.mayHaveCommitters |= bound;
     return bound ? Optional.of(sink) : Optional.empty();
   }
@@ -167,27 +133,21 @@ public final class JdbcBinding implements Binding {
 
   @Override
   public void showEveryRowOf(Set<String> outputs) {
-    shownInFull = outputs;
     store.showEveryRowOf(outputs);
   }
 
   @Override
   public void showFineDigits() {
-    showsFineDigits = true;
     store.showsFineDigits = true;
   }
 
   @Override
   public void onNoRowAdded(Consumer<String> listener) {
-    onNoRowAdded = listener;
     store.onNoRowAdded = listener;
   }
 
   @Override
   public void report(Hazards hazards) {
-    if (database != null) {
-      DriverRules.RULES.report("A connection to the database", database.settings, hazards);
-    }
     DriverRules.RULES.report("A connection to the database", store.settings, hazards);
     for (String sink : sinks) {
       hazards.exercised(

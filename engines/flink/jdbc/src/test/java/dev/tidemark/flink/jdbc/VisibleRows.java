@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 
 /**
@@ -108,11 +109,11 @@ public final class VisibleRows {
     return null;
   }
 
-  private static <T> T proxy(Class<T> type, Proxies.Methods methods) {
+  private static <T> T proxy(Class<T> type, BiFunction<String, Object[], Object> methods) {
     return type.cast(
         Proxy.newProxyInstance(
             type.getClassLoader(),
             new Class<?>[] {type},
-            (self, method, arguments) -> methods.answer(method.getName(), arguments)));
+            (self, method, arguments) -> methods.apply(method.getName(), arguments)));
   }
 }

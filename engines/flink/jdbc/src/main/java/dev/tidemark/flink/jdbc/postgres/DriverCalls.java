@@ -2,7 +2,6 @@ package dev.tidemark.flink.jdbc.postgres;
 
 import dev.tidemark.determinism.hooks.PostgresDriver;
 import dev.tidemark.flink.bind.RunningTask;
-import dev.tidemark.flink.jdbc.JdbcBinding;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -22,7 +21,7 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
 
   private static Postgres database() {
     RunningTask task = RunningTask.current();
-    return task.binding(JdbcBinding.class).postgres(task.host());
+    return task.binding(Postgres.Source.class).postgres(task.host());
   }
 
   @Override

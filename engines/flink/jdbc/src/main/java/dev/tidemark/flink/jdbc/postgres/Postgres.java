@@ -18,6 +18,12 @@ import org.jspecify.annotations.Nullable;
 
 /** One execution's database on the runner's server. */
 public final class Postgres {
+  /** The trial's binding. */
+  public interface Source {
+    /** Makes the database when a task first connects. */
+    Postgres postgres(TaskHost host);
+  }
+
   private static final String DATABASE = "trial";
 
   /** Has the same tables, to which nothing is written. */

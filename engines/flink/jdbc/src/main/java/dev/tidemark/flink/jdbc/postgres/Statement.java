@@ -1,6 +1,6 @@
 package dev.tidemark.flink.jdbc.postgres;
 
-import dev.tidemark.flink.jdbc.DriverRules;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.flink.jdbc.tables.Table;
 import java.sql.Connection;
 import java.util.List;
