@@ -67,6 +67,7 @@ class QueryBoundariesTest {
           SELECT k, window_start FROM MINUTES GROUP BY k, window_start HAVING SUM(qty) > 3000000    | >       | >=
           SELECT k, window_end FROM MINUTES GROUP BY k, window_end HAVING COUNT(*) >= 17            | >=      | >
           SELECT k FROM (SELECT k, SUM(qty) AS total FROM t GROUP BY k) WHERE total > 20000000      | >       | >=
+          SELECT id FROM (SELECT DISTINCT * FROM t) WHERE price > 4.04971829                        | >       | >=
           SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
           SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
           SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=

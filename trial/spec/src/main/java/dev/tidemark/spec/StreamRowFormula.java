@@ -54,9 +54,7 @@ public final class StreamRowFormula {
 
   private void add(String name, String text, boolean alwaysText, List<String> path) {
     try {
-      boolean mayLack = text.endsWith(Cell.IF_WRITTEN);
-      Style.Styled styled =
-          Style.split(mayLack ? text.substring(0, text.lastIndexOf(Cell.IF_WRITTEN)) : text);
+      Style.Styled styled = Style.split(text);
       if (styled.formula().equals(Cell.IGNORED)) {
         ignored.add(name);
         return;
@@ -68,7 +66,7 @@ public final class StreamRowFormula {
       Value value = formulas.translate(formula);
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
-      optional.set(cells.size(), mayLack);
+      optional.set(cells.size(), text.endsWith(Cell.IF_WRITTEN));
       cells.add(new Cell(name, value, style, Cell.Use.OTHER));
       copies.add(
           formula instanceof Expression.Name bare && style.resolutionMillis() == 1

@@ -36,6 +36,9 @@ public record Style(Form form, String pattern) {
   record Styled(String formula, Style style) {}
 
   static Styled split(String text) {
+    if (text.endsWith(Cell.IF_WRITTEN)) {
+      return split(text.substring(0, text.length() - Cell.IF_WRITTEN.length()));
+    }
     Matcher suffix = SUFFIX.matcher(text.strip());
     if (!suffix.matches()) {
       return new Styled(text.strip(), PLAIN);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.spec.CopiedTimes;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.Target;
@@ -74,6 +75,11 @@ class StageFormulasTest {
     assertThat(rows.read(bytes, 0, bytes.length)).isTrue();
     assertThat(rows.firstDifference(record) < 0).isEqualTo(right);
     assertThat(scenario.formulas().targets()).isEmpty();
+  }
+
+  @Test
+  void aFieldThatRowsMayLackIsTracedLikeAnyOther() {
+    assertThat(new CopiedTimes(spec().contract()).in("out")).isEmpty();
   }
 
   @Test

@@ -148,6 +148,11 @@ public final class Sketch {
   }
 
   private @Nullable Rows grouped(Aggregate totals, Rows rows) {
+    if (totals.getAggCallList().isEmpty()) {
+      List<@Nullable String> distinct = new ArrayList<>();
+      totals.getGroupSet().forEach(group -> distinct.add(rows.columns.get(group)));
+      return new Rows(rows.stream, distinct, rows.window);
+    }
     List<String> key = new ArrayList<>();
     List<@Nullable String> columns = new ArrayList<>();
     Stage.Window window = ALL_TIME;

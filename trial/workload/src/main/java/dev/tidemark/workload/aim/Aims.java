@@ -110,7 +110,11 @@ public final class Aims {
   }
 
   private static List<Range> folded(Step.Window window, List<Range> terms) {
-    List<Range> made = new ArrayList<>(terms.subList(0, window.keyWidth()));
+    List<Range> made = new ArrayList<>();
+    for (Range part : terms.subList(0, window.keyWidth())) {
+      // An event with another key is in another window.
+      made.add(new Range(part.min(), part.max(), part.stride(), Control.NONE));
+    }
     made.addAll(List.of(TIME, TIME, TIME, Range.COUNT));
     int place = window.keyWidth();
     for (WindowProjection.Fold fold : window.folds()) {
