@@ -1,7 +1,6 @@
 package dev.tidemark.oracle;
 
 import dev.tidemark.oracle.checks.CheckContext;
-import dev.tidemark.oracle.checks.Commits;
 import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.checks.LeftOut;
@@ -9,11 +8,11 @@ import dev.tidemark.oracle.checks.MissedWindows;
 import dev.tidemark.oracle.checks.Pairing;
 import dev.tidemark.oracle.checks.PartnerRecords;
 import dev.tidemark.oracle.checks.ResultCheck;
-import dev.tidemark.oracle.checks.RowCheck;
-import dev.tidemark.oracle.checks.SideOutputCheck;
+import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Commits;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Reporter;
 import dev.tidemark.oracle.model.Inputs;
@@ -57,7 +56,7 @@ public final class Oracle implements Judge {
   private final EventAudit audit;
   private final Pairing pairing;
   private final ResultCheck results;
-  private final SideOutputCheck sideOutputs;
+  private final SideOutputs sideOutputs;
   private final Commits commits;
 
   private final WindowUpserts upsertRecords;
@@ -101,13 +100,18 @@ public final class Oracle implements Judge {
     audit = new EventAudit(context);
     pairing = new Pairing(contract, partners);
     results = new ResultCheck(context, windows, pairing, missedWindows, monitor, spill);
-    sideOutputs = new SideOutputCheck(context);
-    List<RowCheck> checks =
-        contract.outputs().values().stream()
-            .<RowCheck>map(
-                output -> output.holds() == Contract.Holds.RESULTS ? results : sideOutputs)
-            .toList();
-    commits = new Commits(context, checks::get, spill.rows);
+    sideOutputs = new SideOutputs(context, spill);
+    List<Contract.Output> outputs = List.copyOf(contract.outputs().values());
+    commits =
+        new Commits(
+            ledger,
+            output ->
+                outputs.get(output).holds() == Contract.Holds.RESULTS
+                    ? results
+                    : sideOutputs.checkOf(output),
+            findings,
+            hindsight.secondExecution(),
+            spill.rows);
 
     upsertRecords = new WindowUpserts(spec, scenario, windows, findings, spill);
     partnerRecords = new PartnerRecords(context, spec.assume(), windows, pairing);

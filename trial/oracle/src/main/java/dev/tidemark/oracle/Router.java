@@ -3,7 +3,7 @@ package dev.tidemark.oracle;
 import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.LeftOut;
 import dev.tidemark.oracle.checks.Pairing;
-import dev.tidemark.oracle.checks.SideOutputCheck;
+import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.OvertakenEvents;
 import dev.tidemark.oracle.claims.SurvivorListener;
 import dev.tidemark.oracle.model.Arrived;
@@ -31,7 +31,7 @@ final class Router implements SurvivorListener {
       Windows windows,
       @Nullable Partners partners,
       Pairing pairing,
-      SideOutputCheck sideOutputs,
+      SideOutputs sideOutputs,
       EventAudit audit,
       LeftOut leftOut,
       OvertakenEvents overtaken) {}
@@ -111,7 +111,7 @@ final class Router implements SurvivorListener {
     }
     Route route = targets.windows.add(arrived, watermark, epoch);
     if (route == Route.TOO_LATE) {
-      targets.sideOutputs.expect(id, contract.window().late());
+      targets.sideOutputs.expectLate(id, contract.window().late(), arrived.key(), watermark);
     }
     if (route == Route.TOO_LATE || route == Route.PARTLY_SKIPPED) {
       targets.overtaken.leftOut(id, watermark, task.name());
@@ -149,7 +149,7 @@ final class Router implements SurvivorListener {
     if (join != null && targets.partners != null && admit(id, task)) {
       Route route = targets.partners.add(event, watermark, epoch);
       if (route == Route.LATE_PARTNER) {
-        targets.sideOutputs.expect(id, join.late());
+        targets.sideOutputs.expectLate(id, join.late(), event.key, watermark);
         targets.leftOut.cameLate(event);
         if (join.kind() == Contract.JoinKind.INTERVAL) {
           targets.overtaken.leftOut(id, watermark, task.name());
@@ -191,7 +191,8 @@ final class Router implements SurvivorListener {
   /** Routes the event in hand if it is unreadable or filtered out, and says whether it was. */
   private boolean setAside(boolean readable, TaskView task) {
     if (!readable) {
-      targets.sideOutputs.expect(event.id, inputs.get(EventIds.input(event.id)).unreadable());
+      targets.sideOutputs.expectUnreadable(
+          event.id, inputs.get(EventIds.input(event.id)).unreadable());
       targets.leftOut.unreadable(event);
     } else if (workload.admits(event)) {
       return false;

@@ -5,7 +5,6 @@ import static dev.tidemark.verdict.FindingKind.EARLY_RESULT;
 import static dev.tidemark.verdict.FindingKind.LATE_MISROUTED;
 import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
 import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
-import static dev.tidemark.verdict.FindingKind.PHANTOM;
 import static dev.tidemark.verdict.FindingKind.WINDOW_REOPENED;
 import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
@@ -15,6 +14,7 @@ import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.claims.WatermarkCeiling;
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.ledger.Counts;
 import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners;
 import dev.tidemark.oracle.model.Partners.Partner;
@@ -108,14 +108,15 @@ final class Diagnosis {
     if (!readable(rows, index)) {
       return true;
     }
-    if (context.exactlyOnce(rows.output())) {
-      add(
-          PHANTOM,
-          rows,
-          index,
-          "A row was committed from a history that was rolled back.",
-          "no such row");
-    } else if (row.shape.key() < 0) {
+    if (!context
+        .ledger
+        .of(rows.output())
+        .counts
+        .rolledBack(
+            () -> row.about(rows, index, "A row " + Counts.ROLLED_BACK).expected("no such row"))) {
+      return true;
+    }
+    if (row.shape.key() < 0) {
       withoutPane(rows, index);
     } else if (!ceiling.mayHaveReached(row.shape.windowEnd() - 1, rows.committedAtMillis())) {
       early(rows, index);

@@ -1,10 +1,10 @@
 package dev.tidemark.oracle.checks;
 
 import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
-import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.checks.ResultCheck.Place;
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.ledger.Counts;
 import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners.Partner;
 import dev.tidemark.oracle.model.Total;
@@ -63,7 +63,15 @@ final class MissingRows {
                   partner,
                   "A window's last row has the right values, but the window never fired with all the events that it got."));
     } else {
-      context.findings.add(LOST, () -> lost(pane, due, partner));
+      String transaction = strandedIn.get(new Place(pane));
+      context
+          .ledger
+          .of(row.output)
+          .counts
+          .missing(
+              context.outputNames.get(row.output),
+              transaction,
+              () -> lost(pane, due, partner, transaction != null));
     }
   }
 
@@ -73,15 +81,13 @@ final class MissingRows {
         && row.expected(pane, pane.total(last), partner).equals(row.expected(pane, due, partner));
   }
 
-  private Evidence lost(Pane pane, Total due, Partner partner) {
-    String transaction = strandedIn.get(new Place(pane));
-    String message =
-        transaction == null
-            ? "A window's total was never committed."
-            : "A window's total was written to a transaction that was never committed.";
-    return about(pane, due, partner, message)
-        .actual(row.windowLineage || pane.totals() == 1 ? "no such row" : "no such last row")
-        .transaction(transaction);
+  private Evidence lost(Pane pane, Total due, Partner partner, boolean stranded) {
+    return about(
+            pane,
+            due,
+            partner,
+            "A window's total " + (stranded ? Counts.STRANDED : "was never committed."))
+        .actual(row.windowLineage || pane.totals() == 1 ? "no such row" : "no such last row");
   }
 
   private Evidence about(Pane pane, Total due, Partner partner, String message) {

@@ -1,6 +1,5 @@
 package dev.tidemark.oracle.checks;
 
-import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
@@ -9,8 +8,10 @@ import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Counts;
 import dev.tidemark.oracle.ledger.Deadline;
 import dev.tidemark.oracle.ledger.Expected;
+import dev.tidemark.oracle.ledger.RowCheck;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Pane;
@@ -48,7 +49,7 @@ public final class ResultCheck implements RowCheck {
   private final Pairing pairing;
   private final ResultRow row;
   private final Diagnosis diagnosis;
-  private final LastRows lastRows;
+  private final LastTotals lastTotals;
   private final UndoneTotals undone;
   private final Contract.Guarantee guarantee;
   private final boolean asOf;
@@ -78,7 +79,7 @@ public final class ResultCheck implements RowCheck {
     this.pairing = pairing;
     row = new ResultRow(context, pairing);
     diagnosis = new Diagnosis(context, row, windows, pairing, missedWindows, monitor.ceiling);
-    lastRows = new LastRows(context, row, windows, pairing, missedWindows.leftOut);
+    lastTotals = new LastTotals(context, row, windows, pairing, missedWindows.leftOut);
     undone = new UndoneTotals(context, row, windows, monitor, spill);
     missing = new MissingRows(context, row, windows, pairing);
     account = context.ledger.of(row.output);
@@ -258,14 +259,11 @@ public final class ResultCheck implements RowCheck {
   }
 
   private void repeat(Rows rows, int index, Pane pane, int place, Partner partner) {
-    if (guarantee == Contract.Guarantee.EXACTLY_ONCE) {
-      context.findings.add(
-          DUPLICATE,
-          () ->
-              row.about(rows, index, "The same result was committed twice.")
-                  .expected("one row of " + row.expected(pane, pane.total(place), partner))
-                  .actual("that row again"));
-    } else {
+    if (account.counts.repeated(
+        () ->
+            row.about(rows, index, "The same result " + Counts.TWICE)
+                .expected("one row of " + row.expected(pane, pane.total(place), partner))
+                .actual("that row again"))) {
       markInOrder(rows, index, pane, place, row.slot(partner));
     }
   }
@@ -328,7 +326,7 @@ public final class ResultCheck implements RowCheck {
     if (!diagnosis.rolledBack(rows, index)) {
       undone.add(rows, index);
     }
-    lastRows.rolledBack(rows, index);
+    lastTotals.rolledBack(rows, index);
   }
 
   @Override
@@ -339,7 +337,7 @@ public final class ResultCheck implements RowCheck {
   public boolean settled(Pane pane) {
     boolean settled =
         pairing.owed(pane, row) == null
-            && lastRows.inOrder(pane)
+            && lastTotals.inOrder(pane)
             && !mayGoOn(pane)
             && shared.unfinished(pane) == null;
     if (settled) {
@@ -364,14 +362,14 @@ public final class ResultCheck implements RowCheck {
         this::settled,
         pane -> {
           missing.finish(pane, shared.unfinished(pane));
-          lastRows.finish(pane);
+          lastTotals.finish(pane);
         });
-    lastRows.finishRolledBack();
+    lastTotals.finishRolledBack();
   }
 
   /** Why a row could not be judged, or null. */
   public @Nullable String doubt() {
-    return lastRows.doubt();
+    return lastTotals.doubt();
   }
 
   private void report(FindingKind kind, Rows rows, int index, String message) {

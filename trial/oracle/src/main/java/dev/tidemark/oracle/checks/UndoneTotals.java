@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.checks;
 
 import dev.tidemark.oracle.claims.JobMonitor;
+import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.claims.SurvivorListener;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.LongRows;

@@ -2,11 +2,10 @@ package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.Judge;
 import dev.tidemark.oracle.RouteListener;
-import dev.tidemark.oracle.checks.CheckContext;
-import dev.tidemark.oracle.checks.Commits;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.Commits;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
@@ -105,8 +104,10 @@ public final class GraphJudge implements Judge {
     }
     commits =
         new Commits(
-            new CheckContext(contract, scenario, inputs, findings, hindsight, ledger),
-            output -> Objects.requireNonNull(outputs.get(names.get(output))),
+            ledger,
+            output -> Objects.requireNonNull(outputs.get(names.get(output))).open,
+            findings,
+            hindsight.secondExecution(),
             spill.rows);
     if (hindsight.secondExecution()) {
       Objects.requireNonNull(monitor.steps)
@@ -130,7 +131,14 @@ public final class GraphJudge implements Judge {
     boolean unchecked = stream != null && wiring.graph.unchecked(stream);
     OutputRow row = new OutputRow(scenario.rows().get(place), unchecked, hindsight.byValues());
     OutputFindings findings =
-        new OutputFindings(name, output.holds(), stream, row, wiring, hindsight.secondExecution());
+        new OutputFindings(
+            name,
+            ledger.of(place).counts,
+            output.holds(),
+            stream,
+            row,
+            wiring,
+            hindsight.secondExecution());
     StreamCheck check =
         new StreamCheck(
             ledger.of(place),
@@ -161,7 +169,7 @@ public final class GraphJudge implements Judge {
   public void checkpointCompleted(long checkpoint, int oldestUncommitted) {
     int forgetBefore = forgets ? Math.min(checkpoints++, oldestUncommitted) - CHECKPOINTS_KEPT : -1;
     run.beginEpoch(forgetBefore);
-    outputs.values().forEach(output -> output.beginEpoch(forgetBefore));
+    outputs.values().forEach(output -> output.open.entries.beginEpoch(forgetBefore));
 
     long passed = monitor.checkpointCompleted(checkpoint, lost.before(run)).passed();
     ledger.checkpointCompleted(checkpoint, passed, Long.MIN_VALUE);

@@ -5,10 +5,13 @@ import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
 import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
-import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.ledger.Deadline;
+import dev.tidemark.oracle.ledger.Entries;
+import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.ledger.Recent;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Symptom;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.Predicate;
 
@@ -21,7 +24,12 @@ final class Inlet {
   private final Reports reports;
   private final StepInHand step;
   private final Deadline deadline;
+  private final Entries entries;
   private final Awaited awaited = new Awaited();
+
+  /** By entry, the place of its stream in a union. */
+  private final IntArrayList sources = new IntArrayList();
+
   private final Recent taken = new Recent();
   private Need need = Need.OWED;
   private String blamed;
@@ -38,6 +46,7 @@ final class Inlet {
     this.takesAnything = takesAnything;
     reports = wiring.reports;
     step = wiring.step;
+    entries = new Entries(wiring.spill);
     deadline = wiring.ledger.deadlineAt(name, false);
     blamed = sender;
   }
@@ -45,9 +54,10 @@ final class Inlet {
   /** For the stream at one place among those that the stage reads. */
   Reader readerOf(int place) {
     return (record, wanted, stage) -> {
-      Entry entry = awaited.add(record.lineage(), record, wanted, stage);
-      entry.source = place;
-      step.predict(record, entry.terms);
+      int entry = entries.add(record.lineage(), wanted, step.predict(record));
+      awaited.put(entry, record, stage);
+      sources.size(Math.max(sources.size(), entry + 1));
+      sources.set(entry, place);
       deadline.expects(record.time());
     };
   }
@@ -59,43 +69,42 @@ final class Inlet {
    * @param likely tells it from others with its lineage and timestamp, if it can
    */
   TrueRecord take(Seen arrival, Predicate<TrueRecord> likely) {
-    Entry first = awaited.first(arrival.lineage);
-    if (awaited.hasForgotten(arrival.lineage)
-        && (first == null || first.record.time() != arrival.time)) {
+    int first = entries.first(arrival.lineage);
+    if (entries.hasForgotten(arrival.lineage)
+        && (first == Entries.NONE || awaited.record(first).time() != arrival.time)) {
       reports.forgotTooSoon();
     }
-    if (first == null) {
+    if (first == Entries.NONE) {
       return stranger(arrival);
     }
-    Entry entry = first.next == null ? first : choose(first, arrival.time, likely);
-    awaited.remove(first, entry);
+    int entry = entries.next(first) == Entries.NONE ? first : choose(first, arrival.time, likely);
+    deadline.met(entries.terms(entry));
+    need = entries.need(entry);
+    blamed = awaited.stage(entry);
+    source = sources.getInt(entry);
+    entries.remove(entry);
     taken.add(arrival.lineage);
-    if (entry.need == Need.OWED) {
-      deadline.met(entry.terms);
-    }
-    need = entry.need;
-    blamed = entry.stage;
-    source = entry.source;
-    return entry.record;
+    return awaited.record(entry);
   }
 
-  private Entry choose(Entry first, long time, Predicate<TrueRecord> likely) {
-    Entry best = first;
+  private int choose(int first, long time, Predicate<TrueRecord> likely) {
+    int best = first;
     boolean tied = false;
     int bestScore = -1;
-    for (Entry entry = first; entry != null; entry = entry.next) {
+    for (int entry = first; entry != Entries.NONE; entry = entries.next(entry)) {
+      TrueRecord record = awaited.record(entry);
       int score =
-          (entry.need.allowed() ? 4 : 0)
-              + (entry.record.time() == time ? 2 : 0)
-              + (likely.test(entry.record) ? 1 : 0);
+          (entries.need(entry).allowed() ? 4 : 0)
+              + (record.time() == time ? 2 : 0)
+              + (likely.test(record) ? 1 : 0);
       if (score > bestScore) {
         best = entry;
         bestScore = score;
         tied = false;
       } else if (score == bestScore) {
         tied |=
-            !Arrays.equals(entry.record.values(), best.record.values())
-                || (tellsSources && entry.source != best.source);
+            !Arrays.equals(record.values(), awaited.record(best).values())
+                || (tellsSources && sources.getInt(entry) != sources.getInt(best));
       }
     }
     if (tied) {
@@ -162,13 +171,14 @@ final class Inlet {
   }
 
   void beginEpoch(int forgetBefore) {
-    awaited.beginEpoch(forgetBefore);
+    entries.beginEpoch(forgetBefore);
   }
 
   /** Reports what has not arrived, but for what the operator may not have needed. */
   void finish(Predicate<TrueRecord> outranked) {
-    for (Entry entry : awaited.owed()) {
-      if (outranked.test(entry.record)) {
+    for (int entry : entries.owed()) {
+      TrueRecord record = awaited.record(entry);
+      if (outranked.test(record)) {
         reports.undecided(
             "a record never reached stage '%s', but others may outrank it in each minimum and maximum there. The job may have lost it, or may pass on only the records that matter. If it means to, put a stage with 'filter: unknown' before the window"
                 .formatted(name));
@@ -176,11 +186,11 @@ final class Inlet {
       }
       reports.add(
           LOST,
-          entry.stage,
+          awaited.stage(entry),
           () ->
               reports
-                  .about(entry.record, "never got from " + entry.stage + " to " + name + ".")
-                  .symptom(entry.record.total() == null ? Symptom.NEVER_ARRIVED : null)
+                  .about(record, "never got from " + awaited.stage(entry) + " to " + name + ".")
+                  .symptom(record.total() == null ? Symptom.NEVER_ARRIVED : null)
                   .expected("1 arrival")
                   .actual("no arrival"));
     }

@@ -5,6 +5,7 @@ import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.graph.HeldRecords.Held;
 import dev.tidemark.oracle.graph.PartnerHistory.Partner;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;

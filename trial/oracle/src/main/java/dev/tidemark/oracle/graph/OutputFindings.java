@@ -1,18 +1,13 @@
 package dev.tidemark.oracle.graph;
 
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
-import static dev.tidemark.verdict.FindingKind.EARLY_RESULT;
-import static dev.tidemark.verdict.FindingKind.LATE_MISROUTED;
 import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
-import static dev.tidemark.verdict.FindingKind.LOST;
-import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
-import static dev.tidemark.verdict.FindingKind.PHANTOM;
-import static dev.tidemark.verdict.FindingKind.UNREADABLE_DROPPED;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.graph.TrueRecord.Suspect;
+import dev.tidemark.oracle.ledger.Counts;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.spec.Contract.Holds;
 import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Stage;
@@ -37,6 +32,7 @@ final class OutputFindings {
   private final OutputRow row;
   private final Wiring wiring;
   private final Reports reports;
+  private final Counts counts;
 
   /** Whether the job's own records could show that an earlier stage has made a wrong value. */
   private final boolean worthACloserLook;
@@ -46,6 +42,7 @@ final class OutputFindings {
    */
   OutputFindings(
       String name,
+      Counts counts,
       Holds holds,
       @Nullable String stream,
       OutputRow row,
@@ -53,6 +50,7 @@ final class OutputFindings {
       boolean lookedCloser) {
     this.name = name;
     this.holds = holds;
+    this.counts = counts;
     this.row = row;
     this.wiring = wiring;
     reports = wiring.reports;
@@ -67,23 +65,6 @@ final class OutputFindings {
                 > 1;
   }
 
-  void malformed(Rows rows) {
-    String problem = Objects.requireNonNull(row.fields).problem();
-    add(MALFORMED_OUTPUT, name, rows, () -> new Evidence("A row cannot be read: " + problem));
-  }
-
-  void writtenTwice(Rows rows, int index) {
-    add(DUPLICATE, name, rows, () -> ofRow(rows, index, "was committed twice."));
-  }
-
-  void phantom(Rows rows, int index) {
-    add(
-        PHANTOM,
-        name,
-        rows,
-        () -> ofRow(rows, index, "was committed from a history that was rolled back."));
-  }
-
   /** The row in hand is of a history that was rolled back, in an output that may keep such rows. */
   void wrongIfRolledBack(Rows rows, String message) {
     add(WRONG_TOTAL, name, rows, () -> withRow(new Evidence(message)).expected("no such row"));
@@ -93,49 +74,28 @@ final class OutputFindings {
     reports.forgotTooSoon();
   }
 
-  void aheadOfItsCheckpoint(Rows rows, int index) {
-    add(
-        EARLY_RESULT,
-        name,
-        rows,
-        () -> ofRow(rows, index, "was committed with a checkpoint that does not cover it."));
-  }
-
   void stranger(Rows rows, int index) {
-    if (holds == Holds.LATE) {
-      add(
-          LATE_MISROUTED,
-          sender,
-          rows,
-          () ->
-              ofRow(rows, index, "was written as too late, but it was not.")
-                  .symptom(Symptom.WRONGLY_TOO_LATE));
-    } else if (holds == Holds.UNREADABLE) {
-      add(
-          UNREADABLE_DROPPED,
-          name,
-          rows,
-          () -> ofRow(rows, index, "was written as unreadable, but does not belong there."));
-    } else {
-      add(
+    if (holds == Holds.RESULTS) {
+      reports.add(
           LINEAGE_MISMATCH,
           sender,
-          rows,
           () -> ofRow(rows, index, "was written, but " + sender + " has no such record."));
+    } else {
+      counts.misrouted(sender, predicate -> ofRow(rows, index, predicate));
     }
   }
 
-  void unwanted(Rows rows, Entry entry) {
-    boolean repeated = entry.need == Need.REPEATED;
+  void unwanted(Rows rows, TrueRecord record, Need need, String stage) {
+    boolean repeated = need == Need.REPEATED;
     String what =
         repeated
             ? "was read twice, and written twice."
-            : "was written, though " + entry.stage + " must drop it.";
+            : "was written, though " + stage + " must drop it.";
     add(
         repeated ? DUPLICATE : WRONG_TOTAL,
-        entry.stage,
+        stage,
         rows,
-        () -> withRow(reports.about(entry.record, what)));
+        () -> withRow(reports.about(record, what)));
   }
 
   /** The row in hand has a record's lineage and not its values. */
@@ -183,42 +143,21 @@ final class OutputFindings {
     return last < 0 || cell.startsWith("@") ? name : stages.get(last);
   }
 
-  void missing(Entry entry, @Nullable String transaction) {
-    FindingKind kind =
-        transaction != null || holds == Holds.RESULTS
-            ? LOST
-            : holds == Holds.LATE ? LATE_MISROUTED : UNREADABLE_DROPPED;
+  void missing(TrueRecord record, String stage, @Nullable String transaction) {
     String what =
         transaction != null
-            ? "was written to a transaction that was never committed."
+            ? Counts.STRANDED
             : switch (holds) {
-              case LATE -> "came too late for " + entry.stage + ", but was never written.";
+              case LATE -> "came too late for " + stage + ", but was never written.";
               case UNREADABLE -> "is unreadable, but was never written.";
-              case RESULTS, UNCHECKED -> "never got from " + entry.stage + " to the output.";
+              case RESULTS, UNCHECKED -> "never got from " + stage + " to the output.";
             };
-    Stage last = wiring.graph.stages().get(entry.stage);
+    Stage last = wiring.graph.stages().get(stage);
     boolean filtered = transaction == null && last != null && last.filter() != null;
-    reports.add(
-        kind,
-        filtered ? entry.stage : name,
-        () ->
-            reports
-                .about(entry.record, what)
-                .output(name)
-                .transaction(transaction)
-                .symptom(kind == LOST ? null : Symptom.SIDE_ROW_MISSING)
-                .expected("1 row in " + name)
-                .actual("no row"));
-  }
-
-  void stranded(String transaction) {
-    reports.add(
-        LOST,
-        name,
-        () ->
-            new Evidence("A row was written to a transaction that was never committed.")
-                .output(name)
-                .transaction(transaction));
+    counts.missing(
+        filtered ? stage : name,
+        transaction,
+        () -> reports.about(record, what).expected("1 row in " + name).actual("no row"));
   }
 
   Evidence ofRecord(Rows rows, String message, String actual) {
@@ -236,15 +175,8 @@ final class OutputFindings {
             .formatted(key, name, why));
   }
 
-  void overwritten(String message, String key, String newest, String last) {
-    reports.add(
-        WRONG_TOTAL,
-        name,
-        () -> new Evidence(message).output(name).key(key).expected(newest).actual(last));
-  }
-
-  private Evidence ofRow(Rows rows, int index, String predicate) {
-    return withRow(reports.about(TrueRecord.unknown(rows.lineage(index), 0), predicate));
+  Evidence ofRow(Rows rows, int index, String predicate) {
+    return in(rows, withRow(reports.about(TrueRecord.unknown(rows.lineage(index), 0), predicate)));
   }
 
   private Evidence withRow(Evidence evidence) {

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Need;
+
 /** A stage or an output, as a stream that it reads sees it. */
 interface Reader {
   /**

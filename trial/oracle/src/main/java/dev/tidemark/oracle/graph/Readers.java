@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Need;
 import java.util.ArrayList;
 import java.util.List;
 

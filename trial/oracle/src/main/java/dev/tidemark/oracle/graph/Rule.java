@@ -2,6 +2,7 @@ package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.graph.TrueRecord.Suspect;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.verdict.FindingKind;

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.LOST;
 
 import dev.tidemark.oracle.checks.EventSet;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.Contract;

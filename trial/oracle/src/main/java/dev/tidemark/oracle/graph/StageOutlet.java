@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.stages.Stage;

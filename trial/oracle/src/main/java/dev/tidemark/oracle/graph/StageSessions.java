@@ -4,8 +4,8 @@ import static dev.tidemark.verdict.FindingKind.LOST;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.graph.Awaited.Entry;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.records.StandingSessions;
 import dev.tidemark.oracle.records.StandingSessions.Fate;
 import dev.tidemark.oracle.records.UpsertTopic;
@@ -38,7 +38,9 @@ final class StageSessions {
     long deletedAt = Long.MIN_VALUE;
 
     /** The newest record of the surviving history whose row it has held. */
-    @Nullable Entry newest;
+    @Nullable TrueRecord newest;
+
+    long newestSerial;
 
     boolean newestRowSurvived;
   }
@@ -78,10 +80,11 @@ final class StageSessions {
   }
 
   /** A row is that of a record of the surviving history. */
-  void matched(Rows rows, Envelope record, Entry entry) {
+  void matched(Rows rows, Envelope record, long serial, TrueRecord made) {
     Slot slot = slotOf(record);
-    if (slot.newest == null || entry.serial >= slot.newest.serial) {
-      slot.newest = entry;
+    if (slot.newest == null || serial >= slot.newestSerial) {
+      slot.newest = made;
+      slot.newestSerial = serial;
       slot.newestRowSurvived = rows.stretch().fate() == Stretch.Fate.SURVIVED;
     }
   }
@@ -120,9 +123,9 @@ final class StageSessions {
     }
     if (row.sequence >= slot.deletedAt) {
       place(byText.get(row.text), row);
-    } else if (slot.newest != null && !slot.newest.record.isReplaced()) {
-      place(slot.newest.record, row);
-      if (slot.newest.record.sessions().isEmpty() && slot.newestRowSurvived) {
+    } else if (slot.newest != null && !slot.newest.isReplaced()) {
+      place(slot.newest, row);
+      if (slot.newest.sessions().isEmpty() && slot.newestRowSurvived) {
         findings.ofTheTable(
             LOST,
             () ->

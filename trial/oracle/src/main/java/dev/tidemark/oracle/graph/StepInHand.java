@@ -13,6 +13,7 @@ import dev.tidemark.workload.EventIds;
  */
 final class StepInHand {
   private final Timeline timeline;
+  private final Expected terms = new Expected();
   private long lane;
   private long rank;
   private long watermark;
@@ -59,11 +60,11 @@ final class StepInHand {
     watermark = ownWatermark;
   }
 
-  /** Fills in a cursor for a record that this step makes. */
-  Expected predict(TrueRecord record, Expected into) {
-    into.of(record.time(), Math.max(record.time(), watermark), timeline.playing());
-    into.lane = lane;
-    into.rank = rank;
-    return into;
+  /** For a record that this step makes. It is valid until the next call. */
+  Expected predict(TrueRecord record) {
+    terms.of(record.time(), Math.max(record.time(), watermark), timeline.playing());
+    terms.lane = lane;
+    terms.rank = rank;
+    return terms;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.claims.LostHistory;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.taps.Rows;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;

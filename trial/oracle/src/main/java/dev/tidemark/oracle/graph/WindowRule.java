@@ -11,6 +11,7 @@ import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
 import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;

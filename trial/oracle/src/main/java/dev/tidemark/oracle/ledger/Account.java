@@ -19,19 +19,24 @@ import org.jspecify.annotations.Nullable;
  *
  * <table>
  *   <caption>The rules</caption>
+ *   <tr><td>{@link Counts}<td>A row that is owed is committed, and as often as the guarantee allows
+ *   <tr><td>{@link LastRows}<td>An upsert ends with each key's newest row
  *   <tr><td>{@link WriteOrder}<td>A window's totals keep their order, and so do a record key's rows
  *   <tr><td>{@link KeyWriters}<td>A record key's rows take one way into the topic
  *   <tr><td>{@link Deletes}<td>An upsert deletes only what the contract deletes
  *   <tr><td>{@link Deadline}<td>A row comes when it is due
  * </table>
+ *
+ * <p>{@link Commits} says when a row is judged, and {@link OpenRows} which predicted row it is.
  */
 public final class Account {
   static final String ORDER_ADVICE = " If its readers need no order, give the output 'order: any'.";
 
+  public final Counts counts;
   public final Deadline deadline;
   public final Deletes deletes;
-  private final String name;
-  private final Contract.Output terms;
+  final String name;
+  final Contract.Output terms;
   private final Ledger ledger;
   private final RowShape shape;
   private final WriteOrder updates;
@@ -47,6 +52,7 @@ public final class Account {
     this.terms = terms;
     this.shape = shape;
     this.ledger = ledger;
+    counts = new Counts(name, terms.holds(), terms.guarantee(), ledger.reporter);
     deadline = ledger.deadlineOf(name, terms);
     deletes = new Deletes(as(FindingKind.LOST), spill);
     updates = new WriteOrder(WriteOrder.OLDER_TOTAL, as(FindingKind.WRONG_TOTAL), spill);
@@ -75,7 +81,7 @@ public final class Account {
     return cursor.of(batchInHand, index, rows, index);
   }
 
-  private Object words(Rows rows, int row) {
+  Object words(Rows rows, int row) {
     // The places below this one may hold rows that a contract has read ahead.
     shape.select(Lookups.MOST);
     return rows.read(row, shape) ? shape.actual() : "a row that cannot be read";
@@ -94,7 +100,7 @@ public final class Account {
   public void paid(Expected row, Write write, Function<String, Evidence> about) {
     Stretch stretch = write.batch().stretch();
     if (deadline.met(row, write)) {
-      as(FindingKind.STALLED_RESULT).accept(() -> about.apply(ledger.stalled()));
+      report(FindingKind.STALLED_RESULT, () -> about.apply(ledger.stalled()));
     }
     if (row.window != Expected.UNORDERED
         && WriteOrder.bindsUpdates(terms.guarantee(), stretch, write.batch().unordered())) {
@@ -126,6 +132,10 @@ public final class Account {
   }
 
   private Consumer<Supplier<Evidence>> as(FindingKind kind) {
-    return evidence -> ledger.reporter.add(kind, name, () -> evidence.get().output(name));
+    return evidence -> report(kind, evidence);
+  }
+
+  void report(FindingKind kind, Supplier<Evidence> evidence) {
+    ledger.reporter.add(kind, name, () -> evidence.get().output(name));
   }
 }

@@ -24,7 +24,7 @@ public final class Ledger {
   final Reporter reporter;
   private final Contract contract;
   private final long spanMillis;
-  private final boolean rowsHeld;
+  final boolean rowsHeld;
   private final Timers timers;
   private final List<Account> accounts = new ArrayList<>();
   private final List<Deadline> deadlines = new ArrayList<>();
@@ -95,7 +95,7 @@ public final class Ledger {
             stated,
             windowed ? contract.window().sizeMillis() : 0,
             spanMillis,
-            (windowed || stated != null) && !rowsHeld,
+            ((windowed && terms.holds() == Contract.Holds.RESULTS) || stated != null) && !rowsHeld,
             contract.basis() == Basis.MODEL,
             contract.basis() != Basis.FAULT_FREE));
   }

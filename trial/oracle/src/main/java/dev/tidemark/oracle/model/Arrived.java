@@ -102,7 +102,7 @@ public final class Arrived {
   }
 
   /** Of the group's first event. */
-  int key() {
+  public int key() {
     return keys[first];
   }
 

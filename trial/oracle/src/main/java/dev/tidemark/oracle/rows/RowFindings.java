@@ -1,19 +1,20 @@
 package dev.tidemark.oracle.rows;
 
-import static dev.tidemark.verdict.FindingKind.DUPLICATE;
-import static dev.tidemark.verdict.FindingKind.LOST;
-import static dev.tidemark.verdict.FindingKind.PHANTOM;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Batch;
+import dev.tidemark.oracle.ledger.Counts;
+import dev.tidemark.oracle.ledger.Reporter;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Workload;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,29 +38,39 @@ public final class RowFindings {
 
   public void report(String output, Difference difference, RowTable stranded) {
     RowTable actual = difference.actual;
-    if (difference.exactlyOnce()) {
-      difference.repeated.forEach(
-          row ->
-              findings.add(
-                  DUPLICATE,
-                  () ->
-                      about(
-                              output,
-                              actual,
-                              row,
-                              "A row was committed more often than " + source + " has it.")
-                          .expected("no further row of " + actual.fields(row))
-                          .actual("that row again")));
-    }
-    difference.strange.forEach(
+    Counts counts = countsOf(output, actual);
+    difference.repeated.forEach(
         row ->
-            findings.add(
-                difference.exactlyOnce() && actual.rolledBack(row) ? PHANTOM : WRONG_TOTAL,
-                () -> strange(output, difference, row)));
+            counts.repeated(
+                () ->
+                    about(
+                            output,
+                            actual,
+                            row,
+                            "A row was committed more often than " + source + " has it.")
+                        .expected("no further row of " + actual.fields(row))
+                        .actual("that row again")));
+    difference.strange.forEach(
+        row -> {
+          Supplier<Evidence> evidence = () -> strange(output, difference, row);
+          if (!actual.rolledBack(row) || counts.rolledBack(evidence)) {
+            findings.add(WRONG_TOTAL, evidence);
+          }
+        });
     // A wrong row stands in for the right one, which is not reported as well.
     for (int i = difference.strange.size(); i < difference.missing.size(); i++) {
-      findings.add(LOST, () -> lost(output, difference, stranded));
+      if (stranded.size() > 0) {
+        reportStranded(output, stranded, 0);
+      } else {
+        counts.missing(output, null, () -> lost(difference));
+      }
     }
+  }
+
+  /** A late row is a row like any other here, since nothing says which event it stands for. */
+  private Counts countsOf(String output, RowTable table) {
+    return new Counts(
+        output, Contract.Holds.RESULTS, table.output.guarantee(), Reporter.to(findings));
   }
 
   /**
@@ -69,22 +80,21 @@ public final class RowFindings {
    * @param rightCounts how many rows each run without faults had
    */
   public void reportRolledBack(String output, RowTable actual, List<Integer> rightCounts) {
-    if (actual.output.guarantee() == Contract.Guarantee.EXACTLY_ONCE
-        && rightCounts.stream().allMatch(count -> actual.size() > count)) {
+    if (rightCounts.stream().allMatch(count -> actual.size() > count)) {
       IntStream.range(0, actual.size())
           .filter(actual::rolledBack)
           .forEach(
               row ->
-                  findings.add(
-                      PHANTOM,
-                      () ->
-                          about(
-                                  output,
-                                  actual,
-                                  row,
-                                  "A row was committed from a history that was rolled back, and the output has more rows than without faults.")
-                              .expected("no such row")
-                              .actual(actual.fields(row))));
+                  countsOf(output, actual)
+                      .rolledBack(
+                          () ->
+                              about(
+                                      output,
+                                      actual,
+                                      row,
+                                      "A row was committed from a history that was rolled back, and the output has more rows than without faults.")
+                                  .expected("no such row")
+                                  .actual(actual.fields(row))));
     }
   }
 
@@ -99,7 +109,7 @@ public final class RowFindings {
   public void reportStranded(String output, RowTable actual, RowTable stranded) {
     if (stranded.size() > 0 && actual.output.guarantee() != Contract.Guarantee.UPSERT) {
       new Difference(stranded, actual)
-          .missing.forEach(row -> findings.add(LOST, () -> stranded(output, stranded, row)));
+          .missing.forEach(row -> reportStranded(output, stranded, row));
     }
   }
 
@@ -117,30 +127,26 @@ public final class RowFindings {
         .actual(actual.fields(row));
   }
 
-  private Evidence lost(String output, Difference difference, RowTable stranded) {
-    if (stranded.size() > 0) {
-      return stranded(output, stranded, 0);
-    }
+  private Evidence lost(Difference difference) {
     int replaced =
         difference.strange.isEmpty() ? -1 : difference.counterpartOf(difference.strange.getInt(0));
     int row = difference.missing.getInt(difference.missing.getInt(0) == replaced ? 1 : 0);
     return keyed(
             new Evidence("A row that " + source + " has was never written."),
             difference.expected.fields(row))
-        .output(output)
         .expected(difference.expected.fields(row))
         .actual("no such row");
   }
 
-  private Evidence stranded(String output, RowTable stranded, int row) {
-    Batch origin = stranded.origin(row);
-    return keyed(
-            new Evidence("A row was written to a transaction that was never committed."),
-            stranded.fields(row))
-        .output(output)
-        .transaction(origin == null ? null : origin.transaction())
-        .expected(stranded.fields(row))
-        .actual("no such row");
+  private void reportStranded(String output, RowTable stranded, int row) {
+    countsOf(output, stranded)
+        .missing(
+            output,
+            Objects.requireNonNull(stranded.origin(row)).transaction(),
+            () ->
+                keyed(new Evidence("A row " + Counts.STRANDED), stranded.fields(row))
+                    .expected(stranded.fields(row))
+                    .actual("no such row"));
   }
 
   private Evidence about(String output, RowTable table, int row, String message) {

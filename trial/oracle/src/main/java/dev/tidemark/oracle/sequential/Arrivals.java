@@ -2,7 +2,7 @@ package dev.tidemark.oracle.sequential;
 
 import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.checks.EventAudit;
-import dev.tidemark.oracle.checks.SideOutputCheck;
+import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.claims.OvertakenArrivals;
@@ -57,7 +57,7 @@ final class Arrivals implements SurvivorListener {
   private final Workload workload;
   private final Inputs inputs;
   private final EventAudit audit;
-  private final SideOutputCheck unreadable;
+  private final SideOutputs unreadable;
   private final RouteListener listener;
   private final Event event;
   private final LongArrayList ids = new LongArrayList();
@@ -79,7 +79,7 @@ final class Arrivals implements SurvivorListener {
       Workload workload,
       Inputs inputs,
       EventAudit audit,
-      SideOutputCheck unreadable,
+      SideOutputs unreadable,
       RouteListener listener) {
     this.workload = workload;
     this.inputs = inputs;
@@ -134,7 +134,7 @@ final class Arrivals implements SurvivorListener {
     workload.load(id, event);
     boolean readable = arrived ? !event.corrupt : inputs.readable(event, task.consumer());
     if (!readable) {
-      unreadable.expect(id, inputs.get(EventIds.input(id)).unreadable());
+      unreadable.expectUnreadable(id, inputs.get(EventIds.input(id)).unreadable());
     } else if (workload.admits(event)) {
       return false;
     }

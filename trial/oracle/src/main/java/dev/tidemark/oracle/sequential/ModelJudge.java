@@ -5,13 +5,14 @@ import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.checks.CheckContext;
 import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.Hindsight;
-import dev.tidemark.oracle.checks.SideOutputCheck;
+import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Reporter;
+import dev.tidemark.oracle.ledger.RowCheck;
 import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.model.Inputs;
@@ -56,7 +57,7 @@ public final class ModelJudge implements Judge {
 
   private final JobMonitor monitor;
   private final EventAudit audit;
-  private final SideOutputCheck unreadable;
+  private final SideOutputs unreadable;
   private final Arrivals arrivals;
   private final CommittedRows committed;
   private final UndonePredictions undone;
@@ -92,7 +93,7 @@ public final class ModelJudge implements Judge {
     CheckContext context =
         new CheckContext(spec.contract(), scenario, inputs, findings, hindsight, ledger);
     audit = new EventAudit(context);
-    unreadable = new SideOutputCheck(context);
+    unreadable = new SideOutputs(context, spill);
     arrivals = new Arrivals(scenario.workload(), inputs, audit, unreadable, routes);
     arrivals.excuses = monitor.overtaken;
     committed = new CommittedRows(spec, scenario.rows(), texts, findings);
@@ -147,14 +148,15 @@ public final class ModelJudge implements Judge {
     judgeRows();
     committed.postTo(ledger);
     for (Rows rows : deadLetters) {
+      RowCheck check = unreadable.checkOf(rows.output());
       for (int row = 0; row < rows.size(); row++) {
-        if (unreadable.match(rows, row)) {
+        if (check.match(rows, row)) {
           continue;
         }
         if (rows.stretch().fate() == Stretch.Fate.SURVIVED) {
-          unreadable.reject(rows, row);
+          check.reject(rows, row);
         } else {
-          unreadable.rejectRolledBack(rows, row);
+          check.rejectRolledBack(rows, row);
         }
       }
     }

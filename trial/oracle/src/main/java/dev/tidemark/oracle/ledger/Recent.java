@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.graph;
+package dev.tidemark.oracle.ledger;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -7,7 +7,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
  * The last quarter or half of a million numbers that were added. They are only listed until
  * somebody asks, since under a right job nobody does.
  */
-final class Recent {
+public final class Recent {
   private static final int GENERATION = 1 << 18;
 
   private static final class Generation {
@@ -24,7 +24,7 @@ final class Recent {
   private Generation older = new Generation();
   private Generation newer = new Generation();
 
-  void add(long number) {
+  public void add(long number) {
     if (newer.listed.size() + newer.indexed.size() == GENERATION) {
       older = newer;
       newer = new Generation();
@@ -32,7 +32,7 @@ final class Recent {
     newer.listed.add(number);
   }
 
-  boolean contains(long number) {
+  public boolean contains(long number) {
     return newer.contains(number) || older.contains(number);
   }
 }

@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.checks;
+package dev.tidemark.oracle.ledger;
 
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.taps.Rows;

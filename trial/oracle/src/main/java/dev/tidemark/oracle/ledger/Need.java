@@ -1,7 +1,7 @@
-package dev.tidemark.oracle.graph;
+package dev.tidemark.oracle.ledger;
 
 /** Whether a record must reach the next stage or output. Later ones give way to earlier ones. */
-enum Need {
+public enum Need {
   /** It must not: a filter has dropped it. */
   FILTERED,
   /** It must not: its source has read it before. */
@@ -9,11 +9,11 @@ enum Need {
   OPTIONAL,
   OWED;
 
-  boolean allowed() {
+  public boolean allowed() {
     return this == OPTIONAL || this == OWED;
   }
 
-  Need atMost(Need other) {
+  public Need atMost(Need other) {
     return compareTo(other) <= 0 ? this : other;
   }
 }

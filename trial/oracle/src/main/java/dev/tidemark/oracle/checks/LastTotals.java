@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * each window and partner, whichever history wrote it. That row must not be older than the floor of
  * its {@link Writes}, which is mostly the complete total. Rows before it may come in any order.
  */
-final class LastRows {
+final class LastTotals {
   private record Slot(long key, Pane.Window window, long id) {
     Slot(Pane pane, long id) {
       this(pane.key(), pane.window(), id);
@@ -50,7 +50,8 @@ final class LastRows {
   private final Map<Slot, Unmatched> endsUnmatched = new LinkedHashMap<>();
   private @Nullable String doubt;
 
-  LastRows(CheckContext context, ResultRow row, Windows windows, Pairing pairing, LeftOut leftOut) {
+  LastTotals(
+      CheckContext context, ResultRow row, Windows windows, Pairing pairing, LeftOut leftOut) {
     this.context = context;
     this.row = row;
     this.windows = windows;

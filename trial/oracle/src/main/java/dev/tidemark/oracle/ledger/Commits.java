@@ -1,6 +1,6 @@
-package dev.tidemark.oracle.checks;
+package dev.tidemark.oracle.ledger;
 
-import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Invariant;
@@ -25,7 +25,7 @@ import java.util.function.IntFunction;
 public final class Commits {
   private record Suspect(Rows rows, int row) {}
 
-  private final CheckContext context;
+  private final Ledger ledger;
   private final IntFunction<RowCheck> checks;
   private final RowSpill spill;
   private final Queue<Rows> undecided = new ArrayDeque<>();
@@ -37,15 +37,21 @@ public final class Commits {
   /**
    * @param checks by the place of each output that is checked
    */
-  public Commits(CheckContext context, IntFunction<RowCheck> checks, RowSpill spill) {
+  public Commits(
+      Ledger ledger,
+      IntFunction<RowCheck> checks,
+      Findings findings,
+      boolean secondExecution,
+      RowSpill spill) {
     this.spill = spill;
-    this.context = context;
+    this.ledger = ledger;
     this.checks = checks;
-    unmatched = new UnmatchedRows(context);
+    unmatched = new UnmatchedRows(findings, secondExecution);
   }
 
   public void committed(Rows rows) {
-    Contract.Holds holds = context.outputs.get(rows.output()).holds();
+    Account account = ledger.of(rows.output());
+    Contract.Holds holds = account.terms.holds();
     if (holds == Contract.Holds.UNCHECKED) {
       return;
     }
@@ -56,7 +62,7 @@ public final class Commits {
       undecided.add(rows);
       return;
     }
-    Account account = context.ledger.of(rows.output());
+
     for (int row = 0; account.ordersKeys() && row < rows.size(); row++) {
       account.committed(account.write(rows, row));
     }
@@ -92,13 +98,13 @@ public final class Commits {
 
   /** Other sinks have written the replay's row by the time that the model has a place for it. */
   private boolean mayYetBeTakenOver(Rows rows, int row) {
-    if (!context.hindsight.rowsHeld() || rows.stretch().fate() != Stretch.Fate.ROLLED_BACK) {
+    if (!ledger.rowsHeld || rows.stretch().fate() != Stretch.Fate.ROLLED_BACK) {
       return false;
     }
     Envelope record = rows.envelope(row);
     return record != null
         && record.isTableRow()
-        && context.outputs.get(rows.output()).guarantee() == Contract.Guarantee.AT_LEAST_ONCE;
+        && ledger.of(rows.output()).terms.guarantee() == Contract.Guarantee.AT_LEAST_ONCE;
   }
 
   /** Looks again at the rows that were waiting, after the model has moved on. */
@@ -124,7 +130,7 @@ public final class Commits {
 
   public void neverCommitted(Rows rows) {
     if (rows.stretch().fate() == Stretch.Fate.SURVIVED
-        && context.outputs.get(rows.output()).holds() != Contract.Holds.UNCHECKED) {
+        && ledger.of(rows.output()).terms.holds() != Contract.Holds.UNCHECKED) {
       checkOf(rows).stranded(rows);
     }
   }

@@ -1,5 +1,6 @@
-package dev.tidemark.oracle.checks;
+package dev.tidemark.oracle.ledger;
 
+import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.taps.Rows;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,14 +18,14 @@ final class UnmatchedRows {
 
   private record Waiting(RowCheck check, Rows rows, int row, boolean early, int since) {}
 
-  private final CheckContext context;
+  private final Findings findings;
   private final boolean reportsAtOnce;
   private final List<Waiting> waiting = new ArrayList<>();
   private int checkpoints;
 
-  UnmatchedRows(CheckContext context) {
-    this.context = context;
-    reportsAtOnce = !context.hindsight.secondExecution();
+  UnmatchedRows(Findings findings, boolean secondExecution) {
+    this.findings = findings;
+    reportsAtOnce = !secondExecution;
   }
 
   void add(RowCheck check, Rows rows, int row) {
@@ -44,7 +45,7 @@ final class UnmatchedRows {
   private boolean settle(Waiting next) {
     if (next.check.match(next.rows, next.row)) {
       if (!next.early && reportsAtOnce) {
-        context.findings.overtaken();
+        findings.overtaken();
       } else if (!next.early) {
         next.check.aheadOfItsCheckpoint(next.rows, next.row);
       }

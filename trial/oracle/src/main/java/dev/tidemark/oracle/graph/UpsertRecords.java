@@ -1,0 +1,194 @@
+package dev.tidemark.oracle.graph;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.oracle.ledger.LastRows;
+import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.records.UpsertTopic;
+import dev.tidemark.taps.Rows;
+import dev.tidemark.workload.Envelope;
+import dev.tidemark.workload.Lineage;
+import dev.tidemark.workload.StreamRows;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the ledger's {@link LastRows} the keys of an upsert's records and rows. A rolled-back
+ * history may have had events that the replay left out, so a row that it made of those may be last
+ * too. Kafka's records are also held to the rules of an {@link UpsertTopic}.
+ */
+final class UpsertRecords implements LastRows.Keys {
+  private final List<String> key;
+  private final OutputRow row;
+  private final StreamRows fields;
+  private final UpsertTopic topic;
+  private final LastRows lastRows;
+  private final OutputFindings findings;
+  private final boolean variesWithOrder;
+  private final @Nullable StageSessions sessions;
+  private final LongOpenHashSet offered = new LongOpenHashSet();
+
+  /** By a key's number, its newest record that has a row. */
+  private final Map<Integer, TrueRecord> newestByKey = new HashMap<>();
+
+  /** The keys whose records are not all totals of one window. */
+  private final BitSet mixed = new BitSet();
+
+  private boolean leftOut;
+
+  /**
+   * @param variesWithOrder whether the same events may rightly give other values in another history
+   * @param ofSessions whether some of its records are sessions, whose parts the job must remove
+   */
+  UpsertRecords(
+      List<String> key,
+      boolean variesWithOrder,
+      OutputRow row,
+      OutputFindings findings,
+      UpsertTopic topic,
+      LastRows lastRows,
+      boolean ofSessions) {
+    this.topic = topic;
+    this.key = key;
+    this.variesWithOrder = variesWithOrder;
+    this.row = row;
+    this.lastRows = lastRows;
+    fields = Objects.requireNonNull(row.fields);
+    this.findings = findings;
+    sessions = ofSessions ? new StageSessions(key, fields, findings) : null;
+  }
+
+  void offered(int entry, TrueRecord record, Need need) {
+    if (sessions != null) {
+      sessions.offered(record, need);
+    }
+    if (need.allowed()) {
+      offered.add(row.addressOf(record));
+    }
+    if (record.values() != null && need == Need.OWED) {
+      lastRows.replaces(fields.keyOf(record.values()), entry);
+    }
+  }
+
+  /** Takes a committed record if it deletes a session's row. */
+  boolean deletes(Rows rows, int index) {
+    Envelope record = rows.envelope(index);
+    if (sessions == null
+        || record == null
+        || !record.tombstone()
+        || !topic.isReadByKey(rows, record)) {
+      return false;
+    }
+    topic.free(
+        record,
+        message -> findings.ofRecord(rows, message, UpsertTopic.describe("a tombstone", record)));
+    sessions.deleted(record, rows.sequence(index));
+    return true;
+  }
+
+  /** The row in hand is that of a record, of any history. */
+  void explained(TrueRecord record) {
+    if (sessions != null) {
+      sessions.explained(fields.actual().toString(), record);
+    }
+  }
+
+  /** The row in hand was committed. */
+  void written(Rows rows, int index) {
+    Map<String, Object> actual = fields.actual();
+    int number = lastRows.numberOf(hash(keyOf(actual)));
+    if (rows.isUnordered()) {
+      topic.liesInATable();
+    }
+    Envelope record = rows.envelope(index);
+    if (record != null) {
+      topic.add(
+          new UpsertTopic.Identity(number, 0, 0),
+          actual.hashCode(),
+          record,
+          message -> findings.ofRecord(rows, message, UpsertTopic.describe(actual, record)));
+      if (sessions != null && topic.isReadByKey(rows, record)) {
+        sessions.written(actual.toString(), record, rows.sequence(index));
+      }
+    }
+    lastRows.written(number, hash(actual), rows, index);
+  }
+
+  /** It is that of a record. */
+  void matched(Rows rows, int index, int entry, long serial, TrueRecord record) {
+    explained(record);
+    Envelope envelope = rows.envelope(index);
+    if (sessions != null && envelope != null) {
+      sessions.matched(rows, envelope, serial, record);
+    }
+    Map<String, Object> actual = fields.actual();
+    int number = lastRows.numberOf(hash(keyOf(actual)));
+    TrueRecord.Total total = record.total();
+    TrueRecord.Total before = newestByKey.getOrDefault(number, record).total();
+    if (total == null || before == null || total.id() != before.id()) {
+      mixed.set(number);
+    }
+    if (lastRows.matched(number, hash(actual), entry, rows, index)) {
+      newestByKey.put(number, record);
+    }
+    if (record.values() != null) {
+      lastRows.overtook(fields.keyOf(record.values()), entry);
+    }
+  }
+
+  private String keyOf(Map<String, Object> actual) {
+    return key.stream().map(actual::get).toList().toString();
+  }
+
+  private static long hash(Object words) {
+    return UpsertTopic.hash(words.toString().getBytes(UTF_8));
+  }
+
+  /**
+   * @param anyLeftOut whether the surviving history left out any event, or had one late
+   */
+  void finish(boolean anyLeftOut) {
+    leftOut = anyLeftOut;
+    lastRows.finish(this);
+    if (sessions != null) {
+      sessions.finish();
+    }
+  }
+
+  @Override
+  public String keyOf(Rows rows, int index) {
+    row.read(rows, index);
+    return keyOf(fields.actual());
+  }
+
+  @Override
+  public boolean mayBeLast(int number, Rows rows, int index) {
+    row.read(rows, index);
+    TrueRecord newest = newestByKey.get(number);
+    long address = row.address(rows, index);
+    if (newest == null) {
+      return leftOut;
+    }
+    if (row.agrees(newest)
+        || (row.hasLineage() && variesWithOrder && address == newest.lineage())) {
+      return true;
+    }
+    if (!leftOut || offered.contains(address)) {
+      return false;
+    }
+    if (row.hasLineage() && !mixed.get(number)) {
+      return Lineage.count(address) > Lineage.count(newest.lineage());
+    }
+    if (rows.committedAfterRestart()) {
+      findings.cannotTell(
+          keyOf(rows, index),
+          row.hasLineage() ? "as a zombie wrote it of other events," : "without lineage");
+    }
+    return true;
+  }
+}
