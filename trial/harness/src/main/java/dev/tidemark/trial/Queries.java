@@ -10,7 +10,7 @@ import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.Spec;
-import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.workload.aim.QuerySketch;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,8 +40,8 @@ final class Queries {
     return copied;
   }
 
-  Map<String, Graph> sketches() {
-    Map<String, Graph> sketches = new LinkedHashMap<>();
+  Map<String, QuerySketch> sketches() {
+    Map<String, QuerySketch> sketches = new LinkedHashMap<>();
     byOutput.forEach((name, query) -> sketches.put(name, query.sketch()));
     return sketches;
   }

@@ -9,8 +9,8 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
 import java.sql.SQLException;
@@ -61,7 +61,7 @@ public final class Query implements AutoCloseable {
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
   private final Program program;
-  private final Supplier<Graph> sketch;
+  private final Supplier<QuerySketch> sketch;
   private @Nullable TrueEvents events;
 
   /**
@@ -124,7 +124,7 @@ public final class Query implements AutoCloseable {
   }
 
   /** Its stages, as far as stages can say it. */
-  public Graph sketch() {
+  public QuerySketch sketch() {
     return sketch.get();
   }
 

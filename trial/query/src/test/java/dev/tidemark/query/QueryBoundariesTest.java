@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
@@ -68,6 +69,10 @@ class QueryBoundariesTest {
           SELECT k, window_end FROM MINUTES GROUP BY k, window_end HAVING COUNT(*) >= 17            | >=      | >
           SELECT k FROM (SELECT k, SUM(qty) AS total FROM t GROUP BY k) WHERE total > 20000000      | >       | >=
           SELECT id FROM (SELECT DISTINCT * FROM t) WHERE price > 4.04971829                        | >       | >=
+          SELECT id FROM (SELECT id, SUM(qty) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '1' MINUTE PRECEDING) AS s FROM t) WHERE s > 3000000 | > | >=
+          SELECT id, SUM(qty) OVER (PARTITION BY k ORDER BY ts, id ROWS 3 PRECEDING) > 2000000 AS big FROM t | > | >=
+          SELECT id, SUM(price) OVER (PARTITION BY k ORDER BY ts) > 100 AS big FROM t               | >       | >=
+          SELECT id FROM t WHERE k LIKE 'zz%' OR qty > 77777                                        | >       | >=
           SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
           SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
           SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=
@@ -85,6 +90,26 @@ class QueryBoundariesTest {
         assertThat(scenario.formulas().targets()).isNotEmpty().allMatch(Target::met);
         assertThat(scenario.formulas().gaps()).isEmpty();
       }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT id FROM t WHERE CHAR_LENGTH(k) * qty > 900                            | CHAR_LENGTH(k) * qty > 900
+          SELECT id FROM t WHERE CASE WHEN k LIKE 'k%' THEN qty ELSE -qty END > 77     | CASE(LIKE(k, 'k%'), qty, -(qty)) > 77
+          SELECT id FROM t WHERE k IN (SELECT k FROM caps WHERE cap > 5000)            | cap > 5000
+          SELECT id FROM (SELECT id, qty FROM t UNION SELECT 0, 0 FROM t) WHERE qty < 5 | qty < 5
+          """)
+  void whatTheSketchCannotDrawIsListed(String sql, String comparison) throws SQLException {
+    Spec spec = spec(sql);
+    try (Query query = new Query(spec.contract(), "out")) {
+      assertThat(scenario(spec, query, 0).formulas().gaps())
+          .extracting(Scope.Gap::what)
+          .containsExactly(comparison + " in the query of out");
     }
   }
 

@@ -49,13 +49,21 @@ public final class FormulaScope {
 
   /** What was not put to the test, and need not be. */
   public List<Gap> gaps() {
-    return model.spec().workload().cutDown()
-        ? List.of()
-        : aimsOf(model).stream()
-            .filter(aim -> !isMet(aim))
-            .filter(aim -> !isOwed(aim) || isExcused(aim))
-            .map(aim -> new Gap(nameOf(aim), missed(aim) + whyNot(aim), false))
-            .toList();
+    if (model.spec().workload().cutDown()) {
+      return List.of();
+    }
+    return Stream.concat(
+            aimsOf(model).stream()
+                .filter(aim -> !isMet(aim) && (!isOwed(aim) || isExcused(aim)))
+                .map(aim -> new Gap(nameOf(aim), missed(aim) + whyNot(aim), false)),
+            model.aims().unseen().stream()
+                .map(
+                    name ->
+                        new Gap(
+                            name,
+                            "no event is aimed at its boundary (to meet it by chance, narrow the fields' ranges)",
+                            false)))
+        .toList();
   }
 
   private boolean isMet(Aim aim) {
@@ -80,7 +88,7 @@ public final class FormulaScope {
 
   private String whyNot(Aim aim) {
     if (aim.reach() == Aim.Reach.NONE) {
-      return ", since the fields' ranges rule that out";
+      return ", since the fields' ranges rule that out (if production has such values, widen them)";
     }
     if (!isAimed()) {
       return ", and the edge " + Edge.BOUNDARY_VALUES + " is off";

@@ -3,8 +3,8 @@ package dev.tidemark.workload;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.workload.aim.Aims;
+import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Registry;
 import java.util.List;
@@ -19,7 +19,7 @@ record Model(
     KeySpace keySpace,
     Registry registry,
     Aims aims) {
-  static Model of(Spec spec, Map<String, Graph> sketches) {
+  static Model of(Spec spec, Map<String, QuerySketch> sketches) {
     Formulas formulas = Formulas.of(spec.contract());
     var main =
         Objects.requireNonNull(spec.contract().inputs().get(spec.contract().window().input()));

@@ -8,9 +8,9 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.StreamRowFormula;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.BoundaryWatch;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.Registry;
@@ -50,7 +50,7 @@ public final class Scenarios {
    * @param sketches by output, its query as stages, at whose boundaries the events are aimed
    */
   public static Scenarios of(
-      Spec spec, Map<String, List<String>> copied, Map<String, Graph> sketches) {
+      Spec spec, Map<String, List<String>> copied, Map<String, QuerySketch> sketches) {
     try {
       return new Scenarios(Model.of(spec, sketches), spec.workload().only(), copied, false);
     } catch (Mistake mistake) {

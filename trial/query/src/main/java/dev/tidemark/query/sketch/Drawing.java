@@ -71,6 +71,22 @@ final class Drawing {
     return compiled(stages).layoutOf(stream).names();
   }
 
+  static Stage.Window window(Stage.Shape shape, long size, long slide, long offset) {
+    return new Stage.Window(
+        shape,
+        size,
+        slide,
+        offset,
+        null,
+        null,
+        0,
+        false,
+        false,
+        false,
+        Stage.Rows.ONE,
+        Stage.Updates.REPLACE);
+  }
+
   private GraphCode compiled(Map<String, Stage> all) {
     return new GraphCode(new Graph(all, Map.of()), inputs, text -> 0);
   }

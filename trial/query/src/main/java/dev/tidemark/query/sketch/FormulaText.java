@@ -4,6 +4,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.type.RelDataType;
@@ -24,8 +25,11 @@ import org.jspecify.annotations.Nullable;
  * Spells a query's expression as a contract's formula, where those have the like.
  *
  * @param columns the field that each column of the expression's input is, or null
+ * @param overs the field that each total of {@code OVER} is
+ * @param guesses whether a {@code CASE} takes a condition that it cannot spell to hold
  */
-record FormulaText(List<@Nullable String> columns, RexBuilder rex) {
+record FormulaText(
+    List<@Nullable String> columns, Map<RexNode, String> overs, boolean guesses, RexBuilder rex) {
   Optional<String> of(RexNode node) {
     if (node instanceof RexInputRef column) {
       return field(column.getIndex());
@@ -33,14 +37,24 @@ record FormulaText(List<@Nullable String> columns, RexBuilder rex) {
     if (node instanceof RexLiteral literal) {
       return of(literal);
     }
-    if (!(node instanceof RexCall call) || node instanceof RexOver || node instanceof RexSubQuery) {
+    if (node instanceof RexOver) {
+      return Optional.ofNullable(overs.get(node)).map(name -> "`" + name + "`");
+    }
+    if (!(node instanceof RexCall call) || node instanceof RexSubQuery) {
       return Optional.empty();
     }
     if (call.isA(SqlKind.SEARCH)) {
       return of(RexUtil.expandSearch(rex, null, call));
     }
+    boolean choice = call.isA(SqlKind.CASE);
+    if (choice && guardsASum(call.getOperands().get(0))) {
+      return of(call.getOperands().get(1));
+    }
     List<String> operands = new ArrayList<>();
-    call.getOperands().forEach(operand -> of(operand).ifPresent(operands::add));
+    for (RexNode operand : call.getOperands()) {
+      boolean guessed = guesses && choice && SqlTypeUtil.isBoolean(operand.getType());
+      of(operand).or(() -> Optional.of("true").filter(any -> guessed)).ifPresent(operands::add);
+    }
     return operands.size() < call.getOperands().size() || operands.isEmpty()
         ? Optional.empty()
         : Optional.ofNullable(of(call, operands));
@@ -54,18 +68,35 @@ record FormulaText(List<@Nullable String> columns, RexBuilder rex) {
           term.flatMap(
               all -> field(total.filterArg).map(when -> "if(%s, %s, null)".formatted(when, all)));
     }
-    boolean whole = SqlTypeUtil.isIntType(total.getType());
     return term.filter(any -> !total.isDistinct())
-        .map(
-            each ->
-                switch (total.getAggregation().getKind()) {
-                  case COUNT -> each.equals("1") ? "count()" : "count(" + each + ")";
-                  case SUM, SUM0 -> "sum(" + each + ")";
-                  case MIN -> "min(" + each + ")";
-                  case MAX -> "max(" + each + ")";
-                  case AVG -> (whole ? "trunc(avg(%s))" : "avg(%s)").formatted(each);
-                  default -> null;
-                });
+        .map(each -> totalOf(total.getAggregation().getKind(), each, total.getType()));
+  }
+
+  Optional<String> totalOf(RexOver over) {
+    return (over.getOperands().isEmpty() ? Optional.of("1") : of(over.getOperands().get(0)))
+        .filter(any -> !over.isDistinct())
+        .map(term -> totalOf(over.getKind(), term, over.getType()));
+  }
+
+  /** Calcite writes a sum over a frame as a choice on whether the frame has any value. */
+  static boolean guardsASum(RexNode condition) {
+    return condition instanceof RexCall call
+        && call.isA(SqlKind.GREATER_THAN)
+        && call.getOperands().get(0) instanceof RexOver count
+        && count.isA(SqlKind.COUNT)
+        && call.getOperands().get(1) instanceof RexLiteral least
+        && Long.valueOf(0).equals(least.getValueAs(Long.class));
+  }
+
+  private static @Nullable String totalOf(SqlKind function, String term, RelDataType type) {
+    return switch (function) {
+      case COUNT -> term.equals("1") ? "count()" : "count(" + term + ")";
+      case SUM, SUM0 -> "sum(" + term + ")";
+      case MIN -> "min(" + term + ")";
+      case MAX -> "max(" + term + ")";
+      case AVG -> (SqlTypeUtil.isIntType(type) ? "trunc(avg(%s))" : "avg(%s)").formatted(term);
+      default -> null;
+    };
   }
 
   private Optional<String> field(int column) {

@@ -2,11 +2,12 @@ package dev.tidemark.query.sketch;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.expression.Parser;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.workload.aim.QuerySketch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -28,6 +29,8 @@ import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
+import org.apache.calcite.sql.SqlKind;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,25 +43,37 @@ public final class Sketch {
   private static final List<String> BOUNDS = List.of("#start", "#end", "#last");
 
   private static final Stage.Window ALL_TIME =
-      window(Stage.Shape.TUMBLING, 1L << 50, 1L << 50, 1L << 49);
+      Drawing.window(Stage.Shape.TUMBLING, 1L << 50, 1L << 50, 1L << 49);
 
   /**
    * The rows of one step of the plan.
    *
    * @param columns the stream's field for each, or null
    */
-  private record Rows(String stream, List<@Nullable String> columns, Stage.Window window) {}
+  private record Rows(String stream, List<@Nullable String> columns, Stage.Window window) {
+    Rows in(String later) {
+      return new Rows(later, columns, window);
+    }
+  }
+
+  /** Stands for a row's rank, whose few values need no aiming. */
+  private static final String RANK = "#rank";
 
   private final Drawing drawing;
+  private final Unseen unseen = new Unseen();
+  private final Map<String, Integer> frames = new LinkedHashMap<>();
+
+  /** The fields that hold the totals of {@code OVER}, for the projection in hand. */
+  private final Map<RexNode, String> overs = new HashMap<>();
 
   private Sketch(Drawing drawing) {
     this.drawing = drawing;
   }
 
-  public static Graph of(RelNode plan, Contract contract, String output) {
+  public static QuerySketch of(RelNode plan, Contract contract, String output) {
     Sketch sketch = new Sketch(new Drawing(contract, output));
     sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
-    return sketch.drawing.graph();
+    return new QuerySketch(sketch.drawing.graph(), sketch.frames, sketch.unseen.in(plan));
   }
 
   private Optional<Rows> rowsOf(RelNode step) {
@@ -97,34 +112,103 @@ public final class Sketch {
     return step instanceof Sort ? first : null;
   }
 
-  private Rows projected(Project project, Rows rows) {
-    String stream = rows.stream;
+  private Rows projected(Project project, Rows incoming) {
+    overs.clear();
+    Rows rows = incoming;
+    for (RexOver over : Frames.in(project.getProjects())) {
+      rows = rolled(over, rows, project);
+    }
     List<@Nullable String> columns = new ArrayList<>();
     for (RexNode column : project.getProjects()) {
       String name = column instanceof RexInputRef same ? rows.columns.get(same.getIndex()) : null;
       String formula =
-          column instanceof RexInputRef ? null : textOf(rows, project).of(column).orElse(null);
-      if (formula != null && drawing.fits(plain(stream, Map.of("any", formula), null))) {
+          column instanceof RexInputRef ? null : formulaOf(column, rows, project, false);
+      if (formula != null) {
         name =
             unused(
                 project.getRowType().getFieldNames().get(columns.size()),
                 formula,
-                drawing.fieldsOf(stream));
-        stream = drawing.add(plain(stream, Map.of(name, formula), null));
+                drawing.fieldsOf(rows.stream));
+        rows = rows.in(drawing.add(plain(rows.stream, Map.of(name, formula), null)));
+        unseen.draw(project, column);
+      } else if (column.isA(List.of(SqlKind.ROW_NUMBER, SqlKind.RANK, SqlKind.DENSE_RANK))) {
+        name = RANK;
+      } else {
+        rows = withPartsOf(column, rows, project);
       }
       columns.add(name);
     }
-    return new Rows(stream, columns, rows.window);
+    return new Rows(rows.stream, columns, rows.window);
   }
 
-  private Rows filtered(Rows rows, List<RexNode> conditions, RelNode step) {
-    List<String> known =
-        conditions.stream()
-            .flatMap(condition -> textOf(rows, step).of(condition).stream())
-            .filter(formula -> drawing.fits(plain(rows.stream, Map.of(), formula)))
-            .toList();
+  /** Adds a window for each row, which keeps that row's fields beside its total. */
+  private Rows rolled(RexOver over, Rows rows, RelNode step) {
+    Frames.Frame frame = Frames.of(over.getWindow()).orElse(null);
+    String total = textOf(rows, step, false).totalOf(over).orElse(null);
+    List<String> key = new ArrayList<>();
+    for (RexNode part : over.getWindow().partitionKeys) {
+      String column = part instanceof RexInputRef same ? rows.columns.get(same.getIndex()) : null;
+      key.add(Objects.requireNonNullElse(column, RANK));
+    }
+    if (frame == null || total == null) {
+      return rows;
+    }
+    Map<String, String> fields = new LinkedHashMap<>();
+    List<String> known = drawing.fieldsOf(rows.stream);
+    known.stream()
+        .filter(name -> !key.contains(name))
+        .forEach(name -> fields.put(name, "first(`" + name + "`)"));
+    String name = unused("$", total, known);
+    fields.put(name, total);
+    Stage stage = drawing.stage(rows.stream, key, frame.reach(), null, fields, null);
+    if (!drawing.fits(stage)) {
+      return rows;
+    }
+    frames.put(stage.name(), frame.rows());
+    overs.put(over, name);
+    return rows.in(drawing.add(stage));
+  }
+
+  private Rows filtered(Rows incoming, List<RexNode> conditions, RelNode step) {
+    Rows rows = incoming;
+    List<String> known = new ArrayList<>();
+    for (RexNode condition : conditions) {
+      String formula = formulaOf(condition, rows, step, false);
+      if (formula != null) {
+        known.add(formula);
+      }
+      if (formula != null
+          || RelOptUtil.InputFinder.bits(condition).asList().stream()
+              .anyMatch(column -> RANK.equals(incoming.columns.get(column)))) {
+        unseen.draw(step, condition);
+      }
+      rows = withPartsOf(condition, rows, step);
+    }
     Stage filter = plain(rows.stream, Map.of(), String.join(" and ", known));
-    return drawing.fits(filter) ? new Rows(drawing.add(filter), rows.columns, rows.window) : rows;
+    return drawing.fits(filter) ? rows.in(drawing.add(filter)) : rows;
+  }
+
+  /** Of an expression that no formula can say, adds the comparisons and roundings that one can. */
+  private Rows withPartsOf(RexNode expression, Rows incoming, RelNode step) {
+    Rows rows = incoming;
+    for (RexCall part : unseen.in(step, expression)) {
+      String formula = formulaOf(part, rows, step, true);
+      if (formula != null) {
+        if (formula.equals(formulaOf(part, rows, step, false))) {
+          unseen.draw(step, part);
+        }
+        String name = unused("$", formula, drawing.fieldsOf(rows.stream));
+        rows = rows.in(drawing.add(plain(rows.stream, Map.of(name, formula), null)));
+      }
+    }
+    return rows;
+  }
+
+  private @Nullable String formulaOf(RexNode expression, Rows rows, RelNode step, boolean guesses) {
+    return textOf(rows, step, guesses)
+        .of(expression)
+        .filter(formula -> drawing.fits(plain(rows.stream, Map.of("any", formula), null)))
+        .orElse(null);
   }
 
   private static @Nullable Rows windowed(RexCall function, Rows rows) {
@@ -144,7 +228,9 @@ public final class Sketch {
     List<@Nullable String> columns = new ArrayList<>(rows.columns);
     columns.addAll(BOUNDS);
     return new Rows(
-        rows.stream, columns, window(shape, millis.get(lengths - 1), millis.get(0), offset));
+        rows.stream,
+        columns,
+        Drawing.window(shape, millis.get(lengths - 1), millis.get(0), offset));
   }
 
   private @Nullable Rows grouped(Aggregate totals, Rows rows) {
@@ -170,7 +256,7 @@ public final class Sketch {
     }
     Map<String, String> fields = new LinkedHashMap<>();
     for (var total : totals.getAggCallList()) {
-      String formula = textOf(rows, totals).of(total).orElse(null);
+      String formula = textOf(rows, totals, false).of(total).orElse(null);
       String name = null;
       if (formula != null
           && drawing.fits(
@@ -225,8 +311,8 @@ public final class Sketch {
     return drawing.stage(from, List.of(), null, null, fields, filter);
   }
 
-  private static FormulaText textOf(Rows rows, RelNode step) {
-    return new FormulaText(rows.columns, step.getCluster().getRexBuilder());
+  private FormulaText textOf(Rows rows, RelNode step, boolean guesses) {
+    return new FormulaText(rows.columns, overs, guesses, step.getCluster().getRexBuilder());
   }
 
   /** Reports show it, so a column that the query has not named goes by its formula. */
@@ -238,21 +324,5 @@ public final class Sketch {
       name += "'";
     }
     return name;
-  }
-
-  private static Stage.Window window(Stage.Shape shape, long size, long slide, long offset) {
-    return new Stage.Window(
-        shape,
-        size,
-        slide,
-        offset,
-        null,
-        null,
-        0,
-        false,
-        false,
-        false,
-        Stage.Rows.ONE,
-        Stage.Updates.REPLACE);
   }
 }

@@ -131,6 +131,7 @@ public final class Aimer {
             + (atTheStart ? 0 : (long) ((double) (lastTime - firstTime) * dice.between(0.1, 0.9)));
     long to = from + lengthMillis;
     if (longest != null && longest.shape() == Stage.Shape.SESSION) {
+      from = lengthOf(longest) > lastTime - firstTime ? firstTime : from;
       to = Math.max(to, from + lengthOf(longest));
     } else if (longest != null) {
       WindowBounds bounds = new WindowBounds(longest);

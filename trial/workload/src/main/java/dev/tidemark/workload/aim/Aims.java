@@ -5,7 +5,6 @@ import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.Range;
 import dev.tidemark.spec.expression.Range.Control;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.WindowProjection;
 import dev.tidemark.workload.draw.FieldDraws;
 import java.util.ArrayList;
@@ -28,17 +27,29 @@ public final class Aims {
   private final List<Aim> all = new ArrayList<>();
 
   private final int firstSketched;
+  private final List<String> unseen = new ArrayList<>();
 
   /**
    * @param sketches by output, its query as stages
    */
   public Aims(
-      Contract contract, Formulas formulas, Map<String, Graph> sketches, List<FieldDraws> inputs) {
+      Contract contract,
+      Formulas formulas,
+      Map<String, QuerySketch> sketches,
+      List<FieldDraws> inputs) {
     this.inputs = inputs;
     Steps built = new Steps(contract, formulas, sketches);
     steps = List.copyOf(built.all);
     firstSketched = built.firstSketched;
+    sketches.forEach(
+        (output, sketch) ->
+            sketch.unseen().forEach(text -> unseen.add(text + " in the query of " + output)));
     steps.forEach(step -> ranges.add(rangesAfter(step)));
+  }
+
+  /** The comparisons and roundings of queries that nothing is aimed at, each with its place. */
+  public List<String> unseen() {
+    return unseen;
   }
 
   public List<Aim> all() {

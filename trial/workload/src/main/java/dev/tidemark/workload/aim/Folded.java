@@ -52,7 +52,8 @@ final class Folded extends Node {
   }
 
   private boolean spans(Node record) {
-    long length = step.shape().shape() == Stage.Shape.SESSION ? step.shape().sizeMillis() : 1;
+    boolean session = step.shape().shape() == Stage.Shape.SESSION && step.frameRows() == 0;
+    long length = session ? step.shape().sizeMillis() : 1;
     return record.fresh().time >= start && record.time + length <= end;
   }
 

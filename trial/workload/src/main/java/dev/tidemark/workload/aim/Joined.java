@@ -18,16 +18,7 @@ final class Joined extends Node {
   private record Partners(Step.Join step, Long2ObjectMap<List<Node>> byKey, boolean complete) {
     List<Node> upTo(long key, long time) {
       List<Node> all = byKey.getOrDefault(key, List.of());
-      int low = 0;
-      for (int high = all.size(); low < high; ) {
-        int middle = (low + high) >>> 1;
-        if (all.get(middle).time <= time) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      return all.subList(0, low);
+      return all.subList(0, countUpTo(all, time));
     }
   }
 

@@ -73,6 +73,20 @@ abstract class Node {
     return sources().get(0).carrier();
   }
 
+  /** How many of some records, which are in order of time, are not after a time. */
+  static int countUpTo(List<Node> records, long time) {
+    int low = 0;
+    for (int high = records.size(); low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (records.get(middle).time <= time) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
   /** What a job would write of it. */
   final String written() {
     return fresh().passes ? Arrays.toString(values) : "";

@@ -1,10 +1,6 @@
 package dev.tidemark.workload.aim;
 
-import dev.tidemark.spec.stages.Stage;
-import dev.tidemark.spec.stages.WindowBounds;
 import dev.tidemark.workload.timeline.Lane;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
@@ -62,9 +58,7 @@ final class Slice {
       Computed.Runner runner = new Computed.Runner(compute);
       return incoming.stream().<Node>map(record -> new Computed(runner, record)).toList();
     } else if (step instanceof Step.Window window) {
-      return window.shape().shape() == Stage.Shape.SESSION
-          ? sessions(window, incoming)
-          : windows(window, incoming);
+      return new Windows(window, incoming, from, to).all();
     } else if (step instanceof Step.Join join) {
       return Joined.all(join, incoming, streams.get(join.with()), hasAllPartners);
     } else if (step instanceof Step.Distinct distinct) {
@@ -122,59 +116,5 @@ final class Slice {
     size += count;
     leaves.sort(Comparator.comparingLong(leaf -> leaf.nominalTime));
     return List.copyOf(leaves);
-  }
-
-  private List<Node> windows(Step.Window step, List<Node> incoming) {
-    int[] key = Steps.firstPlaces(step.keyWidth());
-    WindowBounds bounds = new WindowBounds(step.shape());
-    Long2ObjectMap<Folded> open = new Long2ObjectOpenHashMap<>();
-    List<Node> windows = new ArrayList<>();
-    for (Node record : incoming) {
-      long owner = record.keyAt(key);
-      int count = 0;
-      // A record may be in thousands of sliding windows, of which a few are enough.
-      for (boolean more = bounds.first(record.time); more; more = bounds.next()) {
-        boolean whole = bounds.start >= from && bounds.end <= to;
-        if (whole ? isChosen(step.shape(), bounds.start) : count++ == 0) {
-          Folded window = open.get(owner + bounds.start);
-          if (window == null) {
-            window = new Folded(step, record, bounds.start, bounds.end, incoming);
-            window.unsure = !whole;
-            open.put(owner + bounds.start, window);
-            windows.add(window);
-          }
-          window.add(record);
-        }
-      }
-    }
-    return windows;
-  }
-
-  private boolean isChosen(Stage.Window shape, long start) {
-    long every = Math.max(1, shape.sizeMillis() / shape.slideMillis() / 8);
-    return (start - from) / shape.slideMillis() % every == 0;
-  }
-
-  private List<Node> sessions(Step.Window step, List<Node> incoming) {
-    int[] key = Steps.firstPlaces(step.keyWidth());
-    long gap = step.shape().sizeMillis();
-    Long2ObjectMap<Folded> open = new Long2ObjectOpenHashMap<>();
-    List<Node> sessions = new ArrayList<>();
-    for (Node record :
-        incoming.stream()
-            .filter(each -> each.fresh().passes)
-            .sorted(Comparator.comparingLong(each -> each.time))
-            .toList()) {
-      Folded session = open.get(record.keyAt(key));
-      if (session == null || record.time > session.end) {
-        session = new Folded(step, record, record.time, record.time, incoming);
-        open.put(record.keyAt(key), session);
-        sessions.add(session);
-      }
-      session.end = record.time + gap;
-      session.unsure = session.start - gap < from || session.end >= to;
-      session.add(record);
-    }
-    return sessions;
   }
 }

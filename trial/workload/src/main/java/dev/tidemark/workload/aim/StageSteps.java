@@ -15,7 +15,8 @@ import java.util.Objects;
 import java.util.function.Function;
 
 /** Adds the steps of a contract with {@code stages}. */
-record StageSteps(Steps steps, GraphCode code, Function<Stage, String> places) {
+record StageSteps(
+    Steps steps, GraphCode code, Function<Stage, String> places, Map<String, Integer> frames) {
   void add(Map<String, StreamRowFormula> rowFormulas) {
     code.stages().forEach(this::add);
     code.graph()
@@ -91,7 +92,8 @@ record StageSteps(Steps steps, GraphCode code, Function<Stage, String> places) {
             key,
             formulas.terms().resultRegisters(),
             -1);
-    return steps.add(new Step.Window(terms, key.length, formulas.folds(), shape));
+    return steps.add(
+        new Step.Window(terms, key.length, formulas.folds(), shape, frames.getOrDefault(name, 0)));
   }
 
   private int join(StageCode compiled, int incoming, int[] key) {

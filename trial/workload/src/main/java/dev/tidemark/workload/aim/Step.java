@@ -62,8 +62,11 @@ sealed interface Step {
   /**
    * It reads a key's fields and a term for each fold. Its records have that key, the window's
    * start, end and last millisecond, its count, its totals, and its end less its size.
+   *
+   * @param frameRows 0, unless it is one of a {@link QuerySketch#frames}
    */
-  record Window(int from, int keyWidth, List<WindowProjection.Fold> folds, Stage.Window shape)
+  record Window(
+      int from, int keyWidth, List<WindowProjection.Fold> folds, Stage.Window shape, int frameRows)
       implements OfOne {}
 
   /** Its records have their own values, and then their partner's. */

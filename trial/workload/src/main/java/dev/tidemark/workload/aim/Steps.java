@@ -5,7 +5,6 @@ import dev.tidemark.spec.EventFormula;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.expression.Assembler;
-import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
 import java.util.ArrayList;
@@ -26,7 +25,7 @@ final class Steps {
   /** From this step on they are those of queries, which no formula of the oracle follows. */
   final int firstSketched;
 
-  Steps(Contract contract, Formulas formulas, Map<String, Graph> sketches) {
+  Steps(Contract contract, Formulas formulas, Map<String, QuerySketch> sketches) {
     int index = 0;
     for (var entry : contract.inputs().entrySet()) {
       Contract.Input input = entry.getValue();
@@ -48,7 +47,7 @@ final class Steps {
       name(entry.getKey(), events);
     }
     if (formulas.graph() != null) {
-      new StageSteps(this, formulas.graph(), Stage::name).add(formulas.streamRows());
+      new StageSteps(this, formulas.graph(), Stage::name, Map.of()).add(formulas.streamRows());
     } else if (contract.basis() == Contract.Basis.WINDOW) {
       new WindowSteps(this, contract, formulas).add();
     } else if (sketches.isEmpty()) {
@@ -58,8 +57,9 @@ final class Steps {
     sketches.forEach(
         (output, sketch) -> {
           GraphCode code =
-              new GraphCode(sketch, Formulas.layouts(contract), formulas.texts()::intern);
-          new StageSteps(this, code, any -> "the query of " + output).add(Map.of());
+              new GraphCode(sketch.graph(), Formulas.layouts(contract), formulas.texts()::intern);
+          new StageSteps(this, code, any -> "the query of " + output, sketch.frames())
+              .add(Map.of());
         });
   }
 

@@ -71,7 +71,7 @@ record WindowSteps(Steps steps, Contract contract, Formulas formulas) {
                     new WindowProjection.Fold(
                         term.function(), term.value().type().kind() == Type.Kind.FLOATING))
             .toList();
-    int windows = steps.add(new Step.Window(terms, key.length, folds, shape(contract.window())));
+    int windows = steps.add(new Step.Window(terms, key.length, folds, shape(contract.window()), 0));
     int place = 0;
     for (int register : key.length == 1 ? new int[] {RowFormula.KEY} : row.keyRegisters()) {
       loads.put(place++, at(register));

@@ -1,0 +1,14 @@
+package dev.tidemark.workload.aim;
+
+import dev.tidemark.spec.stages.Graph;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * A query as stages, as far as those can say it.
+ *
+ * @param frames the window stages that stand for an {@code OVER}, each with the most rows of its
+ *     frame. Such a stage has a window for each record, which reaches back by its size.
+ * @param unseen the comparisons and roundings that the stages lack
+ */
+public record QuerySketch(Graph graph, Map<String, Integer> frames, List<String> unseen) {}
