@@ -16,9 +16,11 @@ But ending a run saves nothing, and can be undone by submitting it again.
 | Rule | Ends a run when | Whoever is away |
 |---|---|---|
 | `Hopelessness` | Four seeds have three witnesses each, and every worker that was there by then mostly fails | If five that have concluded other trials agree, or most of a small fleet, or any ten |
-| `RollCall` | Nothing was saved for five minutes since a failure, and each worker that was there then has failed once more, has nothing to try, or has left | Always. It covers small runs, a few bad seeds, and large machines that have gone |
+| `RollCall` | Nothing was saved for five minutes since a failure, and each worker that was there at the next failure has failed once more, has nothing to try, or has left | Always. It covers small runs, a few bad seeds, and large machines that have gone |
 
 The rules for saving an inconclusive verdict are unchanged.
+
+A run also says what it waits for as soon as every worker that is here has failed at it. Before, each had to run out of seeds to try, and `one-bad-machine` once missed its 20 s on a busy machine.
 
 **Rejected.** A plain timer since the last verdict would end a run of long trials that one broken machine had failed fast. Forgetting absent workers sooner would let broken ones save verdicts while the sound ones are paused.
 A goodbye on SIGTERM is still worth having, but a machine that is taken away says none.

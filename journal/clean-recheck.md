@@ -28,6 +28,9 @@ A runner that has loaded nothing else is clean already, so a local run starts no
 - Both copies went out as probes but counted as one, so each waiting run sent a fourth. That made the fifth of 30 queued runs 4 s later.
 - Two copies of a looping seed were both spared as one trial, and held both workers of a small cluster.
 
+**Does it catch a real leak?** I put the class loading from before the logging fix under this cluster code, and ran the find's script. Pipeline B, after A, had passed with 8 agreeing rechecks.
+Now it failed, with one alarm. Its saved verdicts were still the wrong ones: the net tells of a leak, and does not mend it.
+
 **Measured, on the model of the workers.** 5,000 trials of 0.5 s on 400 cores stay within the bound of a run without it (7.75 s, against an ideal 6.25), with a cold start of 6 s, and start one cold JVM.
 A run that is shorter than one cold trial does wait for it. Nothing can avoid that but a spare JVM kept ready, which would still have to compile the job.
 

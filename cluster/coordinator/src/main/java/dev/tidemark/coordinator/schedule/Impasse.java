@@ -122,7 +122,8 @@ final class Impasse {
     }
     if (!fleet.mustered(nowMillis)
         || fleet.all().stream().anyMatch(agent -> roster.admits(agent, nowMillis))) {
-      return Optional.empty();
+      // They may have more trials to fail at, each of which takes a new runner.
+      return roster.noneBut(roster::mostlyFails, nowMillis) ? trouble() : Optional.empty();
     }
     if (fleet.all().isEmpty()) {
       return Optional.of("No worker is connected");

@@ -9,8 +9,8 @@ import java.util.function.Predicate;
  * Bounds how long a run may fail without saving anything, however its workers come and go. Each new
  * worker might be the one that can run it, so "all have tried" may never be true.
  *
- * <p>After the wait, each worker that is there gets one more try. The roll is called once they have
- * all failed again, have nothing to try, or have left.
+ * <p>At the first failure after the wait, each worker that is there gets one more try. It is over
+ * once they have all failed again, have nothing to try, or have left.
  */
 final class RollCall {
   private static final long NEVER = Long.MAX_VALUE;
@@ -20,6 +20,7 @@ final class RollCall {
   private final Set<String> failedAgain = new HashSet<>();
   private long revision;
   private long failingSinceMillis = NEVER;
+  private long calledAtMillis;
 
   RollCall(Fleet fleet, long waitMillis) {
     this.fleet = fleet;
@@ -29,6 +30,7 @@ final class RollCall {
   void failed(WorkerState agent, long nowMillis) {
     failingSinceMillis = Math.min(failingSinceMillis, nowMillis);
     if (failingForMillis(nowMillis) >= waitMillis) {
+      calledAtMillis = failedAgain.isEmpty() ? nowMillis : calledAtMillis;
       failedAgain.add(agent.id);
     }
   }
@@ -49,7 +51,7 @@ final class RollCall {
   boolean isOver(Predicate<WorkerState> hasNothingToTry) {
     return failedAgain.size() >= Witnesses.UNPROVEN
         && fleet.all().stream()
-            .filter(agent -> agent.joinedAtMillis <= failingSinceMillis + waitMillis)
+            .filter(agent -> agent.joinedAtMillis <= calledAtMillis)
             .allMatch(agent -> failedAgain.contains(agent.id) || hasNothingToTry.test(agent));
   }
 }

@@ -68,6 +68,19 @@ class MachinesLackTest {
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 
+  @Test
+  void aRunSaysWhatItWaitsForAtTheFirstWordOfItsOnlyWorker() {
+    fleet.add(2, 1, 100).forEach(healthy -> healthy.alive = false);
+    fleet.runFor(5_000);
+    fleet.add(1, 2, 8_000).get(0).verdict = MachinesLackTest::outOfMemory;
+    RunStatus run = fleet.submit("a", 20);
+
+    fleet.runFor(9_000);
+
+    assertThat(fleet.scheduler.obstacle(fleet.state.queries.run(run.run())))
+        .hasValueSatisfying(why -> assertThat(why).contains("OutOfMemoryError"));
+  }
+
   /** They conclude most trials, and being quick, they are the first to try each other's. */
   @ParameterizedTest
   @CsvSource({"2,1", "2,10", "3,2", "4,1", "4,20"})

@@ -100,7 +100,7 @@ public final class ClusterClient implements AutoCloseable {
       failover.call(Call.get("/v1/version?needed=" + ClusterVersion.CURRENT));
     } catch (ApiException e) {
       throw e.code() == ApiError.Code.NOT_FOUND
-          ? ClusterVersion.CURRENT.awaited("the leader runs an older release")
+          ? ClusterVersion.CURRENT.awaited("a coordinator runs an older release")
           : e;
     }
   }
