@@ -100,19 +100,25 @@ final class Comparisons implements Comparison.Runs {
     if (spec.contract().queried().isEmpty()) {
       return new Comparison.Result(List.of(), null);
     }
-    TrueEvents events =
-        executor
-            .commit
-            .sandbox()
-            .runTrial(
-                own.pace(),
-                () -> 0,
-                userCode ->
-                    new TrueEvents(
-                        spec.contract(),
-                        own.input().apply(userCode).workload(),
-                        executor.progress::step));
-    return executor.commit.queries().judge(spec, rows, events, texts);
+    return executor
+        .commit
+        .queries()
+        .judge(spec, rows, trueEvents(true), () -> trueEvents(false), texts);
+  }
+
+  private TrueEvents trueEvents(boolean withResends) {
+    return executor
+        .commit
+        .sandbox()
+        .runTrial(
+            own.pace(),
+            () -> 0,
+            userCode ->
+                new TrueEvents(
+                    spec.contract(),
+                    own.input().apply(userCode).workload(),
+                    executor.progress::step,
+                    withResends));
   }
 
   private Verdict conclude(List<Finding> findings, Ending compared) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The queries of a contract's outputs. Calcite runs outside the trial, on the real JDK. */
 final class Queries {
@@ -51,7 +52,15 @@ final class Queries {
     return Optional.ofNullable(byOutput.get(output)).map(Query::copiedTimes);
   }
 
-  Comparison.Result judge(Spec spec, Observed run, TrueEvents events, RowTexts texts) {
+  /**
+   * @param withoutResends makes the events again, and leaves those out
+   */
+  Comparison.Result judge(
+      Spec spec,
+      Observed run,
+      TrueEvents events,
+      Supplier<TrueEvents> withoutResends,
+      RowTexts texts) {
     Map<String, RowTable> right = new LinkedHashMap<>();
     for (var query : byOutput.entrySet()) {
       String name = query.getKey();
@@ -62,14 +71,38 @@ final class Queries {
             List.of(), "the query of '%s' failed: %s".formatted(name, e.getMessage()));
       }
     }
-    return QueriedRows.judge(
-        spec,
-        run,
-        right,
-        (name, watermark) ->
-            Objects.requireNonNull(byOutput.get(name))
+    QueriedRows.Reruns reruns =
+        new QueriedRows.Reruns() {
+          @Override
+          public Optional<RowTable> rows(String name, QueriedRows.Reading reading) {
+            try {
+              return Optional.of(rowsOf(queryOf(name), spec, name, eventsOf(reading), texts));
+            } catch (SQLException e) {
+              return Optional.empty();
+            }
+          }
+
+          @Override
+          public Optional<RowTable> closedBy(
+              String name, QueriedRows.Reading reading, long watermark) {
+            return queryOf(name)
                 .ofWindowsClosedBy(watermark)
-                .map(part -> rowsOfPart(part, spec, name, events, texts)));
+                .map(part -> rowsOfPart(part, spec, name, eventsOf(reading), texts));
+          }
+
+          private TrueEvents eventsOf(QueriedRows.Reading reading) {
+            return switch (reading) {
+              case AS_SENT -> events;
+              case REVERSED -> events.reversed();
+              case WITHOUT_RESENDS -> withoutResends.get();
+            };
+          }
+        };
+    return QueriedRows.judge(spec, run, right, reruns);
+  }
+
+  private Query queryOf(String output) {
+    return Objects.requireNonNull(byOutput.get(output));
   }
 
   private static RowTable rowsOfPart(

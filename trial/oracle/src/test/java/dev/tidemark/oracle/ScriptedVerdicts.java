@@ -101,6 +101,21 @@ final class ScriptedVerdicts {
           .run(events, false, row -> rows.add(row, rows.size(), null));
       right.put(name, rows);
     }
-    return QueriedRows.judge(job.spec, seen, right, (output, watermark) -> Optional.empty());
+    return QueriedRows.judge(
+        job.spec,
+        seen,
+        right,
+        new QueriedRows.Reruns() {
+          @Override
+          public Optional<RowTable> rows(String output, QueriedRows.Reading reading) {
+            return Optional.empty();
+          }
+
+          @Override
+          public Optional<RowTable> closedBy(
+              String output, QueriedRows.Reading reading, long watermark) {
+            return Optional.empty();
+          }
+        });
   }
 }

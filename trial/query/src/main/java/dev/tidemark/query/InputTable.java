@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.calcite.DataContext;
 import org.apache.calcite.linq4j.Enumerable;
 import org.apache.calcite.linq4j.Linq4j;
@@ -119,10 +118,7 @@ final class InputTable extends AbstractTable implements ScannableTable {
   public Enumerable<@Nullable Object[]> scan(DataContext root) {
     TrueEvents now = events.get();
     return Linq4j.<@Nullable Object[]>asEnumerable(
-        () ->
-            (ofChanges ? IntStream.range(0, now.count(input)) : now.current(input))
-                .mapToObj(index -> row(now, index))
-                .iterator());
+        () -> now.places(input, ofChanges).mapToObj(index -> row(now, index)).iterator());
   }
 
   /** Calcite holds a timestamp as its milliseconds since 1970. */

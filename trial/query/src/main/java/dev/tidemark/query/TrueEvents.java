@@ -3,6 +3,7 @@ package dev.tidemark.query;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
+import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.format.OpaqueFields;
 import java.util.ArrayList;
@@ -24,6 +25,7 @@ public final class TrueEvents {
   private final Workload workload;
   private final Runnable onStep;
   private final Event event;
+  private final boolean backwards;
 
   /** By input: each event's time, its version or {@link #DELETES}, and then its values. */
   private final List<long[]> rows = new ArrayList<>();
@@ -37,14 +39,34 @@ public final class TrueEvents {
    * @param onStep tells a watchdog that the work is getting on
    */
   public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
+    this(contract, workload, onStep, true);
+  }
+
+  public TrueEvents(Contract contract, Workload workload, Runnable onStep, boolean withResends) {
+    backwards = false;
     this.workload = workload;
     this.onStep = onStep;
     event = workload.newEvent();
     for (Contract.Input input : contract.inputs().values()) {
       opaque.add(workload.opaqueFields(rows.size()));
-      rows.add(load(rows.size()));
+      rows.add(load(rows.size(), withResends));
       current.add(rowsOf(current.size(), input));
     }
+  }
+
+  private TrueEvents(TrueEvents forwards) {
+    workload = forwards.workload;
+    onStep = forwards.onStep;
+    event = forwards.event;
+    rows.addAll(forwards.rows);
+    current.addAll(forwards.current);
+    opaque.addAll(forwards.opaque);
+    backwards = true;
+  }
+
+  /** The same tables, whose rows are read from the last to the first. */
+  public TrueEvents reversed() {
+    return new TrueEvents(this);
   }
 
   /** In a changelog each key's last event, unless it deletes, and otherwise all. */
@@ -65,13 +87,14 @@ public final class TrueEvents {
     return IntStream.of(slots).mapToObj(slot -> event.values[slot]).toList();
   }
 
-  private long[] load(int input) {
+  private long[] load(int input, boolean withResends) {
     LongStream.Builder longs = LongStream.builder();
     for (int partition = 0; partition < workload.partitions(input); partition++) {
       for (int offset = 0; offset < workload.length(input, partition); offset++) {
-        workload.load(EventIds.of(input, partition, offset), event);
+        long id = EventIds.of(input, partition, offset);
+        workload.load(id, event);
         onStep.run();
-        if (!event.corrupt) {
+        if (!event.corrupt && (withResends || !Relations.isResend(workload, id))) {
           longs.add(event.time).add(event.deletes ? DELETES : event.version);
           for (long value : event.values) {
             longs.add(value);
@@ -86,8 +109,12 @@ public final class TrueEvents {
     return rows.get(input).length / width();
   }
 
-  IntStream current(int input) {
-    return current.get(input).stream();
+  /** The places of a table's rows, in the order in which they are read. */
+  IntStream places(int input, boolean allChanges) {
+    int count = count(input);
+    return IntStream.range(0, count)
+        .map(place -> backwards ? count - 1 - place : place)
+        .filter(place -> allChanges || current.get(input).get(place));
   }
 
   boolean deletes(int input, int index) {

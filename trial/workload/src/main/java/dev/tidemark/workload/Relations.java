@@ -28,6 +28,23 @@ public final class Relations {
         || spec.workload().inputs().values().stream().anyMatch(feed -> feed.resends() != null);
   }
 
+  /** Whether a record repeats an earlier one. This may call the user's generator. */
+  public static boolean isResend(Workload workload, long id) {
+    boolean[] repeats = {false};
+    workload.relate(
+        workload.originalId(id),
+        new Listener() {
+          @Override
+          public void repeats(long originalId) {
+            repeats[0] = true;
+          }
+
+          @Override
+          public void drawsFrom(long subject) {}
+        });
+    return repeats[0];
+  }
+
   /** Of some events, in the order of the log, those that have all that they need among them. */
   public static List<Long> withoutOrphans(List<Long> ids, Map<Long, List<Long>> needs) {
     Set<Long> kept = new LinkedHashSet<>();

@@ -24,6 +24,8 @@ class QueryIT {
   private static final String TOTALS =
       "SELECT card, window_start, COUNT(*) AS payments, SUM(cents) AS cents FROM %s GROUP BY card, window_start, window_end";
 
+  private static final String RESENT = "workload.inputs={payments: {resent: 5%}}";
+
   private static Harness open(String... sets) {
     List<String> all = new ArrayList<>(List.of("workload.events=2000", "workload.keys=20"));
     all.addAll(List.of(sets));
@@ -107,6 +109,61 @@ class QueryIT {
     assertThat(verdicts(spending(wrong, right, "faults.search=none"), 3))
         .extracting(Verdict::outcome)
         .contains(Outcome.FAIL);
+  }
+
+  /** A resend keeps its event time, so most are late. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          nothing              | nothing           | PASS
+          SUM(cents)           | MAX(cents)        | FAIL
+          BY card, cents, ts   | BY card           | FAIL
+          TABLE once           | TABLE payments    | FAIL
+          """)
+  void lateResendsExcuseNoJobWhoseQueryDropsThem(String text, String mistake, Outcome outcome) {
+    String totals = TOTALS.formatted(TUMBLE.replace("payments", "once"));
+    String job =
+        "WITH once AS (SELECT card, cents, paid_at FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY card, cents, ts ORDER BY paid_at) AS n FROM payments) WHERE n = 1) ";
+    String query = "WITH once AS (SELECT DISTINCT card, cents, ts FROM payments) ";
+
+    assertThat(verdicts(spending((job + totals).replace(text, mistake), query + totals, RESENT), 2))
+        .extracting(Verdict::outcome)
+        .containsOnly(outcome);
+  }
+
+  @Test
+  void lateResendsExcuseAJobWhoseQueryCountsThem() {
+    String query = TOTALS.formatted(TUMBLE);
+
+    assertThat(verdicts(spending(query, query, RESENT), 2))
+        .allSatisfy(
+            each -> assertThat(each.reason()).contains("a resend, behind its own watermark"));
+  }
+
+  /** The query takes any one of a card's payments in a minute, as they all tie. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          FIRST_VALUE(cents)    | PASS
+          LAST_VALUE(cents)     | PASS
+          MAX(cents)            | INCONCLUSIVE
+          LAST_VALUE(cents) + 1 | FAIL
+          """)
+  void aTieThatTheQueryLeavesOpenExcusesOnlyItsOwnRows(String taken, Outcome outcome) {
+    String job =
+        "SELECT card, TUMBLE_START(@, INTERVAL '1' MINUTE), 1, %s FROM payments GROUP BY card, TUMBLE(@, INTERVAL '1' MINUTE)";
+    String query =
+        "SELECT card, window_start, 1 AS payments, cents FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY card, window_start ORDER BY window_end) AS n FROM %s) WHERE n = 1";
+
+    assertThat(
+            verdicts(
+                spending(job.formatted(taken), query.formatted(TUMBLE), "faults.search=none"), 1))
+        .extracting(Verdict::outcome)
+        .containsOnly(outcome);
   }
 
   @Test

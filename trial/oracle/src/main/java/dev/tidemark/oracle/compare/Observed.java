@@ -18,6 +18,7 @@ import dev.tidemark.taps.WatermarkDuty;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.EventRun;
+import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class Observed implements Judge {
   private JobTimers timers = JobTimers.NONE;
   private long newestRead = Long.MIN_VALUE;
   private @Nullable String lateness;
+  private boolean originalWasLate;
   private @Nullable TaskView clock;
   private boolean finished;
   private boolean overtaken;
@@ -75,6 +77,11 @@ public final class Observed implements Judge {
   /** The first event that may have been late, in words. */
   @Nullable String lateness() {
     return timers.mayUseEventTime() ? lateness : null;
+  }
+
+  /** Whether each record that may have been late repeats one that was on time. */
+  boolean onlyResendsWereLate() {
+    return !originalWasLate;
   }
 
   /** Whether a rescale put a watermark ahead of an event, in a job that goes by event time. */
@@ -188,12 +195,18 @@ public final class Observed implements Judge {
     }
 
     private void checkOnTime(long id, long time) {
-      if (lateness == null && time <= watermark) {
-        lateness = words(id, time) + " behind its own watermark, " + Words.time(watermark);
-      } else if (lateness == null && wasIdle && anotherHasAWatermark()) {
+      boolean behind = time <= watermark;
+      if (originalWasLate || !(behind || (wasIdle && anotherHasAWatermark()))) {
+        return;
+      }
+      originalWasLate = !Relations.isResend(workload, id);
+      if (originalWasLate || lateness == null) {
         lateness =
             words(id, time)
-                + " after it had gone idle, when other sources could move event time past it";
+                + (originalWasLate ? "" : ", a resend,")
+                + (behind
+                    ? " behind its own watermark, " + Words.time(watermark)
+                    : " after it had gone idle, when other sources could move event time past it");
       }
     }
 

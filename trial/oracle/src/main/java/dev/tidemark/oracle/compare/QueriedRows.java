@@ -7,6 +7,7 @@ import dev.tidemark.oracle.rows.Postings;
 import dev.tidemark.oracle.rows.RowFindings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Spec;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -14,36 +15,68 @@ import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds outputs to the rows that their queries give on the true events. A query has one answer in
- * any order of arrival, so only a late event excuses a difference.
+ * Holds outputs to the rows that their queries give on the true events. Two things excuse a
+ * difference: a tie that the query leaves open, and a late event. A late resend does so only if the
+ * query counts resends.
  */
 public final class QueriedRows {
-  /** Runs the queries on less than all of event time. */
-  public interface Windows {
-    /** An output's rows that a watermark has made final. Empty if its query does not say. */
-    Optional<RowTable> closedBy(String output, long watermark);
+  /** How a query reads the events. */
+  public enum Reading {
+    AS_SENT,
+    /** Of rows that tie, a query takes the one that it reads first. */
+    REVERSED,
+    WITHOUT_RESENDS
   }
 
-  private QueriedRows() {}
+  /** Runs the queries again. */
+  public interface Reruns {
+    /** An output's rows. Empty if its query fails on those events. */
+    Optional<RowTable> rows(String output, Reading reading);
+
+    /** An output's rows that a watermark has made final. Empty if its query does not say. */
+    Optional<RowTable> closedBy(String output, Reading reading, long watermark);
+  }
+
+  private final String name;
+  private final int output;
+  private final Observed run;
+  private final Reruns reruns;
+  private Reading reading = Reading.AS_SENT;
+  private Difference difference;
+
+  private QueriedRows(String name, int output, RowTable right, Observed run, Reruns reruns) {
+    this.name = name;
+    this.output = output;
+    this.run = run;
+    this.reruns = reruns;
+    difference = new Difference(right, run.rows.of(output));
+  }
 
   /**
    * @param right by the output's name
    */
   public static Comparison.Result judge(
-      Spec spec, Observed run, Map<String, RowTable> right, Windows windows) {
+      Spec spec, Observed run, Map<String, RowTable> right, Reruns reruns) {
     Findings findings = new Findings(run::endMillis, first -> {});
     findings.addAll(run.own);
     RowFindings report = new RowFindings(spec, run.workload, findings, "the query");
     List<String> names = List.copyOf(spec.contract().outputs().keySet());
+    List<QueriedRows> outputs = new ArrayList<>();
     String doubt = null;
-    for (var output : right.entrySet()) {
-      String own =
-          judge(output.getKey(), names.indexOf(output.getKey()), output.getValue(), run, report);
+    for (var rows : right.entrySet()) {
+      String name = rows.getKey();
+      String own = rows.getValue().missingKeyField();
+      if (own != null) {
+        own = "the query of '%s' has no column '%s', which its key names".formatted(name, own);
+      } else {
+        QueriedRows one = new QueriedRows(name, names.indexOf(name), rows.getValue(), run, reruns);
+        own = one.judge(report);
+        outputs.add(one);
+      }
       doubt = doubt == null ? own : doubt;
     }
     if (findings.list().isEmpty() && doubt == null) {
-      right.forEach(
-          (name, rows) -> postDueRows(name, names.indexOf(name), rows.size(), run, windows));
+      outputs.forEach(QueriedRows::postDueRows);
       run.ledger.reportStranded();
       run.ledger.reportHeld();
       findings.addAll(run.own);
@@ -51,39 +84,67 @@ public final class QueriedRows {
     return new Comparison.Result(findings.list(), findings.list().isEmpty() ? doubt : null);
   }
 
+  /** Returns why it cannot tell, if so. */
+  private @Nullable String judge(RowFindings report) {
+    RowTable written = run.rows.of(output);
+    RowTable stranded = run.rows.strandedOf(output);
+    String excuse = difference.breaksGuarantee() ? excuse() : null;
+    if (difference.breaksGuarantee() && excuse == null) {
+      report.report(name, difference, stranded);
+      return null;
+    }
+    report.reportRolledBack(name, written, List.of(difference.expected.size()));
+    report.reportStranded(name, written, stranded);
+    return excuse;
+  }
+
+  /** Goes on with the answer in the other order of arrival, if the job's rows are closer to it. */
+  private @Nullable String excuse() {
+    RowTable asSent = difference.expected;
+    RowTable other = reruns.rows(name, Reading.REVERSED).orElse(asSent);
+    Difference reversed = new Difference(other, run.rows.of(output));
+    if (reversed.size() < difference.size()) {
+      reading = Reading.REVERSED;
+      difference = reversed;
+      other = asSent;
+    }
+    if (!difference.breaksGuarantee()) {
+      return null;
+    }
+    if (run.lateness() != null && !(run.onlyResendsWereLate() && dropsResends(asSent))) {
+      return DifferingOutput.lateness(name, "under the faults", run);
+    }
+    Difference ties = new Difference(difference.expected, other);
+    return difference.liesWithin(ties)
+        ? "the query of '%s' has no one answer, as its rows depend on the order of the events: %s. Break its ties as the job does"
+            .formatted(name, ties.example())
+        : null;
+  }
+
+  private boolean dropsResends(RowTable asSent) {
+    return reruns
+        .rows(name, Reading.WITHOUT_RESENDS)
+        .filter(rows -> new Difference(asSent, rows).isEmpty())
+        .isPresent();
+  }
+
   /** A query says only which rows a watermark has made final, and each answer is a run of it. */
-  private static void postDueRows(
-      String name, int output, int rows, Observed run, Windows windows) {
+  private void postDueRows() {
+    int rows = difference.expected.size();
     Postings postings = new Postings(run.rows, output, run.ledger);
     Expected terms = new Expected();
     // A job that shifts its timestamps has timers in another time than the query's.
     LongPredicate allDueBy =
         watermark ->
             !run.shiftsTime()
-                && windows.closedBy(name, watermark).filter(due -> due.size() == rows).isPresent();
+                && reruns
+                    .closedBy(name, reading, watermark)
+                    .filter(due -> due.size() == rows)
+                    .isPresent();
     for (long watermark : run.ledger.of(output).deadline.watermarksToAsk(allDueBy).toArray()) {
-      windows
-          .closedBy(name, watermark)
+      reruns
+          .closedBy(name, reading, watermark)
           .ifPresent(due -> postings.post(due, row -> terms.of(watermark, watermark, 0)));
     }
-  }
-
-  private static @Nullable String judge(
-      String name, int output, RowTable right, Observed run, RowFindings report) {
-    if (right.missingKeyField() != null) {
-      return "the query of '%s' has no column '%s', which its key names"
-          .formatted(name, right.missingKeyField());
-    }
-    RowTable stranded = run.rows.strandedOf(output);
-    Difference difference = new Difference(right, run.rows.of(output));
-    if (difference.breaksGuarantee() && run.lateness() == null) {
-      report.report(name, difference, stranded);
-      return null;
-    }
-    report.reportRolledBack(name, run.rows.of(output), List.of(right.size()));
-    report.reportStranded(name, run.rows.of(output), stranded);
-    return difference.breaksGuarantee()
-        ? DifferingOutput.lateness(name, "under the faults", run)
-        : null;
   }
 }

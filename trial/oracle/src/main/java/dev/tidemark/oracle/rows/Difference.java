@@ -214,6 +214,21 @@ public final class Difference {
     return expected.output.guarantee() == Contract.Guarantee.EXACTLY_ONCE;
   }
 
+  /** How many rows the output's guarantee does not allow, or misses. */
+  public int size() {
+    return missing.size() + strange.size() + (exactlyOnce() ? repeated.size() : 0);
+  }
+
+  /**
+   * Whether it misses only rows that another difference from the same expected rows misses too, and
+   * has no more rows besides than could stand in for them.
+   */
+  public boolean liesWithin(Difference other) {
+    int surplus = size() - missing.size();
+    return new IntOpenHashSet(other.missing).containsAll(missing)
+        && surplus <= Math.max(missing.size(), other.size() - other.missing.size());
+  }
+
   /** Whether another run, held to the same expected rows, went wrong in this way too, in part. */
   public boolean sharedBy(Difference other) {
     if (!strange.isEmpty()) {

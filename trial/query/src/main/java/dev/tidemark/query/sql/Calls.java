@@ -68,6 +68,16 @@ record Calls(RexBuilder rex) {
 
   RexNode cast(RelDataType to, RexNode value) {
     RelDataType from = value.getType();
+    if (from.isNullable() && !to.isNullable()) {
+      // Calcite would take the cast itself for the test that guards it, and read a null as 0.
+      return cast(
+          to,
+          of(
+              Casts.class,
+              "present",
+              rex.getTypeFactory().createTypeWithNullability(from, false),
+              value));
+    }
     RexNode digits = number(to.getPrecision());
     RelDataType text = type(SqlTypeName.VARCHAR, from);
     RexNode near =

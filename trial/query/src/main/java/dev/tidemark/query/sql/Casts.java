@@ -33,6 +33,10 @@ public final class Casts {
 
   private Casts() {}
 
+  public static Object present(Object value) {
+    return value;
+  }
+
   /** Of a number or a text, rounded half up. */
   public static BigDecimal decimal(Object value, int precision, int scale) {
     BigDecimal rounded =
@@ -62,7 +66,7 @@ public final class Casts {
 
   public static double finite(double number) {
     if (!Double.isFinite(number)) {
-      throw new ArithmeticException(number + " overflows an integer");
+      throw new ArithmeticException(number + " overflows an exact number");
     }
     return number;
   }

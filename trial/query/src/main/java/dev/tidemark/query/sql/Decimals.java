@@ -60,6 +60,9 @@ public final class Decimals {
 
   /** A float has the digits of the double that it is. */
   static BigDecimal decimalOf(Object number) {
-    return exact(number instanceof Float single ? (Object) single.doubleValue() : number);
+    if (number instanceof Double || number instanceof Float) {
+      return BigDecimal.valueOf(Casts.finite(((Number) number).doubleValue()));
+    }
+    return exact(number);
   }
 }

@@ -14,6 +14,7 @@ import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
+import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
@@ -29,6 +30,9 @@ final class Expressions extends RexShuttle {
           SqlKind.MINUS, SqlStdOperatorTable.CHECKED_MINUS,
           SqlKind.TIMES, SqlStdOperatorTable.CHECKED_MULTIPLY,
           SqlKind.DIVIDE, SqlStdOperatorTable.CHECKED_DIVIDE);
+
+  private static final List<SqlOperator> DIVISIONS =
+      List.of(SqlStdOperatorTable.DIVIDE, SqlStdOperatorTable.MOD);
 
   /** Calcite counts these from the start of the minute. */
   private static final Map<TimeUnitRange, Integer> PARTS_OF_A_SECOND =
@@ -66,6 +70,13 @@ final class Expressions extends RexShuttle {
     if (call.getKind() == SqlKind.CAST) {
       return calls.cast(type, operands.get(0));
     }
+    if (call.getKind() == SqlKind.AND || call.getKind() == SqlKind.OR) {
+      return call.clone(
+          type,
+          IntStream.range(0, operands.size())
+              .mapToObj(place -> guarded(call, place, original.getOperands().get(place)))
+              .toList());
+    }
     if (call.getKind() == SqlKind.TRIM) {
       Flag side = ((RexLiteral) operands.get(0)).getValueAs(Flag.class);
       return calls.of(
@@ -95,6 +106,25 @@ final class Expressions extends RexShuttle {
     return inASecond == null
         ? call
         : rex.makeCall(type, SqlStdOperatorTable.MOD, List.of(call, calls.number(inASecond)));
+  }
+
+  /** Flink skips a term once those before it have decided, as in {@code n <> 0 AND x / n > 1}. */
+  private RexNode guarded(RexCall terms, int place, RexNode unmended) {
+    RexNode term = terms.getOperands().get(place);
+    if (place == 0
+        || DIVISIONS.stream().allMatch(each -> RexUtil.findOperatorCall(each, unmended) == null)) {
+      return term;
+    }
+    boolean deciding = terms.getKind() == SqlKind.OR;
+    List<RexNode> before = terms.getOperands().subList(0, place);
+    RexNode decided =
+        deciding
+            ? rex.makeCall(SqlStdOperatorTable.IS_TRUE, RexUtil.composeDisjunction(rex, before))
+            : rex.makeCall(SqlStdOperatorTable.IS_FALSE, RexUtil.composeConjunction(rex, before));
+    return rex.makeCall(
+        term.getType(),
+        SqlStdOperatorTable.CASE,
+        List.of(decided, rex.makeLiteral(deciding), term));
   }
 
   private List<RexNode> argumentsOf(Method method, List<RexNode> operands) {

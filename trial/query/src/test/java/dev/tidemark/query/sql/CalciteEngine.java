@@ -62,7 +62,7 @@ final class CalciteEngine implements Engine {
       RelNode plan = new Dialect(tables, tables).plan(question.sql());
       try (Program program = new Program(plan)) {
         if (question.rowByRow()) {
-          runRowByRow(program, tables.get("t"), rows, failed);
+          runEachRow(program, tables.get("t"), rows, failed);
         } else {
           program.run(rows::add);
         }
@@ -77,15 +77,15 @@ final class CalciteEngine implements Engine {
     }
   }
 
-  private static void runRowByRow(
+  private static void runEachRow(
       Program program, Rows table, List<List<@Nullable Object>> rows, Map<Integer, String> failed) {
     List<List<@Nullable Object>> all = table.shown;
-    while (rows.size() + failed.size() < all.size()) {
-      table.shown = all.subList(rows.size() + failed.size(), all.size());
+    for (int place = 0; place < all.size(); place++) {
+      table.shown = all.subList(place, place + 1);
       try {
         program.run(rows::add);
       } catch (SQLException e) {
-        failed.put(rows.size() + failed.size(), e.getMessage());
+        failed.put(place, e.getMessage());
       }
     }
   }

@@ -24,16 +24,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class Differences {
   private static final int COLUMNS_IN_A_QUERY = 24;
+  private static final int NESTED = Integer.getInteger("nested", 400);
 
   /** A job that meets one of these crashes, so its rows are never compared. */
   private static final Pattern FLINKS_OWN_FAULTS = Pattern.compile("Cannot invoke|is NOT NULL");
+
+  /** An engine need not compute an operand that cannot change the result. */
+  private static final Pattern BAD_VALUE =
+      Pattern.compile("by zero|Division undefined|Invalid time format|is no integer|NumberFormat");
+
+  /** Totals of doubles are rounded to one in so many. No decimal value lies halfway on it. */
+  private static final double GRID = 1 << 30;
 
   final List<String> found = new ArrayList<>();
 
   private final Engine engine;
   private final Engine yardstick;
   private final Random random;
-  private final List<Instance> withoutNulls = new ArrayList<>();
+  private final List<Nesting.Typed> withoutNulls = new ArrayList<>();
 
   Differences(Engine engine, Engine yardstick, Random random) {
     this.engine = engine;
@@ -43,7 +51,8 @@ final class Differences {
 
   void lookIn(List<Instance> instances) throws Exception {
     compare(batched(instances));
-    compare(batched(List.copyOf(withoutNulls)));
+    compare(batched(Lists.transform(withoutNulls, Nesting.Typed::instance)));
+    compare(batched(Nesting.of(withoutNulls, NESTED, random)));
   }
 
   private List<Batch> batched(List<Instance> instances) {
@@ -76,7 +85,7 @@ final class Differences {
         }
       } else if (batch.instances.size() > 1) {
         batch.instances.forEach(one -> split.add(new Batch(List.of(one), random)));
-      } else {
+      } else if (flinks.failure() == null || !batch.instances.get(0).isNested()) {
         found.add(
             "%s: fails with %s, and in Flink with %s"
                 .formatted(batch.instances.get(0), our.failure(), flinks.failure()));
@@ -131,13 +140,15 @@ final class Differences {
     Map<Object, @Nullable Object> ours = byRow(our, place + 1);
     Map<Object, @Nullable Object> right = byRow(flinks, place + 1);
     List<List<@Nullable Object>> plain = new ArrayList<>();
+    Instance instance = batch.instances.get(place);
     for (Batch.Try one : batch.tries.get(place)) {
       String ourFailure = our.failedRows().get(one.row());
       String flinksFailure = flinks.failedRows().get(one.row());
       String value = ourFailure == null ? text(ours.get(one.row())) : "a failure";
       String flinksValue = flinksFailure == null ? text(right.get(one.row())) : "a failure";
       if (!value.equals(flinksValue)
-          && !isOverflow(ourFailure, one, right.get(one.row()))
+          && !isOverflow(ourFailure, one, instance.isNested() || right.get(one.row()) == null)
+          && !(instance.isNested() && BAD_VALUE.matcher(ourFailure + " " + flinksFailure).find())
           && !(flinksFailure != null && FLINKS_OWN_FAULTS.matcher(flinksFailure).find())) {
         return "on %s gives %s, and in Flink %s"
             .formatted(
@@ -152,18 +163,23 @@ final class Differences {
         plain.add(one.values());
       }
     }
-    if (plain.isEmpty()) {
-      return batch.instances.get(place).filler().contains(null) ? "shows nothing" : null;
+    if (instance.isNested() || !instance.filler().contains(null)) {
+      return null;
     }
-    withoutNulls.add(batch.instances.get(place).withoutNulls(Instance.any(plain, random), random));
+    if (plain.isEmpty()) {
+      return "shows nothing";
+    }
+    withoutNulls.add(
+        new Nesting.Typed(
+            instance.withoutNulls(Instance.any(plain, random), random),
+            flinks.types().get(place + 1)));
     return null;
   }
 
-  private static boolean isOverflow(
-      @Nullable String failure, Batch.Try one, @Nullable Object flinks) {
+  private static boolean isOverflow(@Nullable String failure, Batch.Try one, boolean likely) {
     return failure != null
         && failure.matches("(?is).*(overflow|out of range).*")
-        && (flinks == null || one.values().stream().anyMatch(Operand::isExtreme));
+        && (likely || one.values().stream().anyMatch(Operand::isExtreme));
   }
 
   private static Map<Object, @Nullable Object> byRow(Answer answer, int column) {
@@ -182,7 +198,7 @@ final class Differences {
                     .map(
                         value ->
                             value instanceof Double number
-                                ? text(Math.rint(number * 1e9) / 1e9 + 0.0)
+                                ? text(Math.rint(number * GRID) / GRID + 0.0)
                                 : text(value))
                     .toList())
         .collect(Collectors.toCollection(HashMultiset::create));

@@ -12,7 +12,7 @@ interface Engine {
   record Table(Map<String, String> types, List<List<@Nullable Object>> rows) {}
 
   /**
-   * @param rowByRow whether each row of the one table gives one row, or a failure of its own
+   * @param rowByRow whether each row of the one table gives its row, or a failure of its own
    */
   record Question(String sql, Map<String, Table> tables, boolean rowByRow) {}
 

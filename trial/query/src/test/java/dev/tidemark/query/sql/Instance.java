@@ -6,10 +6,11 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +114,11 @@ record Instance(
   }
 
   boolean isRowByRow() {
-    return sample.endsWith("FROM t");
+    return sample.matches("(?s).* FROM t( WHERE .*)?");
+  }
+
+  boolean isNested() {
+    return template.isEmpty();
   }
 
   /** The query around its column, with {@code %s} there. Empty if it needs a query to itself. */
@@ -124,30 +129,31 @@ record Instance(
 
   /** Its column, or else its whole query. */
   String sql(boolean forFlink, String prefix) {
-    Matcher listed = LISTED.matcher(sample);
-    String[] texts = (listed.find() ? listed.group(1) : sample).split(" ==> ", -1);
     List<String> filled = new ArrayList<>();
     words.forEach(word -> filled.add(word == null ? prefix + filled.size() : word));
+    return sql(forFlink, filled);
+  }
+
+  String sql(boolean forFlink, List<String> filled) {
+    Matcher listed = LISTED.matcher(sample);
+    String[] texts = (listed.find() ? listed.group(1) : sample).split(" ==> ", -1);
     return Form.fill(texts[forFlink ? texts.length - 1 : 0].replace("$0", template), filled);
   }
 
   /** Every combination of its columns' values, or some hundreds of them. */
   List<List<@Nullable Object>> rows(Random random) {
-    List<Operand> operands = List.copyOf(columns.values());
-    List<List<Integer>> places =
-        new ArrayList<>(
-            Lists.cartesianProduct(
-                operands.stream()
-                    .map(each -> Stream.iterate(0, i -> i + 1).limit(each.values().size()).toList())
-                    .toList()));
-    Collections.shuffle(places, random);
-    List<List<@Nullable Object>> rows = new ArrayList<>();
-    for (List<Integer> chosen : places.subList(0, Math.min(MOST_ROWS, places.size()))) {
-      List<@Nullable Object> row = new ArrayList<>();
-      chosen.forEach(place -> row.add(operands.get(row.size()).values().get(place)));
-      rows.add(row);
-    }
-    return rows;
+    List<List<Optional<Object>>> all =
+        Lists.cartesianProduct(
+            columns.values().stream()
+                .map(each -> Lists.transform(each.values(), Optional::ofNullable))
+                .toList());
+    IntStream places =
+        all.size() <= MOST_ROWS
+            ? IntStream.range(0, all.size())
+            : random.ints(0, all.size()).distinct().limit(MOST_ROWS);
+    return places
+        .mapToObj(place -> all.get(place).stream().map(value -> value.orElse(null)).toList())
+        .toList();
   }
 
   @Override

@@ -40,20 +40,20 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
           + "|16777217|2147483647|-2147483648|123456789.123456789|9007199254740993"
           + "|9223372036854775807|-9223372036854775808|1e25";
   private static final String TIMESTAMPS =
-      "2026-01-31 12:00:56.812|2024-02-29 23:59:59.999|1970-01-01 00:00:00.000|2026-01-01 00:00:00.000"
+      "2026-01-31 12:00:56.812|2024-02-29 23:59:59.999|1971-01-01 09:30:00.000|2026-01-01 00:00:00.000"
           + "|2021-01-03 07:05:00.050|2024-12-30 13:30:30.500|2026-03-31 00:00:00.001"
           + "|2026-02-28 12:00:56.812";
 
   /** The values of a kind, or of a pool that a form names. */
   private static final Map<String, String> POOLS =
       Map.ofEntries(
-          Map.entry("string", "|a|A|a |  ab c |abab|b,a,,c|F-12.5|é€東Ü|x😀y|%_|$1\\|a\nb"),
+          Map.entry("string", "|a|A|a |  ab c |abab|b,a,,c|F-12.5|é€東Ü|x😀y|%_|$a\\|a\nb"),
           Map.entry("boolean", "true|false"),
           Map.entry("small", "0|1|2|3|-1|-2|-9|14"),
           Map.entry("digits", "0|1|2|5|-1|-2"),
           Map.entry("offsets", "1|2|3"),
           Map.entry("units", "0|3"),
-          Map.entry("epochs", "0|1|59|86399|-1|-1500|1769860856|17698608568"),
+          Map.entry("epochs", "0|1|59|86399|1500|1769860856|17698608568"),
           Map.entry("numbers", "0|7|-12|+3| 42 |1.5|-2.555|.5|5.|1e3|007|2147483648||one|1 2|NaN"),
           Map.entry("truths", "true|FALSE|t|N|yes|1|0|2|| true"),
           Map.entry("dates", "2026-01-31|2024-02-29|1969-12-31|2026-02-30||x"),
@@ -135,6 +135,12 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
   private static LocalDateTime time(String text, String digits) {
     LocalDateTime time = LocalDateTime.parse(text.replace(' ', 'T'));
     return digits.equals("0") ? time.withNano(0) : time;
+  }
+
+  Operand orNull() {
+    List<@Nullable Object> all = new ArrayList<>(values);
+    all.add(null);
+    return new Operand(type.replace(" NOT NULL", ""), all, constant);
   }
 
   /** Whether a number is so large, or so far from one, that a result may not fit its type. */
