@@ -8,11 +8,15 @@
 |---|---|---|
 | A model's timer | `ModelTimers`, as the model runs | An event meets a watermark that has passed one so long. It shares its marks with the job's timers (`TimerLengths`) |
 | A window, also in a query | The contract; `Intervals` | The span is a quarter longer |
+| An idleness timeout above 5 minutes | The contract | The span is five times as long, so that a partition can be silent beyond it |
 | A session's gap | The same | Some key's next event comes within the last quarter of the gap, and some key's within a quarter beyond it |
 | A join's bound; an `INTERVAL` in a comparison or an `OVER` | The same | The same, for any two events of one key |
 | A lateness | | Always: late events are delayed to both sides of it, over any span |
 
 A gap can be too long for busy keys in a span that holds it many times. The eightfold span that [a quiet key's timer](bug-short-cleanup-timer-passes.md) gets serves there too.
+
+A model that allows one alert a day needs no timer, and no trial sees its duration. Reading constants from its bytecode would miss one that is computed or configured. So one seed in 8 is also executed over
+a span that outlasts a day, and one in 64 a month. No target rests on that guess: only a failure counts, and a run of fewer seeds can pass without it.
 
 ## Options, weighed on paper
 
@@ -23,6 +27,12 @@ A gap can be too long for busy keys in a span that holds it many times. The eigh
 | Ask for pairs at exactly the bound | Of 2,000 events over 200 keys and four days, two hardly ever are, so right jobs would get no verdict. Aiming at the millisecond stays with `Boundaries` |
 | Raise the default span to three times the longest duration | No execution more. But every seed's traffic would be sparse, and a spec with its own span would only be inconclusive |
 | **A seed draws its span** | See below |
+
+## A wrong guess
+
+We first stretched a join's trial as a timer's: to three times the bound, with events added until no input went idle. The generator's join of 24 hours, with 600 events over 4 keys, then took 50 s a trial where it had taken 0.2,
+and under a query filled 1 GiB. Pairs grow with the square of the events, and more keys hardly help under Zipf's law. So a bound gets the shortest span that is about a third longer, and under `window` and `stages` no more events.
+A query still needs them, since it takes nothing to be late.
 
 ## Why a seed does not yet draw its span
 
@@ -45,7 +55,7 @@ We first meant to make that the default delay for every spec with the line. A ri
 ## Limits
 
 - A duration that a formula or a query writes as a plain number is not seen here. Nor is one that only a job has, unless it is a timer or a time to live.
-- Durations below a minute are taken as reached.
+- Durations below a minute are taken as reached, and so are idleness timeouts up to 5 minutes.
 - Where a stage computes its key, or a query joins by other fields, pairs are counted by the inputs' own keys. Filters between stages are not applied.
 - A model's long timer vouches for its shorter ones, from whichever line.
 - An operator's name under `harmless-expiry` covers its timers of any length. Only the later repeats test a shorter one.

@@ -20,6 +20,7 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.SpanCells;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.durations.Durations;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -86,6 +87,14 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
       passed = factor;
       left = leftBy(longer);
       longer.verdict().targets().stream().filter(each -> counts(each, daily)).forEach(targets::add);
+    }
+    long unstatedMillis = Durations.unstatedMillis(spec, first.verdict().seed());
+    if (unstatedMillis > passed * spec.workload().spanMillis()) {
+      // No target rests on this guess, so only a failure says anything.
+      long factor = factorAfter(passed, new TimersLeft(unstatedMillis, left.repeats(), false));
+      if (factor > passed && over(factor).verdict().outcome() == Outcome.FAIL) {
+        return over(factor);
+      }
     }
     Verdict gained = first.verdict().withTargets(Target.together(targets));
     return first.with(passed == 1 ? gained : gained.withCells(List.of(SpanCells.cell(passed))));

@@ -5,9 +5,11 @@ import static dev.tidemark.dist.flink.LengthsRun.input;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.jobs.LengthsJob;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.nio.file.Path;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,6 +29,31 @@ class DurationsIT {
   @ValueSource(booleans = {false, true})
   void aModelsTimerThatTheJobLacks(boolean asAStage) throws Exception {
     tellsApart(LengthsRun.underAModel(LengthsJob.DailyTotals.class, asAStage, true), "P1D", "PT0S");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneThatAModelOnlyComparesWith_inAnyEightSeeds(boolean asAStage) throws Exception {
+    LengthsRun run =
+        new LengthsRun(folder, LengthsRun.underAModel(LengthsJob.OncePerDay.class, asAStage, true));
+
+    run.of(LongStream.range(3, 11), "step=rare", "length=P1D").assertPasses();
+    assertThat(run.of(LongStream.range(3, 11), "step=rare", "length=PT12H").verdicts())
+        .map(Verdict::outcome)
+        .containsOnlyOnce(Outcome.FAIL);
+  }
+
+  @Test
+  void anIdlenessTimeout() throws Exception {
+    String contract =
+        "inputs: {%s}, stages: {sum: {key: key, window: {tumbling: 10m, late: dropped}, fields: {total: sum(amount)}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"
+            .formatted(EVENTS.replace("5s", "{disorder: 5s, idleness: 4h}"), FIELDS);
+    LengthsRun run = new LengthsRun(folder, contract);
+    String silent = "workload.edges.idle-partition=always";
+
+    run.with("step=window", "length=PT10M", "idleness=PT4H", silent).assertPasses();
+    run.with("step=window", "length=PT10M", "idleness=PT1H", silent)
+        .assertFailsWith(FindingKind.BAD_WATERMARK, "again with workload.span=");
   }
 
   @Test

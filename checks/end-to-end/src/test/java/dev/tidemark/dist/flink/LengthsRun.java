@@ -38,12 +38,15 @@ record LengthsRun(Path folder, String contract) {
   }
 
   TimeRun with(String... settings) throws Exception {
+    return of(LongStream.rangeClosed(1, 4), settings);
+  }
+
+  TimeRun of(LongStream seeds, String... settings) throws Exception {
     String yaml =
         SPEC.formatted(
             HostedJob.pack(folder),
             Examples.file("flink-risk", "target/flink-risk.jar"),
             LengthsJob.class.getName());
-    return TimeRun.of(
-        folder, yaml + "  {" + contract + "}", LongStream.rangeClosed(1, 4), settings);
+    return TimeRun.of(folder, yaml + "  {" + contract + "}", seeds, settings);
   }
 }

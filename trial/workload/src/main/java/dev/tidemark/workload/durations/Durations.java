@@ -1,8 +1,11 @@
 package dev.tidemark.workload.durations;
 
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.TimerLengths;
+import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.workload.ModelTimers;
 import dev.tidemark.workload.Reach;
@@ -18,8 +21,9 @@ import java.util.stream.Stream;
  * The durations of one contract that a run must put to the test. A job with 4 hours in the place of
  * 24 writes the same rows for as long as no two events lie between the two apart.
  *
- * <p>A window must fit into the span. A gap or a bound needs two events of one key that are nearly
- * so far apart, and two that are a little further. Any trial outlasts those below a minute.
+ * <p>A window or a silence must fit into the span. A gap or a bound needs two events of one key
+ * that are nearly so far apart, and two that are a little further. Any trial outlasts those below a
+ * minute.
  */
 public final class Durations {
   /** "Nearly" and "a little" are within this part of the duration. */
@@ -33,6 +37,18 @@ public final class Durations {
   /** So long a span has room for pairs. If it has none, it lacks events, and not time. */
   private static final int BOUNDS_IN_A_SPAN = 3;
 
+  /**
+   * A partition is silent for a third of the span at most, and half as long again as its timeout.
+   */
+  private static final int TIMEOUTS_IN_A_SPAN = 5;
+
+  /** Only a span that was cut to minutes is too short for these. */
+  private static final long USUAL_IDLENESS_MILLIS = 300_000;
+
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final int SEEDS_FOR_A_DAY = 8;
+  private static final int SEEDS_FOR_A_MONTH = 64;
+
   private final Contract contract;
   private final List<Stated> stated;
 
@@ -41,7 +57,9 @@ public final class Durations {
     stated =
         Stream.concat(Stated.in(contract).stream(), inQueries.stream())
             .filter(each -> Math.abs(each.millis()) >= TimerLengths.SHORTEST_MILLIS)
-            .filter(each -> each.kind() != Stated.Kind.WINDOW || !holds(spec, each))
+            .filter(
+                each -> each.kind() != Stated.Kind.SILENCE || each.millis() > USUAL_IDLENESS_MILLIS)
+            .filter(each -> !holds(spec, each))
             .distinct()
             .toList();
   }
@@ -63,10 +81,34 @@ public final class Durations {
     return reaches;
   }
 
+  /**
+   * A model may compare times by itself, as for one alert a day, and nothing shows how far apart.
+   * So a few seeds outlast a day, and fewer a month.
+   *
+   * @return 0 for the other seeds, and if the contract has no model whose durations count
+   */
+  public static long unstatedMillis(Spec spec, long seed) {
+    Graph graph = spec.contract().graph();
+    Stream<String> models =
+        graph != null
+            ? graph.stages().values().stream().filter(each -> each.model() != null).map(Stage::name)
+            : Stream.ofNullable(spec.contract().model())
+                .map(any -> ownerOfTheModel(spec.contract()));
+    if (models.allMatch(owner -> spec.assume().has(Assumption.HARMLESS_EXPIRY, owner))) {
+      return 0;
+    }
+    return Math.floorMod(seed + 1, SEEDS_FOR_A_MONTH) == 0
+        ? 31 * DAY_MILLIS
+        : Math.floorMod(seed + 1, SEEDS_FOR_A_DAY) == 0 ? DAY_MILLIS : 0;
+  }
+
+  private static String ownerOfTheModel(Contract contract) {
+    return Objects.requireNonNullElse(contract.window().stage(), "model");
+  }
+
   private Map<String, ModelTimers> timersOf(Scenario scenario) {
     if (scenario.model() != null) {
-      String owner = Objects.requireNonNullElse(contract.window().stage(), "model");
-      return Map.of(owner, scenario.model().timers());
+      return Map.of(ownerOfTheModel(contract), scenario.model().timers());
     }
     return scenario.stages() == null ? Map.of() : scenario.stages().modelTimers;
   }
@@ -74,12 +116,15 @@ public final class Durations {
   private List<Reach> probe(Stated each, Spec used, Workload workload, int part, Runnable onStep) {
     long millis = each.millis();
     long length = Math.abs(millis);
-    if (each.kind() == Stated.Kind.WINDOW) {
+    if (spanFor(each) > 0) {
       String need =
-          "Its window is %s long. A run passes only if some trial's span holds one. Raise workload.span."
-              .formatted(Quantities.spellDuration(length));
+          "Its %s is %s long. A run passes only if some trial's span has room for that. Raise workload.span."
+              .formatted(
+                  each.kind() == Stated.Kind.WINDOW ? "window" : "idleness timeout",
+                  Quantities.spellDuration(length));
+      boolean held = holds(used, each);
       return List.of(
-          new Reach(each.owner(), need, holds(used, each), holds(used, each) ? 0 : length));
+          new Reach(each.owner(), need, held, held ? 0 : Math.max(length, spanFor(each) / 2)));
     }
     KeyedTimes own = KeyedTimes.of(each.own(), contract, workload, part, onStep);
     long near = length / NEAR;
@@ -106,7 +151,9 @@ public final class Durations {
       Stated each, String need, boolean within, boolean beyond, boolean longerSpanHelps) {
     long length = Math.abs(each.millis());
     String spelled = (each.millis() < 0 ? "-" : "") + Quantities.spellDuration(length);
-    long outlastMillis = longerSpanHelps && !(within && beyond) ? length : 0;
+    // A span is made three times what it must outlast. Each hour more adds many pairs to a join.
+    long enough = each.kind() == Stated.Kind.BOUND ? length / 7 * 3 : length;
+    long outlastMillis = longerSpanHelps && !(within && beyond) ? enough : 0;
     return List.of(
         new Reach(each.owner(), need.formatted(spelled, "nearly that"), within, outlastMillis),
         new Reach(each.owner(), need.formatted(spelled, "just over that"), beyond, outlastMillis));
@@ -116,7 +163,16 @@ public final class Durations {
     return spec.workload().spanMillis() / BOUNDS_IN_A_SPAN < lengthMillis;
   }
 
-  private static boolean holds(Spec spec, Stated window) {
-    return spec.workload().spanMillis() - window.millis() >= window.millis() / NEAR;
+  private static boolean holds(Spec spec, Stated each) {
+    return spanFor(each) > 0 && spec.workload().spanMillis() >= spanFor(each);
+  }
+
+  /** The span that reaches it, or 0 if that depends on the events. */
+  private static long spanFor(Stated each) {
+    return switch (each.kind()) {
+      case WINDOW -> each.millis() + each.millis() / NEAR;
+      case SILENCE -> each.millis() * TIMEOUTS_IN_A_SPAN;
+      case GAP, BOUND -> 0;
+    };
   }
 }

@@ -26,6 +26,8 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
   /** What it is the length of. */
   public enum Kind {
     WINDOW,
+    /** An input's idleness timeout. */
+    SILENCE,
     /** That which ends a session. */
     GAP,
     /** How far from an event its partners may be. */
@@ -55,6 +57,23 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
               between(contract, "join", Kind.BOUND, bound, own, null, Set.of(join.input()), null));
         }
       }
+    }
+    // A comparison keeps every partition awake.
+    if (contract.basis() != Contract.Basis.FAULT_FREE) {
+      contract
+          .inputs()
+          .forEach(
+              (name, input) ->
+                  all.add(
+                      between(
+                          contract,
+                          name,
+                          Kind.SILENCE,
+                          input.watermarks().idlenessMillis(),
+                          Set.of(name),
+                          null,
+                          Set.of(name),
+                          null)));
     }
     return all;
   }

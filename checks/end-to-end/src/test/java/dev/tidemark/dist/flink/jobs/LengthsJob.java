@@ -42,6 +42,7 @@ public final class LengthsJob {
                   .intervalJoin(read(flink, "partners", options).keyBy(row -> row.key))
                   .between(Duration.ZERO, length)
                   .process(new Pairs());
+          case "rare" -> keyed.process(new Rare(length.toMillis()));
           case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length));
           default -> keyed.process(new Total(length.toMillis()));
         };
@@ -56,7 +57,13 @@ public final class LengthsJob {
             ? WatermarkStrategy.noWatermarks()
             : WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofSeconds(5))
                 .withTimestampAssigner((row, unused) -> row.time);
-    return Topics.read(flink, topic, "", marks);
+    return Topics.read(
+        flink,
+        topic,
+        "",
+        options.has("idleness")
+            ? marks.withIdleness(Duration.parse(options.get("idleness", "")))
+            : marks);
   }
 
   private static final class Pairs extends ProcessJoinFunction<Row, Row, Row> {
@@ -102,6 +109,30 @@ public final class LengthsJob {
     }
   }
 
+  /** Passes on a key's event only if the last that it passed on is so much older. */
+  private static final class Rare extends KeyedProcessFunction<String, Row, Row> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+    private transient ValueState<Long> last;
+
+    Rare(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public void open(OpenContext unused) {
+      last = getRuntimeContext().getState(new ValueStateDescriptor<>("last", Long.class));
+    }
+
+    @Override
+    public void processElement(Row event, Context context, Collector<Row> out) throws Exception {
+      if (last.value() == null || event.time - last.value() >= millis) {
+        last.update(event.time);
+        out.collect(event);
+      }
+    }
+  }
+
   private static final class FirstOfItsId extends KeyedProcessFunction<Long, Row, Row> {
     private static final long serialVersionUID = 1;
     private final Duration timeToLive;
@@ -123,6 +154,19 @@ public final class LengthsJob {
       if (seen.value() == null) {
         seen.update(true);
         out.collect(event);
+      }
+    }
+  }
+
+  /** At most one event a day of each key, with no timer. */
+  public static final class OncePerDay implements SequentialModel {
+    private final Map<String, Long> last = new HashMap<>();
+
+    @Override
+    public void onEvent(String input, Values event, SequentialModel.Context context) {
+      if (context.time() - last.getOrDefault(context.key(), 0L) >= DAY_MILLIS) {
+        last.put(context.key(), context.time());
+        context.emit("sum", Map.of("key", context.key(), "amount", event.getLong("amount")));
       }
     }
   }
