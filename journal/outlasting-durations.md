@@ -31,8 +31,12 @@ a span that outlasts a day, and one in 64 a month. No target rests on that guess
 ## A wrong guess
 
 We first stretched a join's trial as a timer's: to three times the bound, with events added until no input went idle. The generator's join of 24 hours, with 600 events over 4 keys, then took 50 s a trial where it had taken 0.2,
-and under a query filled 1 GiB. Pairs grow with the square of the events, and more keys hardly help under Zipf's law. So a bound gets the shortest span that is about a third longer, and under `window` and `stages` no more events.
-A query still needs them, since it takes nothing to be late.
+and under a query filled 1 GiB. Pairs grow with the square of the events, and more keys hardly help under Zipf's law. So a bound gets the shortest span that is about a third longer.
+
+We also tried adding no events under `stages`, whose rules follow late ones. That was as fast as before, and **the wrong job passed again:** its partners went idle between any two events, all came late, and no pair was owed.
+The true events still had pairs, so the bound counted as reached. The events are added after all, and where 200,000 are too few, the bound is not reached.
+
+We first held an `INTERVAL` beside `LAG` to any two events of a key. A rule for dormant accounts with 60 days in the place of 30 passed, since no key was ever quiet. Such a query's intervals are now gaps too.
 
 ## Why a seed does not yet draw its span
 

@@ -9,10 +9,12 @@ import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
 import static dev.tidemark.trial.Plan.Twist.SHORT_WAITS;
 
 import dev.tidemark.sim.spi.TimersLeft;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.WorkloadSpec;
+import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.trial.Step.End;
 import dev.tidemark.verdict.Ending;
@@ -25,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Tests the job's timers and the contract's durations that a trial was too short for. A timer that
@@ -52,7 +55,7 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
       "the rows differ over a span that holds the job's timers and the contract's durations, but its events were so few that an input went idle between them, which can make some late. Raise workload.events until there are three in each idleness timeout, shorten the timers for the test, or name their operator under assume.harmless-expiry";
 
   private static final String RESENT =
-      "A time to live or a timer is shorter than assume.harmless-expiry trusts, so the trial was executed again with records that are sent again after it. If it is meant, name its length there, as in [seen after 30m].";
+      "The trial was executed again with records that are sent again later, but sooner than assume.harmless-expiry trusts the job to forget them. If a shorter time is meant, name it there, as in [seen after 30m].";
 
   /** How many timers may set another in one execution: so many, or so many for each event. */
   private static final long REPEATS = 2_000_000;
@@ -64,7 +67,7 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
     if (first.verdict().outcome() != Outcome.PASS || spec.workload().cutDown()) {
       return first;
     }
-    if (history.of(first.source()).sightings().expiresTooSoon()
+    if ((history.of(first.source()).sightings().expiresTooSoon() || trustsADeduplication())
         && !Stretching.withLateResends(spec).equals(spec)) {
       End resent = overOneSpan.apply(Plan.FIRST.with(LATE_RESENDS));
       if (resent.verdict().outcome() != Outcome.PASS) {
@@ -98,6 +101,16 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
     }
     Verdict gained = first.verdict().withTargets(Target.together(targets));
     return first.with(passed == 1 ? gained : gained.withCells(List.of(SpanCells.cell(passed))));
+  }
+
+  /** The name of a stage says nothing of which state or timer is meant. */
+  private boolean trustsADeduplication() {
+    return Stream.ofNullable(spec.contract().graph())
+        .flatMap(graph -> graph.tapped().stream())
+        .anyMatch(
+            stage ->
+                stage.kind() == Stage.Kind.DEDUPLICATION
+                    && spec.assume().has(Assumption.HARMLESS_EXPIRY, stage.name()));
   }
 
   private TimersLeft leftBy(End end) {

@@ -7,8 +7,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIntervalLiteral;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.parser.SqlParserUtil;
@@ -21,9 +23,16 @@ import org.jspecify.annotations.Nullable;
 public final class Intervals {
   private static final long MONTH_MILLIS = 31 * 86_400_000L;
 
+  private static final Set<String> OF_NEIGHBOURS = Set.of("LAG", "LEAD", "LAST_VALUE");
+
   private final Contract contract;
   private final String output;
   private final List<Stated> found = new ArrayList<>();
+
+  /** What it would compare with then is how long a key was quiet. */
+  private final List<Stated> ifOfNeighbours = new ArrayList<>();
+
+  private boolean readsNeighbours;
 
   private Intervals(Contract contract, String output) {
     this.contract = contract;
@@ -38,6 +47,7 @@ public final class Intervals {
       String sql = Objects.requireNonNull(contract.outputs().get(output)).query();
       intervals.visit(Dialect.parse(Objects.requireNonNull(sql)), null);
       all.addAll(intervals.found);
+      all.addAll(intervals.readsNeighbours ? intervals.ifOfNeighbours : List.of());
     }
     return all;
   }
@@ -48,9 +58,16 @@ public final class Intervals {
   private void visit(@Nullable SqlNode node, Stated.@Nullable Kind kind) {
     if (node instanceof SqlIntervalLiteral literal && kind != null) {
       found.add(Stated.inQuery(contract, output, kind, millisOf(literal)));
+      if (kind == Stated.Kind.BOUND) {
+        ifOfNeighbours.add(Stated.inQuery(contract, output, Stated.Kind.GAP, millisOf(literal)));
+      }
     } else if (node instanceof SqlNodeList list) {
       list.forEach(item -> visit(item, kind));
     } else if (node instanceof SqlCall call) {
+      readsNeighbours |=
+          call.getKind() == SqlKind.OVER
+              && call.operand(0) instanceof SqlCall function
+              && OF_NEIGHBOURS.contains(nameOf(function));
       call.getOperandList().forEach(operand -> visit(operand, kindWithin(call, kind)));
     }
   }
@@ -61,11 +78,15 @@ public final class Intervals {
       case BETWEEN, WINDOW, LESS_THAN, LESS_THAN_OR_EQUAL, GREATER_THAN, GREATER_THAN_OR_EQUAL ->
           Stated.Kind.BOUND;
       default ->
-          switch (call.getOperator().getName().toUpperCase(Locale.ROOT)) {
+          switch (nameOf(call)) {
             case "TUMBLE", "HOP", "CUMULATE" -> Stated.Kind.WINDOW;
             default -> outside;
           };
     };
+  }
+
+  private static String nameOf(SqlCall call) {
+    return call.getOperator().getName().toUpperCase(Locale.ROOT);
   }
 
   private static long millisOf(SqlIntervalLiteral literal) {

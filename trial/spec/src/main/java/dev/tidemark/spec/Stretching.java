@@ -2,11 +2,9 @@ package dev.tidemark.spec;
 
 import static dev.tidemark.spec.WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS;
 
-import dev.tidemark.spec.stages.Stage;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** Gives a spec a longer span. */
 public final class Stretching {
@@ -26,27 +24,8 @@ public final class Stretching {
    */
   public static Spec of(Spec spec, long factor) {
     WorkloadSpec workload = spec.workload();
-    long needed = pairsDistantEvents(spec) ? 0 : eventsNeeded(spec, factor);
-    long events = Math.max(workload.events(), Math.min(MOST_EVENTS, needed));
+    long events = Math.max(workload.events(), Math.min(MOST_EVENTS, eventsNeeded(spec, factor)));
     return spec.withWorkload(workload.withSpan(workload.spanMillis() * factor, events));
-  }
-
-  /**
-   * The pairs of such a join grow with the square of the events. Its contract follows late ones, so
-   * it can do without more.
-   */
-  private static boolean pairsDistantEvents(Spec spec) {
-    Contract contract = spec.contract();
-    Stream<Long> reaches =
-        contract.graph() == null
-            ? Stream.ofNullable(contract.join())
-                .filter(join -> join.kind() == Contract.JoinKind.INTERVAL)
-                .map(join -> join.toMillis() - join.fromMillis())
-            : contract.graph().stages().values().stream()
-                .flatMap(stage -> Stream.ofNullable(stage.join()))
-                .filter(join -> join.kind() == Stage.JoinKind.INTERVAL)
-                .map(join -> join.toMillis() - join.fromMillis());
-    return reaches.anyMatch(millis -> millis > spec.workload().spanMillis() / 2);
   }
 
   /** Whether a trial cannot have the events that would keep its inputs from going idle. */

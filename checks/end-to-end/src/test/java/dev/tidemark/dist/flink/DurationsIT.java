@@ -23,6 +23,10 @@ class DurationsIT {
   private static final String PARTNERS =
       "workload.inputs={events: {share: 50%}, partners: {partitions: 2, share: 50%}}";
 
+  private static final String DEDUPLICATION =
+      "inputs: {%s}, stages: {sum: {deduplicate-by: count}}, outputs: {sum: {from: sum, fields: {key: key, amount: amount, %s}}}"
+          .formatted(EVENTS, FIELDS);
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -61,6 +65,28 @@ class DurationsIT {
     tellsApart(join("24h"), "PT24H", "PT20H", "step=join", PARTNERS);
   }
 
+  /** With too few events, the partners would all be late. */
+  @Test
+  void aJoinsBound_whenItsInputsCanGoIdle() throws Exception {
+    String contract =
+        join("6h").replace("watermarks: 5s", "watermarks: {disorder: 5s, idleness: 2m}");
+    tellsApart(
+        contract, "PT6H", "PT4H", "step=join", "idleness=PT2M", "workload.keys=200", PARTNERS);
+  }
+
+  @Test
+  void anIntervalSinceAKeysLastEventNeedsAQuietKey() throws Exception {
+    String query =
+        "SELECT `key`, amount FROM (SELECT *, LAG(`time`) OVER (PARTITION BY `key` ORDER BY `count`) AS previous FROM events)"
+            + " WHERE previous IS NULL OR `time` >= previous + INTERVAL '30' MINUTE";
+    tellsApart(
+        LengthsRun.underAQuery(query, EVENTS),
+        "PT30M",
+        "PT40M",
+        "step=after-quiet",
+        "workload.keys=5");
+  }
+
   @Test
   void aQuerysInterval() throws Exception {
     String query =
@@ -97,17 +123,25 @@ class DurationsIT {
   @ParameterizedTest
   @ValueSource(strings = {"seen", "seen after 24h"})
   void aTimeToLiveBelowTheOneThatIsTrusted(String trusted) throws Exception {
-    String contract =
-        "inputs: {%s}, stages: {sum: {deduplicate-by: count}}, outputs: {sum: {from: sum, fields: {key: key, amount: amount, %s}}}"
-            .formatted(EVENTS, FIELDS);
     String assumed = "assume.harmless-expiry=[" + trusted + "]";
-    LengthsRun run = new LengthsRun(folder, contract);
+    LengthsRun run = new LengthsRun(folder, DEDUPLICATION);
 
-    tellsApart(contract, "PT24H", "PT24M", "step=first", assumed);
+    tellsApart(DEDUPLICATION, "PT24H", "PT24M", "step=first", assumed);
     assertThat(run.with("step=first", "length=PT3H", assumed).verdicts())
         .allSatisfy(each -> assertThat(each.reason()).contains("seen after 3h]"));
     run.with("step=first", "length=PT24M", "assume.harmless-expiry=[seen after 24m]")
         .assertPasses();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"KeyedProcess", "sum after 24h"})
+  void aTimerBelowTheOneThatIsTrusted(String trusted) throws Exception {
+    tellsApart(
+        DEDUPLICATION,
+        "PT24H",
+        "PT24M",
+        "step=first-by-timer",
+        "assume.harmless-expiry=[" + trusted + "]");
   }
 
   private static String join(String bound) {

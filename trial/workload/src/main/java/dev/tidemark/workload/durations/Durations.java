@@ -3,6 +3,7 @@ package dev.tidemark.workload.durations;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.TimerLengths;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
@@ -49,10 +50,15 @@ public final class Durations {
   private static final int SEEDS_FOR_A_DAY = 8;
   private static final int SEEDS_FOR_A_MONTH = 64;
 
+  private static final String BOUND_NEED =
+      "It has a bound of %s. A run passes only if some trial has two events of one key that are %s far apart, and inputs that do not go idle between events. Raise workload.span or workload.events, or lower workload.keys.";
+
+  private final Spec spec;
   private final Contract contract;
   private final List<Stated> stated;
 
   public Durations(Spec spec, List<Stated> inQueries) {
+    this.spec = spec;
     contract = spec.contract();
     stated =
         Stream.concat(Stated.in(contract).stream(), inQueries.stream())
@@ -131,20 +137,32 @@ public final class Durations {
     if (each.kind() == Stated.Kind.GAP) {
       return sides(
           each,
-          "A session ends after %s. A run passes only if some trial has a key that is quiet for %s long. Raise workload.span or workload.keys if keys are too busy, and workload.events if they are too quiet.",
+          "It has a gap of %s. A run passes only if some trial has a key that is quiet for %s long. Raise workload.span or workload.keys if keys are too busy, and workload.events if they are too quiet.",
           own.gaps().anyMatch(gap -> gap >= length - near && gap < length),
           own.gaps().anyMatch(gap -> gap > length && gap <= length + near),
           own.gaps().allMatch(gap -> gap <= length + near) || isShort(used, length));
+    }
+    if (mayBeAllLate(used)) {
+      return sides(each, BOUND_NEED, false, false, false);
     }
     KeyedTimes partners = KeyedTimes.of(each.partners(), contract, workload, part, onStep);
     KeyedTimes earlier = millis > 0 ? own : partners;
     KeyedTimes later = millis > 0 ? partners : own;
     return sides(
         each,
-        "It has a bound of %s. A run passes only if some trial has two events of one key that are %s far apart. Raise workload.span or workload.events, or lower workload.keys.",
+        BOUND_NEED,
         earlier.anyHasAPartner(later, length - near, length),
         earlier.anyHasAPartner(later, length + 1, length + near),
         isShort(used, length));
+  }
+
+  /**
+   * If a longer span has too few events, an input goes idle between any two, and a join may drop
+   * them all as late. A query expects their pairs all the same.
+   */
+  private boolean mayBeAllLate(Spec used) {
+    long factor = used.workload().spanMillis() / spec.workload().spanMillis();
+    return contract.basis() != Contract.Basis.FAULT_FREE && Stretching.starvesAnInput(spec, factor);
   }
 
   private static List<Reach> sides(

@@ -42,8 +42,11 @@ public final class LengthsJob {
                   .intervalJoin(read(flink, "partners", options).keyBy(row -> row.key))
                   .between(Duration.ZERO, length)
                   .process(new Pairs());
-          case "rare" -> keyed.process(new Rare(length.toMillis()));
-          case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length));
+          case "rare" -> keyed.process(new Rare(length.toMillis(), false));
+          case "after-quiet" -> keyed.process(new Rare(length.toMillis(), true));
+          case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length, false));
+          case "first-by-timer" ->
+              events.keyBy(row -> row.count).process(new FirstOfItsId(length, true));
           default -> keyed.process(new Total(length.toMillis()));
         };
     Topics.write(rows.uid("sum"), "sum");
@@ -109,13 +112,15 @@ public final class LengthsJob {
     }
   }
 
-  /** Passes on a key's event only if the last that it passed on is so much older. */
+  /** Passes on a key's event only if the last, or the last that it passed on, is so much older. */
   private static final class Rare extends KeyedProcessFunction<String, Row, Row> {
     private static final long serialVersionUID = 1;
     private final long millis;
+    private final boolean anyCounts;
     private transient ValueState<Long> last;
 
-    Rare(long millis) {
+    Rare(long millis, boolean anyCounts) {
+      this.anyCounts = anyCounts;
       this.millis = millis;
     }
 
@@ -129,6 +134,8 @@ public final class LengthsJob {
       if (last.value() == null || event.time - last.value() >= millis) {
         last.update(event.time);
         out.collect(event);
+      } else if (anyCounts) {
+        last.update(event.time);
       }
     }
   }
@@ -136,16 +143,20 @@ public final class LengthsJob {
   private static final class FirstOfItsId extends KeyedProcessFunction<Long, Row, Row> {
     private static final long serialVersionUID = 1;
     private final Duration timeToLive;
+    private final boolean byTimer;
     private transient ValueState<Boolean> seen;
 
-    FirstOfItsId(Duration timeToLive) {
+    FirstOfItsId(Duration timeToLive, boolean byTimer) {
+      this.byTimer = byTimer;
       this.timeToLive = timeToLive;
     }
 
     @Override
     public void open(OpenContext unused) {
       ValueStateDescriptor<Boolean> descriptor = new ValueStateDescriptor<>("seen", Boolean.class);
-      descriptor.enableTimeToLive(StateTtlConfig.newBuilder(timeToLive).build());
+      if (!byTimer) {
+        descriptor.enableTimeToLive(StateTtlConfig.newBuilder(timeToLive).build());
+      }
       seen = getRuntimeContext().getState(descriptor);
     }
 
@@ -154,7 +165,15 @@ public final class LengthsJob {
       if (seen.value() == null) {
         seen.update(true);
         out.collect(event);
+        if (byTimer) {
+          context.timerService().registerEventTimeTimer(event.time + timeToLive.toMillis());
+        }
       }
+    }
+
+    @Override
+    public void onTimer(long time, OnTimerContext context, Collector<Row> out) {
+      seen.clear();
     }
   }
 

@@ -251,6 +251,10 @@ public final class Expiries {
         "State \"%s\" of %s lives for %s"
             .formatted(state.state, inWords(state.owner), Quantities.spellDuration(state.millis));
     String needsRead = lives + ". A run passes only if some trial reads it after that.";
+    String sooner =
+        isTooSoon(state.state, state.millis)
+            ? " The spec trusts only a longer time: check that the shorter one is meant."
+            : "";
     if (!state.hidesExpired) {
       hazards.notModelled(
           HARMLESS_EXPIRY,
@@ -259,7 +263,8 @@ public final class Expiries {
     } else if (readWhenExpired.contains(state)) {
       hazards.met(HARMLESS_EXPIRY, state.subject(), needsRead);
     } else if (state.millis >= spanMillis) {
-      hazards.notModelled(HARMLESS_EXPIRY, state.subject(), lives + ", which no trial outlasts.");
+      hazards.notModelled(
+          HARMLESS_EXPIRY, state.subject(), lives + ", which no trial outlasts." + sooner);
     } else {
       hazards.missed(HARMLESS_EXPIRY, state.subject(), needsRead);
     }
