@@ -68,8 +68,6 @@ final class Backend {
           } catch (ClosedByInterruptException | InterruptedException abandoned) {
             interrupted = true;
             throw new EngineFailure("The trial was abandoned.", abandoned);
-          } catch (RuntimeException e) {
-            throw new EngineFailure("The wire to PostgreSQL has a bug.", e);
           } catch (Exception e) {
             IOException trouble = new IOException("the runner's PostgreSQL failed: " + e, e);
             Troubles.note(trouble);

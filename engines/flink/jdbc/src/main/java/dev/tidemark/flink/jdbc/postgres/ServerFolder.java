@@ -6,6 +6,7 @@ import java.io.InputStream;
 import java.net.URISyntaxException;
 import java.net.URL;
 import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -46,16 +47,20 @@ final class ServerFolder {
     Files.move(unheld, path.resolve(LOCK));
   }
 
-  /** Under root the server has another user, who must be able to enter it. */
   private static Path parent() throws IOException {
     Path wanted = Path.of(System.getProperty("java.io.tmpdir")).toRealPath();
-    boolean suits = wanted.toString().length() <= LONGEST_PARENT;
+    return suits(wanted) ? wanted : Path.of("/tmp");
+  }
+
+  /** Under root the server has another user, who must be able to enter it. */
+  private static boolean suits(Path parent) throws IOException {
+    boolean suits = parent.toString().length() <= LONGEST_PARENT;
     if (Files.getAttribute(Path.of("/proc/self"), "unix:uid").equals(0)) {
-      for (Path each = wanted; each != null; each = each.getParent()) {
+      for (Path each = parent; each != null; each = each.getParent()) {
         suits &= Files.getPosixFilePermissions(each).contains(PosixFilePermission.OTHERS_EXECUTE);
       }
     }
-    return suits ? wanted : Path.of("/tmp");
+    return suits;
   }
 
   private void sweep(Path parent) throws IOException, InterruptedException {
@@ -76,6 +81,8 @@ final class ServerFolder {
       try (FileChannel its = FileChannel.open(other.resolve(LOCK), StandardOpenOption.WRITE)) {
         return its.tryLock() != null;
       }
+    } catch (OverlappingFileLockException ofOurLastServer) {
+      return true;
     } catch (IOException comingOrGoing) {
       return false;
     }

@@ -117,6 +117,19 @@ class RowsTest {
   }
 
   @Test
+  void aPartitionsColumnsMayHaveAnotherOrder() throws SQLException {
+    TestDatabase database =
+        new TestDatabase(
+            """
+            CREATE SCHEMA app; CREATE TABLE app.t (id int PRIMARY KEY, note text) PARTITION BY RANGE (id);
+            CREATE TABLE low (note text, id int NOT NULL); ALTER TABLE app.t ATTACH PARTITION low DEFAULT""");
+
+    run(database.connect(), "INSERT INTO app.t VALUES (1, 'a') ON CONFLICT DO NOTHING");
+
+    assertThat(database.world.rows()).containsExactly("{\"id\":1,\"note\":\"a\"}");
+  }
+
+  @Test
   void anUpdateThatKeepsTheOldRowIsNoWrite_butARepeatIs() throws SQLException {
     TestDatabase database = TestDatabase.withColumns("id int PRIMARY KEY, n int");
     Connection connection = database.connect();

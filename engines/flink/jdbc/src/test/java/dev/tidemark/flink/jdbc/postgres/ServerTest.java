@@ -95,6 +95,21 @@ class ServerTest {
   }
 
   @Test
+  void aRunnerReplacesAServerWhoseSupervisorWasKilled() throws Exception {
+    TestDatabase.withColumns("id int");
+    PostgresDriver.Server old = PostgresDriver.SERVER.get().orElseThrow();
+    List<ProcessHandle> its = old.process().descendants().toList();
+    old.process().destroyForcibly();
+    for (ProcessHandle each : its) {
+      each.onExit().get(2, MINUTES);
+    }
+
+    assertThat(run(TestDatabase.withColumns("id int").connect(), "INSERT INTO t VALUES (1)"))
+        .isOne();
+    assertThat(old.socket().getParent()).doesNotExist();
+  }
+
+  @Test
   void aPlatformWithNoServerIsNamed() {
     assertThatThrownBy(() -> ServerFolder.programs("Mac OS X", "aarch64"))
         .hasMessageContaining("this is Mac OS X on aarch64");
