@@ -8,6 +8,7 @@ import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -176,6 +177,21 @@ class JdbcIT {
             "assume.fenced-store=true")) {
       assertThat(Examples.verdicts(harness, 12))
           .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+    }
+  }
+
+  /** Each has other ways to look at the machine. */
+  @ParameterizedTest
+  @CsvSource({"42.2.27", "42.6.0"})
+  void anOlderDriverRunsToo(String version) {
+    Path driver = Path.of("../../engines/flink/jdbc/target/older-drivers", version + ".jar");
+    try (Harness harness =
+        open(
+            "pipeline.jars=[" + driver.toAbsolutePath() + ", target/flink-jdbc.jar]",
+            "pipeline.options.database=jdbc:postgresql://db/cards?loginTimeout=10")) {
+      Verdict verdict = harness.run(1, new Progress());
+
+      assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(Outcome.PASS);
     }
   }
 

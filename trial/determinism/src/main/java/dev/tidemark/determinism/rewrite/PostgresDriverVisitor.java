@@ -11,7 +11,7 @@ import org.objectweb.asm.Type;
 
 /**
  * Lets PostgreSQL's own driver run in a trial. It reports its connections and batches to {@code
- * hooks.PostgresDriver}, and does without its threads and its password file.
+ * hooks.PostgresDriver}, and does without its threads, its password file and the size of the heap.
  */
 public final class PostgresDriverVisitor extends ClassVisitor {
   private static final String PACKAGE = "org/postgresql/";
@@ -29,14 +29,23 @@ public final class PostgresDriverVisitor extends ClassVisitor {
           "jdbc/PgStatement.executeLargeBatch", "executesBatch",
           "jdbc/PgStatement.executeInternal", "executesOnce");
 
-  /** The instruction that gives each method's whole answer. */
-  private static final Map<String, Integer> ANSWERED =
+  /** All that each of these methods returns, in whichever releases have it. */
+  private static final Map<String, Object> ANSWERED =
       Map.of(
-          "Driver.timeout", Opcodes.LCONST_0,
-          "jdbc/PgStatement.startTimer", Opcodes.NOP,
-          "jdbcurlresolver/PgPassParser.getPassword", Opcodes.ACONST_NULL,
-          "util/LazyCleaner.startThread", Opcodes.ICONST_1,
-          "util/LazyCleanerImpl.startThread", Opcodes.ICONST_1);
+          "Driver.timeout",
+          0L,
+          "jdbc/PgStatement.setQueryTimeoutMs",
+          "nothing",
+          "jdbcurlresolver/PgPassParser.getPassword",
+          "",
+          "util/PGPropertyPasswordParser.getPassword",
+          "",
+          "util/PGPropertyMaxResultBufferParser.parseProperty",
+          -1L,
+          "util/LazyCleaner.startThread",
+          true,
+          "util/LazyCleanerImpl.startThread",
+          true);
 
   private final String owner;
 
@@ -62,11 +71,11 @@ public final class PostgresDriverVisitor extends ClassVisitor {
       int access, String name, String descriptor, String signature, String[] exceptions) {
     MethodVisitor code = super.visitMethod(access, name, descriptor, signature, exceptions);
     String method = owner.substring(owner.indexOf(PACKAGE) + PACKAGE.length()) + "." + name;
-    Integer answer = ANSWERED.get(method);
+    Object answer = ANSWERED.get(method);
     String hook = REPORTED.get(method);
     if (answer != null) {
       code.visitCode();
-      code.visitInsn(answer);
+      code.visitLdcInsn(answer);
       code.visitInsn(Type.getReturnType(descriptor).getOpcode(Opcodes.IRETURN));
       code.visitMaxs(0, 0);
       code.visitEnd();

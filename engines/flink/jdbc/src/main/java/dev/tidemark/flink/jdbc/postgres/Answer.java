@@ -21,6 +21,8 @@ final class Answer {
   private static final Pattern WAITS =
       Pattern.compile("process \\d+ still waiting for \\w+ on (?:transaction (\\d+))?");
 
+  private static final Pattern NO_FUNCTION = Pattern.compile("function (?:\\w+\\.)?([^(]+)\\(.*");
+
   private static final String FORBIDDEN = "42501";
 
   /** A table or a schema that production may well have. */
@@ -39,6 +41,7 @@ final class Answer {
   private final List<Done> uncommitted = new ArrayList<>();
 
   private boolean alone;
+  private boolean skipped;
   private @Nullable Reports reports;
 
   /**
@@ -76,6 +79,7 @@ final class Answer {
         case 'C' -> complete(Message.text(reply.body()));
         case 'I', 's' -> complete("");
         case 'E' -> fail(reply);
+        case 'N' -> skipped |= reply.field('M').endsWith("already exists, skipping");
         case 'Z' -> ready((char) reply.body().get());
         default -> {}
       }
@@ -122,6 +126,10 @@ final class Answer {
     if (statement.verb() == Sql.Verb.WRITE) {
       takeEffects(execution).forEach(effect -> uncommitted.add(new Done(execution, effect)));
     }
+    if (statement.verb() == Sql.Verb.CREATE && !skipped) {
+      throw statement.sql().refusal("a CREATE of what is not there. Add it to pipeline.tables");
+    }
+    skipped = false;
     unanswered.remove();
     if (statement.verb() == Sql.Verb.BEGIN && session.transaction == null) {
       session.transaction = store.begin(session.host);
@@ -170,7 +178,10 @@ final class Answer {
         String what = error.field('M').replace("permission denied for", "the");
         throw statement.sql().refusal(what + ", which cannot be replayed");
       }
-      if (UNDEFINED.contains(state) && error.field('M').endsWith("does not exist")) {
+      Matcher function = NO_FUNCTION.matcher(error.field('M'));
+      if (error.field('M').endsWith("does not exist")
+          && (UNDEFINED.contains(state)
+              || (function.matches() && !database.knowsFunction(function.group(1))))) {
         throw statement.sql().refusal("what pipeline.tables lacks (" + error.field('M') + ")");
       }
       if (awaited != null) {

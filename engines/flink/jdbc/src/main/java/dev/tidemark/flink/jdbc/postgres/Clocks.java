@@ -17,6 +17,15 @@ final class Clocks {
       Set.of("current_timestamp", "localtimestamp", "current_time", "localtime", "current_date");
   private static final Set<String> TEXTS = Set.of("now", "today", "tomorrow", "yesterday");
 
+  /** A request may fail anyway. These would count real time, so they are set under other names. */
+  static final Set<String> TIMEOUTS =
+      Set.of(
+          "statement_timeout",
+          "lock_timeout",
+          "transaction_timeout",
+          "idle_in_transaction_session_timeout",
+          "idle_session_timeout");
+
   private Clocks() {}
 
   static boolean areReadBy(List<Token> tokens) {
@@ -31,8 +40,8 @@ final class Clocks {
         && (words.length == 1 || Character.isDigit(words[1].strip().charAt(0)));
   }
 
-  /** The only change that is made to a job's SQL. */
-  static String withCalls(String sql, List<Token> tokens) {
+  /** The only changes that are made to a job's SQL. */
+  static String simulated(String sql, List<Token> tokens) {
     StringBuilder changed = new StringBuilder(sql);
     for (int i = tokens.size() - 1; i > 0; i--) {
       Token token = tokens.get(i);
@@ -40,6 +49,13 @@ final class Clocks {
       if (token.kind() == Kind.WORD && KEYWORDS.contains(token.text()) && !isName) {
         boolean hasPlaces = i + 1 < tokens.size() && tokens.get(i + 1).is("(");
         changed.insert(token.end(), hasPlaces ? "" : "()").insert(token.start(), " tidemark.");
+      }
+      boolean isSet =
+          tokens.get(i - 1).is("session")
+              || tokens.get(i - 1).is("local")
+              || (tokens.get(i - 1).is("set") && (i == 1 || tokens.get(i - 2).is(";")));
+      if (token.kind() == Kind.WORD && TIMEOUTS.contains(token.text()) && isSet) {
+        changed.insert(token.start(), "tidemark.");
       }
     }
     return changed.toString();

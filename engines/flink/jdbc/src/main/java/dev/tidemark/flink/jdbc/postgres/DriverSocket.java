@@ -53,8 +53,7 @@ final class DriverSocket extends Socket {
       try {
         unread = Message.join(session == null ? open(request.get(0)) : session.answer(request));
       } catch (EngineFailure refusal) {
-        throw (EngineFailure)
-            task.notSimulated(String.valueOf(refusal.getMessage())).initCause(refusal);
+        throw task.notSimulated(String.valueOf(refusal.getMessage()));
       }
     }
     return unread;

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +54,9 @@ public final class Postgres {
   /** Whether any SQL so far reads the clock. */
   boolean readsClock;
 
+  /** The table with which each function or procedure is defined. */
+  private final Map<String, Table> routines = new TreeMap<>();
+
   private final SplittableRandom chance;
   private final Map<String, Sql> texts = new HashMap<>();
   private final Map<String, List<Statement>> statements = new HashMap<>();
@@ -67,6 +71,10 @@ public final class Postgres {
     } catch (EngineFailure refused) {
       server.close();
       throw refused;
+    }
+    for (WatchedTable each : tables) {
+      String definition = Objects.requireNonNull(store.definitions.get(each.table().output));
+      sqlOf(definition).routines().forEach(name -> routines.put(name, each.table()));
     }
   }
 
@@ -152,12 +160,18 @@ public final class Postgres {
         "The job has more than %s, which is more than a trial's PostgreSQL takes.".formatted(what));
   }
 
+  /** Whether there is a function of this name, for whatever arguments. */
+  boolean knowsFunction(String name) {
+    return routines.containsKey(name) || server.hasBuiltIn(name);
+  }
+
   Sql sqlOf(String text) {
     return texts.computeIfAbsent(
         text,
         first -> {
           Sql sql = new Sql(text);
           readsClock |= Clocks.areReadBy(sql.tokens);
+          store.settings.putAll(sql.durability());
           return sql;
         });
   }
@@ -168,7 +182,7 @@ public final class Postgres {
         first -> {
           List<Table> all = tables.stream().map(WatchedTable::table).toList();
           return sqlOf(text).statements().stream()
-              .map(sql -> Statement.of(sql, all, store.settings))
+              .map(sql -> Statement.of(sql, all, routines, store.settings))
               .toList();
         });
   }

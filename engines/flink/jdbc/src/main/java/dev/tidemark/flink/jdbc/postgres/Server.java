@@ -153,6 +153,11 @@ final class Server {
     return Backend.onMachine(() -> Backend.connect(socket, all));
   }
 
+  boolean hasBuiltIn(String function) {
+    String query = "SELECT 1 FROM pg_proc WHERE proname = '%s'";
+    return !admin.command(query.formatted(function.replace("'", "''"))).isEmpty();
+  }
+
   void cancel(Backend waiting) {
     admin.command("SELECT pg_cancel_backend(%d)".formatted(waiting.processId()));
   }

@@ -101,7 +101,7 @@ final class Session {
             case PREPARE -> new Call(StoreCall.PREPARE, name);
             case COMMIT_PREPARED -> new Call(StoreCall.COMMIT, preparedIn(statement));
             case ROLLBACK_PREPARED -> new Call(StoreCall.ABORT, preparedIn(statement));
-            case READ, BEGIN, LOCAL ->
+            case READ, CREATE, BEGIN, LOCAL ->
                 statement.readsPrepared()
                     ? new Call(StoreCall.QUERY, "the prepared transactions")
                     : null;

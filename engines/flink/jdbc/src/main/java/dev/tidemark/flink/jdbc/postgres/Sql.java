@@ -2,11 +2,13 @@ package dev.tidemark.flink.jdbc.postgres;
 
 import dev.tidemark.flink.jdbc.postgres.Lexer.Kind;
 import dev.tidemark.flink.jdbc.postgres.Lexer.Token;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
@@ -17,6 +19,8 @@ final class Sql {
   enum Verb {
     WRITE,
     READ,
+    /** It must find that what it would create is there. */
+    CREATE,
     BEGIN,
     COMMIT,
     PREPARE,
@@ -45,6 +49,10 @@ final class Sql {
           "truncate",
           UNSEEN,
           "exception when",
+          UNSEEN,
+          "commit",
+          UNSEEN,
+          "rollback",
           UNSEEN,
           "loop",
           "might never end");
@@ -83,7 +91,7 @@ final class Sql {
   private Sql(String text, List<Token> tokens) {
     this.text = text;
     this.tokens = tokens;
-    sent = Clocks.withCalls(text, tokens);
+    sent = Clocks.simulated(text, tokens);
   }
 
   private void requireAllowed(int i) {
@@ -140,14 +148,14 @@ final class Sql {
     return switch (word(0)) {
       case "insert", "update", "merge", "delete" -> Verb.WRITE;
       case "with" -> has("into") || has("update") || has("delete") ? Verb.WRITE : Verb.READ;
-      case "select", "values", "" -> Verb.READ;
+      case "select", "values", "call", "" -> Verb.READ;
       case "begin", "start" -> Verb.BEGIN;
       case "commit", "end" -> prepared ? Verb.COMMIT_PREPARED : unchained(Verb.COMMIT);
       case "rollback", "abort" -> prepared ? Verb.ROLLBACK_PREPARED : unchained(Verb.LOCAL);
       case "show", "savepoint", "release" -> Verb.LOCAL;
       case "set" -> {
         String setting = word(word(1).equals("session") || word(1).equals("local") ? 2 : 1);
-        if (!SETTINGS.contains(setting)) {
+        if (!SETTINGS.contains(setting) && !Clocks.TIMEOUTS.contains(setting)) {
           throw refusal("the setting " + setting);
         }
         yield Verb.LOCAL;
@@ -156,7 +164,12 @@ final class Sql {
         if (word(0).equals("prepare") && word(1).equals("transaction")) {
           yield Verb.PREPARE;
         }
-        throw refusal("a statement that begins with " + word(0));
+        if (word(0).equals("create") && has("exists")) {
+          yield Verb.CREATE;
+        }
+        throw refusal(
+            word(0)
+                + ". Define tables under pipeline.tables, and write with INSERT, UPDATE, MERGE or DELETE");
       }
     };
   }
@@ -173,11 +186,38 @@ final class Sql {
     return tokens.get(tokens.size() - 1).text();
   }
 
-  /** The names that stand where a table's would, in order and without their schemas. */
-  List<String> relations() {
+  /** What follows each of some keywords, in order and without its schema. */
+  private List<String> namesAfter(Set<String> keywords) {
     return IntStream.range(0, tokens.size())
-        .filter(i -> BEFORE_TABLES.contains(word(i)))
+        .filter(i -> keywords.contains(word(i)))
         .mapToObj(i -> word(word(i + 2).equals(".") ? i + 3 : i + 1))
         .toList();
+  }
+
+  /** The functions and procedures that it may define. */
+  List<String> routines() {
+    return namesAfter(Set.of("function", "procedure"));
+  }
+
+  /** What it says of how durable a commit is, as settings. */
+  Map<String, String> durability() {
+    Map<String, String> settings = new TreeMap<>();
+    for (int i = 0; i < tokens.size(); i++) {
+      if (word(i).equals("unlogged")
+          && (word(i + 1).equals("table") || word(i - 1).equals("set"))) {
+        settings.put(DriverRules.UNLOGGED, "true");
+      }
+      if (word(i).equals(DriverRules.SYNCHRONOUS_COMMIT) && i + 2 < tokens.size()) {
+        settings.put(DriverRules.SYNCHRONOUS_COMMIT, tokens.get(i + 2).text());
+      }
+    }
+    settings.remove(DriverRules.SYNCHRONOUS_COMMIT, "on");
+    settings.remove(DriverRules.SYNCHRONOUS_COMMIT, "remote_apply");
+    return settings;
+  }
+
+  /** The names that stand where a table's would. */
+  List<String> relations() {
+    return namesAfter(BEFORE_TABLES);
   }
 }

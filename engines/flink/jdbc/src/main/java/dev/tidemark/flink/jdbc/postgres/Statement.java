@@ -25,15 +25,25 @@ record Statement(
     boolean readsPrepared) {
 
   /**
+   * @param routines the functions and procedures that are defined with each table
    * @param settings gets the isolation that the statement asks for
    */
-  static Statement of(Sql sql, List<Table> tables, Map<String, String> settings) {
+  static Statement of(
+      Sql sql, List<Table> tables, Map<String, Table> routines, Map<String, String> settings) {
     Sql.Verb verb = sql.verb();
     Table table =
         sql.relations().stream()
             .flatMap(name -> tables.stream().filter(each -> each.name.equals(name)))
             .findFirst()
             .orElse(null);
+    Table called =
+        routines.keySet().stream().filter(sql::has).findFirst().map(routines::get).orElse(null);
+    if (verb == Sql.Verb.READ && table == null && called != null) {
+      return new Statement(sql, Sql.Verb.WRITE, called, true, true, false);
+    }
+    if (sql.has("call") && verb == Sql.Verb.READ) {
+      throw sql.refusal("a procedure that pipeline.tables does not create");
+    }
     if (verb == Sql.Verb.WRITE && table == null) {
       throw sql.refusal("a table that is not one of pipeline.tables");
     }

@@ -10,6 +10,8 @@ import java.util.TreeMap;
 public final class DriverRules {
   public static final String ISOLATION = "transaction-isolation";
   public static final String PREPARES_ON_SERVER = "useServerPrepStmts";
+  public static final String SYNCHRONOUS_COMMIT = "synchronous_commit";
+  public static final String UNLOGGED = "unlogged";
   public static final String REWRITES = "rewriteBatchedStatements";
 
   public static final SettingRules RULES =
@@ -43,6 +45,11 @@ public final class DriverRules {
               "cachePrepStmts",
               "prepStmtCache*",
               "defaultRowFetchSize")
+          .notModelled(
+              "a crash of the database could lose committed rows",
+              Set.of(),
+              SYNCHRONOUS_COMMIT,
+              UNLOGGED)
           .notModelled(
               "a batch becomes one statement, which may not change a row twice",
               Set.of("false"),

@@ -84,9 +84,12 @@ class ReplayTest {
       {"SELECT * FROM public.t", "a query of an output's table"},
       {"INSERT INTO other VALUES (1)", "not one of pipeline.tables"},
       {"INSERT INTO t SELECT v FROM other", "what pipeline.tables lacks"},
-      {"TRUNCATE t", "begins with truncate"},
+      {"INSERT INTO t VALUES (IFNULL(1, 2))", "lacks (function ifnull"},
+      {"CALL other()", "a procedure that"},
+      {"CREATE TABLE IF NOT EXISTS other (n int)", "Add it to pipeline.tables"},
+      {"TRUNCATE t", "truncate. Define tables"},
       {"ROLLBACK TO SAVEPOINT a", "rollback to"},
-      {"SET statement_timeout = 1", "setting statement_timeout"}
+      {"SET client_min_messages = error", "setting client_min_messages"}
     };
     for (String[] each : cases) {
       Object[] parameters = each[0].contains("?") ? new Object[] {"today 08:00"} : new Object[0];
@@ -96,6 +99,31 @@ class ReplayTest {
     }
     run(database.connect(), "INSERT INTO t VALUES (? || ' xmin') RETURNING xmax = 0", "now");
     assertThat(database.world.rows()).containsExactly("{\"v\":\"now xmin\"}");
+  }
+
+  @Test
+  void aSinkMaySetUpItsConnection_andItsTimeOutCountsNoRealTime() throws SQLException {
+    TestDatabase database = TestDatabase.withColumns("statement_timeout int");
+    Connection connection = database.connect();
+
+    run(connection, "CREATE TABLE IF NOT EXISTS t (n int); SET statement_timeout = '1ms'");
+    run(connection, "INSERT INTO t SELECT count(*) FROM generate_series(1, 200000)");
+    run(connection, "UPDATE t SET statement_timeout = statement_timeout");
+
+    assertThat(database.world.rows()).containsExactly("{\"statement_timeout\":200000}");
+  }
+
+  @Test
+  void whatMakesACommitLessDurableIsASettingToBeAssumed() throws SQLException {
+    TestDatabase database = new TestDatabase("CREATE UNLOGGED TABLE t (n int)");
+    Connection connection = database.connect();
+    run(connection, "SET synchronous_commit TO on");
+    assertThat(database.store.settings).containsOnlyKeys("unlogged");
+
+    run(connection, "SET LOCAL synchronous_commit = 'off'");
+    run(connection, "SET synchronous_commit = on");
+
+    assertThat(database.store.settings).containsEntry("synchronous_commit", "off");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.tidemark.flink.jdbc.postgres.TestDatabase.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.sim.spi.StoreCall;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -63,7 +64,6 @@ class RowsTest {
       value = {
         "INSERT INTO t VALUES (2, round(1.5::float8, 2)); 42883",
         "INSERT INTO t (`id`) VALUES (2); 42601",
-        "INSERT INTO t VALUES (2, IFNULL(1, 2)); 42883",
         "INSERT INTO t VALUES (1, -1) ON CONFLICT DO NOTHING; 23514",
         "INSERT INTO t VALUES (1, NULL) ON CONFLICT DO NOTHING; 23502",
         "UPDATE t SET n = 2 WHERE id::text = 1::bigint; 42883"
@@ -127,6 +127,23 @@ class RowsTest {
     run(database.connect(), "INSERT INTO app.t VALUES (1, 'a') ON CONFLICT DO NOTHING");
 
     assertThat(database.world.rows()).containsExactly("{\"id\":1,\"note\":\"a\"}");
+  }
+
+  @Test
+  void aCallOfTheTablesOwnRoutineIsAWrite() throws SQLException {
+    TestDatabase database =
+        new TestDatabase(
+            """
+            CREATE TABLE t (id int PRIMARY KEY);
+            CREATE PROCEDURE put(n int) LANGUAGE sql AS $$ INSERT INTO t VALUES (n) $$;
+            CREATE FUNCTION public.keep(n int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN CALL put(n); END $$""");
+    Connection connection = database.connect();
+
+    run(connection, "CALL put(?)", 1);
+    run(connection, "SELECT keep(?)", 2);
+
+    assertThat(database.world.rows()).containsExactly("{\"id\":1}", "{\"id\":2}");
+    assertThat(database.world.calls).containsExactly(StoreCall.OVERWRITE, StoreCall.OVERWRITE);
   }
 
   @Test
