@@ -1,5 +1,7 @@
 # A database under the job's own SQL
 
+Replaced in 0.7.0 by [the real PostgreSQL](real-postgres.md) and [an interpreter for MySQL](mysql-interpreter.md), with the tests that are named here and on the `bug-jdbc` pages.
+
 **Problem.** A JDBC sink was replaced by a stand-in, so an upsert that added where it should replace, or two swapped columns, passed:
 the SQL never ran. Once a replaced sink proved nothing, such jobs were inconclusive for good.
 

@@ -180,7 +180,7 @@ class JdbcIT {
     }
   }
 
-  /** Each has other ways to look at the machine. */
+  /** Each has other ways to look at the machine, and its data source spells out its defaults. */
   @ParameterizedTest
   @CsvSource({"42.2.27", "42.6.0"})
   void anOlderDriverRunsToo(String version) {
@@ -188,7 +188,11 @@ class JdbcIT {
     try (Harness harness =
         open(
             "pipeline.jars=[" + driver.toAbsolutePath() + ", target/flink-jdbc.jar]",
-            "pipeline.options.database=jdbc:postgresql://db/cards?loginTimeout=10")) {
+            "pipeline.options.database=jdbc:postgresql://db/cards?loginTimeout=10",
+            "pipeline.options.sink=xa",
+            TABLE + ")",
+            "contract.outputs.spending.guarantee=exactly-once",
+            "faults.search=none")) {
       Verdict verdict = harness.run(1, new Progress());
 
       assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(Outcome.PASS);

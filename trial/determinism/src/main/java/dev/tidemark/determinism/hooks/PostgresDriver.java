@@ -14,7 +14,7 @@ public final class PostgresDriver {
   /** An engine's side. The statements are the driver's. */
   public interface Listener {
     /** Returns the settings with which the driver is to connect. */
-    Properties connects(Properties settings);
+    Properties connects(Properties settings, Class<?> driver);
 
     void addsToBatch(Object statement);
 
@@ -60,7 +60,7 @@ public final class PostgresDriver {
   }
 
   public static Properties connects(Properties settings, Class<?> driver) {
-    return LISTENERS.get(driver).map(engine -> engine.connects(settings)).orElse(settings);
+    return LISTENERS.get(driver).map(engine -> engine.connects(settings, driver)).orElse(settings);
   }
 
   public static void addsToBatch(Object statement) {

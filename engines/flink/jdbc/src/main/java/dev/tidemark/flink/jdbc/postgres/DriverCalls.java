@@ -25,10 +25,10 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
   }
 
   @Override
-  public Properties connects(Properties settings) {
+  public Properties connects(Properties settings, Class<?> driver) {
     Properties used = new Properties();
     for (String key : settings.stringPropertyNames()) {
-      if (!ADDRESS.contains(key)) {
+      if (!ADDRESS.contains(key) && !isDefault(key, settings.getProperty(key), driver)) {
         database().store.settings.put(key, settings.getProperty(key));
       }
       if (PASSED_ON.contains(key)) {
@@ -43,6 +43,18 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
     used.setProperty("gssEncMode", "disable");
     used.setProperty("socketFactory", DriverCalls.class.getName());
     return used;
+  }
+
+  /** An older data source spells out every default. */
+  private static boolean isDefault(String key, String value, Class<?> driver) {
+    try {
+      Class<?> known =
+          Class.forName(driver.getPackageName() + ".PGProperty", true, driver.getClassLoader());
+      Object setting = known.getMethod("forName", String.class).invoke(null, key);
+      return setting != null && value.equals(known.getMethod("getDefaultValue").invoke(setting));
+    } catch (ReflectiveOperationException noSuchList) {
+      return false;
+    }
   }
 
   @Override
