@@ -53,8 +53,7 @@ final class StageTerms {
                     "its stream is unchecked, so only its commits are held to the checkpoints");
               }
             });
-    gap.accept(
-        "how soon a row is written", "under stages, it is owed only by the end of the trial");
+
     graph.stages().values().forEach(stage -> gaps(stage, graph, gap));
   }
 

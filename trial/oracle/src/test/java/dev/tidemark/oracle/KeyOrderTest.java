@@ -16,6 +16,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -66,6 +67,15 @@ class KeyOrderTest {
               write(job, row, guarantee);
             })
         .run();
+    assertThat(job.finish()).containsExactly(FindingKind.OUT_OF_ORDER);
+  }
+
+  @Test
+  void anOrderThatIsAskedForNeedsARecordKey() {
+    String spec =
+        spec(Kind.STAGES, Guarantee.EXACTLY_ONCE, true, "by-key").replace("record-key: k, ", "");
+    ScriptedJob job = new ScriptedJob(spec, 1);
+    calm(job, 1, row -> write(job, row, Guarantee.EXACTLY_ONCE));
     assertThat(job.finish()).containsExactly(FindingKind.OUT_OF_ORDER);
   }
 

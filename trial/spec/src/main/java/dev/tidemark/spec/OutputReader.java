@@ -189,7 +189,22 @@ final class OutputReader {
         node.at("headers").entries().isEmpty() ? null : node.at("headers").map(Node::text),
         query(node.at("query"), holds),
         order(node.at("order"), read),
-        node.at("max-delay").given() ? node.at("max-delay").asLong() : null);
+        maxDelay(node));
+  }
+
+  private @Nullable Long maxDelay(Node output) {
+    Node stated = output.at("max-delay");
+    if (!stated.given()) {
+      return null;
+    }
+    if (contract.at("compare").given() && !output.at("query").given()) {
+      throw stated.error("a comparison cannot tell when a row is due. Give the output a 'query'");
+    }
+    if (graph == null
+        && inputs.values().stream().allMatch(input -> input.watermarks().unstated())) {
+      throw stated.error("it is measured by watermarks, and no input has any");
+    }
+    return stated.asLong();
   }
 
   private static Contract.@Nullable Order order(Node order, boolean read) {

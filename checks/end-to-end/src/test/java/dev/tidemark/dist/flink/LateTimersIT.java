@@ -1,11 +1,16 @@
 package dev.tidemark.dist.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -62,6 +67,29 @@ class LateTimersIT {
     String terms = stated == null ? CALM : MAX_DELAY + stated;
     run(basis, 1, "coalesces=" + coalesces, terms, CALM, PLAIN)
         .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
+  }
+
+  @Test
+  void aStatedDelayIsCheckedThoughNoStageGoesByEventTime_andRefusedWhereNothingIsDue()
+      throws Exception {
+    assertThat(copies("").verdicts()).allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+    copies("delay/PT3M").assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
+    assertThatThrownBy(() -> run(Basis.COMPARE, 1, MAX_DELAY + "1m"))
+        .hasMessageContaining("cannot tell when a row is due");
+  }
+
+  private TimeRun copies(String then) throws Exception {
+    return TimeRun.of(
+        folder,
+        Basis.STAGES,
+        1,
+        "workload.events=600",
+        "copies=true",
+        "then=" + then,
+        "contract.stages={sum: {from: events, filter: 'true'}}",
+        MAX_DELAY + "1m",
+        CALM,
+        PLAIN);
   }
 
   private TimeRun run(Basis basis, int seeds, String... settings) throws Exception {

@@ -186,6 +186,7 @@ public final class JobMonitor {
     LongSummaryStatistics window = new LongSummaryStatistics();
     LongSummaryStatistics join = new LongSummaryStatistics();
     LongSummaryStatistics sent = new LongSummaryStatistics();
+    LongSummaryStatistics sentToAny = new LongSummaryStatistics();
     long meanwhile = Long.MIN_VALUE;
     List<Runnable> reads = new ArrayList<>();
     savedByStage.clear();
@@ -206,6 +207,8 @@ public final class JobMonitor {
       meanwhile = Math.max(meanwhile, cut.windowMeanwhile());
       if (task.liesOnTheWayToASink()) {
         sent.accept(cut.sentWatermark());
+      } else if (view.channelInputs().length > 0) {
+        sentToAny.accept(cut.sentWatermark());
       }
     }
     atWindow.takeSurvivors(history::reachedWindow);
@@ -218,7 +221,12 @@ public final class JobMonitor {
     // Reads come last, so that only the few records which reached no stage need a second look.
     reads.forEach(Runnable::run);
     return new CheckpointWatermarks(
-        window.getMin(), window.getMax(), join.getMin(), join.getMax(), sent.getMin(), meanwhile);
+        window.getMin(),
+        window.getMax(),
+        join.getMin(),
+        join.getMax(),
+        (steps != null && sent.getCount() == 0 ? sentToAny : sent).getMin(),
+        meanwhile);
   }
 
   /** The highest watermark that any task had at the restored checkpoint. */

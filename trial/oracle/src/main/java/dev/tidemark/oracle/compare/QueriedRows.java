@@ -10,6 +10,7 @@ import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,10 @@ public final class QueriedRows {
       doubt = doubt == null ? own : doubt;
     }
     if (findings.list().isEmpty() && doubt == null) {
-      outputs.forEach(QueriedRows::postDueRows);
+for (QueriedRows one : outputs) {
+ one.postDueRows();
+ doubt = doubt == null ? one.uncheckedDelay(spec) : doubt;
+ }
       run.ledger.reportStranded();
       run.ledger.reportHeld();
       findings.addAll(run.own);
@@ -128,7 +132,12 @@ public final class QueriedRows {
         .isPresent();
   }
 
-  /** A query says only which rows a watermark has made final, and each answer is a run of it. */
+  private @Nullable String uncheckedDelay(Spec spec) {
+ return Objects.requireNonNull(spec.contract().outputs().get(name)).maxDelayMillis() != null && reruns.closedBy(name, reading, 0).isEmpty()
+ ? "the 'max-delay' of '%s' cannot be checked. A query says when a row is due only if each row stems from TUMBLE or HOP windows. Use 'stages' or a 'model', or leave it out".formatted(name) : null;
+ }
+
+ /** A query says only which rows a watermark has made final, and each answer is a run of it. */
   private void postDueRows() {
     int rows = difference.expected.size();
     Postings postings = new Postings(run.rows, output, run.ledger);

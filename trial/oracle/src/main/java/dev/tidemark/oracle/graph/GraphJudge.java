@@ -14,6 +14,7 @@ import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.TaskTap;
@@ -62,6 +63,7 @@ public final class GraphJudge implements Judge {
   private final Commits commits;
   private final boolean cutDown;
   private final boolean forgets;
+  private final boolean statesDelay;
   private final Ledger ledger;
   private int checkpoints;
 
@@ -75,6 +77,8 @@ public final class GraphJudge implements Judge {
     Contract contract = spec.contract();
     cutDown = spec.workload().cutDown();
     forgets = !hindsight.secondExecution();
+    statesDelay =
+        contract.outputs().values().stream().anyMatch(output -> output.maxDelayMillis() != null);
     workload = scenario.workload();
 
     inputs = new Inputs(spec, scenario);
@@ -172,7 +176,7 @@ public final class GraphJudge implements Judge {
     outputs.values().forEach(output -> output.open.entries.beginEpoch(forgetBefore));
 
     long passed = monitor.checkpointCompleted(checkpoint, lost.before(run)).passed();
-    ledger.checkpointCompleted(checkpoint, passed, Long.MIN_VALUE);
+    ledger.checkpointCompleted(checkpoint, eventTime(passed), Long.MIN_VALUE);
     for (int stage = 0; stage < run.stages(); stage++) {
       String chain = run.chainOf(stage);
       if (chain != null) {
@@ -182,6 +186,18 @@ public final class GraphJudge implements Judge {
     }
 
     commits.revisit();
+  }
+
+  /**
+   * If no stage goes by watermarks, nothing holds them to the events, and there may be none. A
+   * stated delay is then measured by the events that have been read.
+   */
+  private long eventTime(long passed) {
+    if (run.wiring.graph.stages().values().stream().anyMatch(Stage::usesEventTime)) {
+      return passed;
+    }
+    long newest = run.wiring.step.newestRead();
+    return passed == Long.MIN_VALUE && statesDelay ? newest : Math.min(passed, newest);
   }
 
   @Override

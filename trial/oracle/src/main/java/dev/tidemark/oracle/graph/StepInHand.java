@@ -30,6 +30,10 @@ final class StepInHand {
     next(Keys.mix(-1, id - EventIds.offset(id)), newestRead);
   }
 
+  long newestRead() {
+    return newestRead;
+  }
+
   void stepped(TaskView task, Seen seen) {
     next(Keys.mix(Keys.mix(seen.stage, task.subtask()), seen.key), seen.watermark);
   }

@@ -118,6 +118,15 @@ public final class Account {
   public void committed(Write write) {
     if (keepsItsKeysOrder(write)) {
       writers.add(write);
+    } else if (terms.order() == Contract.Order.BY_KEY && write.partition == Write.UNKEYED) {
+      report(
+          FindingKind.OUT_OF_ORDER,
+          () ->
+              write
+                  .about(
+                      "A row is no Kafka record with a key, so nothing keeps it in order."
+                          + ORDER_ADVICE)
+                  .expected("a record with a key"));
     }
   }
 

@@ -68,6 +68,9 @@ public final class TimeJob {
 
   private static SingleOutputStreamOperator<Row> totals(
       KeyedStream<Row, String> keyed, Options options) {
+    if (options.has("copies")) {
+      return keyed.map(Row::copy);
+    }
     if (options.has("digest")) {
       Digests.Due due = Digests.Due.valueOf(options.get("due", "AFTER_A_DAY"));
       return keyed.process(new Digests(options.get("digest", ""), due));

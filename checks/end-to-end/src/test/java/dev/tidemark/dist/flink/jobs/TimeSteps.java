@@ -174,8 +174,12 @@ final class TimeSteps {
 
     @Override
     public void processElement(Row row, Context context, Collector<Row> out) throws Exception {
-      held().put(context.timestamp() + millis, row);
-      context.timerService().registerEventTimeTimer(context.timestamp() + millis);
+      long time = context.timestamp() + millis;
+      while (held().contains(time)) {
+        time++;
+      }
+      held().put(time, row);
+      context.timerService().registerEventTimeTimer(time);
     }
 
     @Override
