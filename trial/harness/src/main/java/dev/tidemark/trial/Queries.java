@@ -90,6 +90,11 @@ final class Queries {
                 .map(part -> rowsOfPart(part, spec, name, eventsOf(reading), texts));
           }
 
+          @Override
+          public boolean neverDeletes(String name) {
+            return queryOf(name).neverDeletes();
+          }
+
           private TrueEvents eventsOf(QueriedRows.Reading reading) {
             return switch (reading) {
               case AS_SENT -> events;

@@ -56,6 +56,7 @@ public final class Query implements AutoCloseable {
   private final Contract contract;
   private final String name;
   private final boolean byWindow;
+  private final boolean neverDeletes;
   private final Contract.Output output;
   private final ExpectedRows expected;
   private final List<RelDataTypeField> columns;
@@ -95,6 +96,10 @@ public final class Query implements AutoCloseable {
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       sketch = () -> Sketch.of(dialect.asWritten(sql), contract, name);
       byWindow = ClosedWindows.settleAllRowsOf(plan);
+      neverDeletes =
+          stated.key() != null
+              && contract.inputs().values().stream().allMatch(input -> input.changelog() == null)
+              && LastingRows.keepEachKey(plan, stated.key());
       program = new Program(narrowing.apply(plan));
     } catch (SQLException | RuntimeException | AssertionError e) {
       throw new BadInputException(
@@ -126,6 +131,11 @@ public final class Query implements AutoCloseable {
   /** Its stages, as far as stages can say it. */
   public QuerySketch sketch() {
     return sketch.get();
+  }
+
+  /** Whether it is an upsert's, and no event can take one of its rows away. */
+  public boolean neverDeletes() {
+    return neverDeletes;
   }
 
   /** Its columns that are copies of opaque fields. */

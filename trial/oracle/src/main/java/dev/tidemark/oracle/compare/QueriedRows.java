@@ -36,6 +36,11 @@ public final class QueriedRows {
 
     /** An output's rows that a watermark has made final. Empty if its query does not say. */
     Optional<RowTable> closedBy(String output, Reading reading, long watermark);
+
+    /** Whether no event can take a row of an upsert away. */
+    default boolean neverDeletes(String output) {
+      return false;
+    }
   }
 
   private final String name;
@@ -77,10 +82,13 @@ public final class QueriedRows {
       doubt = doubt == null ? own : doubt;
     }
     if (findings.list().isEmpty() && doubt == null) {
-for (QueriedRows one : outputs) {
- one.postDueRows();
- doubt = doubt == null ? one.uncheckedDelay(spec) : doubt;
- }
+      for (QueriedRows one : outputs) {
+        one.postDueRows();
+        if (reruns.neverDeletes(one.name)) {
+          new Postings(run.rows, one.output, run.ledger).postDeletes(one.difference.expected, 0);
+        }
+        doubt = doubt == null ? one.uncheckedDelay(spec) : doubt;
+      }
       run.ledger.reportStranded();
       run.ledger.reportHeld();
       findings.addAll(run.own);
@@ -133,11 +141,14 @@ for (QueriedRows one : outputs) {
   }
 
   private @Nullable String uncheckedDelay(Spec spec) {
- return Objects.requireNonNull(spec.contract().outputs().get(name)).maxDelayMillis() != null && reruns.closedBy(name, reading, 0).isEmpty()
- ? "the 'max-delay' of '%s' cannot be checked. A query says when a row is due only if each row stems from TUMBLE or HOP windows. Use 'stages' or a 'model', or leave it out".formatted(name) : null;
- }
+    return Objects.requireNonNull(spec.contract().outputs().get(name)).maxDelayMillis() != null
+            && reruns.closedBy(name, reading, 0).isEmpty()
+        ? "the 'max-delay' of '%s' cannot be checked. A query says when a row is due only if each row stems from TUMBLE or HOP windows. Use 'stages' or a 'model', or leave it out"
+            .formatted(name)
+        : null;
+  }
 
- /** A query says only which rows a watermark has made final, and each answer is a run of it. */
+  /** A query says only which rows a watermark has made final, and each answer is a run of it. */
   private void postDueRows() {
     int rows = difference.expected.size();
     Postings postings = new Postings(run.rows, output, run.ledger);
