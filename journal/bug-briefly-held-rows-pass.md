@@ -11,6 +11,4 @@ It passes 20 of 20 trials under `model`. So does a job whose timers are late by 
 may emit to an output that the model does not speak of, and a row does not say which timer it came from. A varying delay is what a right job has that rounds its timers up, as Flink's
 manual advises, and no contract says how coarse that may be.
 
-**Meanwhile.** Under `model`, more `faults.checkpoints` bring the deadline closer.
-
-**Test.** `LateTimersIT.soDoesALaterOperatorThatHoldsRowsForMinutes`, marked as expected to fail.
+**Test.** `HeldRowsTest`, `LateTimersIT`.

@@ -17,6 +17,4 @@ only events with large amounts. It passes under a query. Its rows are right, and
 
 A right job's trial can lag more than a wrong one's, so any limit that fails the first row fails the last too. The trials of a run would differ, but each has a verdict of its own.
 
-**Meanwhile.** [The manual](../docs/contracts.md) gives both limits. The other contracts hold each watermark to the input's rule.
-
-**Test.** `WatermarkLagIT.aShortWaitPassesIfTheLagVaries`, marked as expected to fail, with the right job of the last row.
+**Test.** `WatermarkLagIT.aShortWaitFailsThoughTheLagVaries`, with the right job of the last row.
