@@ -48,7 +48,7 @@ public final class Draft {
       // So that it shares their keys.
       fields.remove(source.key());
     }
-    Map<String, Object> input = section("key", source.key(), "fields", fields, "watermarks", 0);
+    Map<String, Object> input = section("key", source.key(), "fields", fields);
     if (source.timed()) {
       // SQL's watermark is a millisecond ahead of forBoundedOutOfOrderness.
       long disorder = source.disorderMillis() - (job.inSql() ? 1 : 0);
@@ -56,6 +56,9 @@ public final class Draft {
       input.put(
           "watermarks",
           section("disorder", duration(disorder), "idleness", duration(Source.IDLENESS_MILLIS)));
+    } else if (job.seed() % 4 != 0) {
+      // A spec may say so, or leave the key out.
+      input.put("watermarks", 0);
     }
     if (source.avro()) {
       input.put("format", "avro");

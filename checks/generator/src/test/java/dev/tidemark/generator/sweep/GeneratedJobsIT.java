@@ -3,25 +3,31 @@ package dev.tidemark.generator.sweep;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A small sweep: each job under every contract that fits, with one mutant under each. */
+/**
+ * A small sweep: the first jobs under every contract that fits, and under each contract the first
+ * few mutants of each kind.
+ */
 class GeneratedJobsIT {
+  private static final int JOBS = 40;
+  private static final int MUTANTS_OF_A_KIND = 2;
   private static final int RUNNERS = 2;
+
+  private final Map<String, Integer> taken = new HashMap<>();
 
   @TempDir Path folder;
 
   @Test
   void eachRightJobPassesAndEachMutantFails() throws Exception {
     List<List<Case>> jobs =
-        LongStream.of(1, 2, 3, 4, 6, 8)
-            .mapToObj(
-                seed ->
-                    Selection.cases(
-                        seed, 1, each -> each.kind().matches("(window|model|query).change")))
+        LongStream.rangeClosed(1, JOBS)
+            .mapToObj(seed -> Case.of(seed).stream().filter(this::take).toList())
             .toList();
 
     List<Result> results =
@@ -30,7 +36,20 @@ class GeneratedJobsIT {
     assertThat(results).filteredOn(result -> !result.isRight()).isEmpty();
     assertThat(results)
         .hasSize(jobs.stream().mapToInt(List::size).sum())
-        .extracting(Result::kind)
-        .contains(Result.Kind.PASSED, Result.Kind.CAUGHT);
+        .filteredOn(result -> result.kind() == Result.Kind.CAUGHT)
+        .extracting(result -> result.subject().kind())
+        .contains(
+            "stages.change",
+            "stages.filter-bound",
+            "stages.rounding",
+            "stages.reorder",
+            "model.delete-first",
+            "query.flag-bound",
+            "window.delay",
+            "compare.weak-sink");
+  }
+
+  private boolean take(Case each) {
+    return each.mutant() == null || taken.merge(each.kind(), 1, Integer::sum) <= MUTANTS_OF_A_KIND;
   }
 }
