@@ -109,6 +109,9 @@ public final class Draft {
     }
     Map<String, Object> workload = section("events", Source.EVENTS, "keys", job.source().keys());
     workload.put("span", duration(Source.SPAN_MILLIS));
+    if (job.first(IntervalJoin.class).filter(IntervalJoin::isLong).isPresent()) {
+      workload.putAll(section("keys", 200, "skew", "uniform"));
+    }
     if (!traffic.isEmpty()) {
       workload.put("inputs", traffic);
     }

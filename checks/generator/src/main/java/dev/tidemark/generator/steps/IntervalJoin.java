@@ -6,6 +6,7 @@ import static dev.tidemark.generator.job.Yaml.section;
 import dev.tidemark.generator.job.Column;
 import dev.tidemark.generator.job.Job;
 import dev.tidemark.generator.job.Relation;
+import dev.tidemark.generator.job.Source;
 import dev.tidemark.generator.job.Step;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,12 @@ import java.util.Map;
 /** Pairs a trade with each quote of its key, from some time before it to some time after. */
 public record IntervalJoin(long beforeMillis, long afterMillis) implements Job.Join {
   static IntervalJoin draw(Dice dice) {
-    return new IntervalJoin(dice.oneOf(0, 60_000), dice.oneOf(30_000, 300_000, 86_400_000));
+    return new IntervalJoin(dice.oneOf(0, 60_000), dice.oneOf(30_000, 300_000, 10_800_000));
+  }
+
+  /** Whether it outlasts the span, so that its pairs grow with the square of a key's events. */
+  public boolean isLong() {
+    return afterMillis > Source.SPAN_MILLIS;
   }
 
   @Override
@@ -50,7 +56,7 @@ public record IntervalJoin(long beforeMillis, long afterMillis) implements Job.J
   public List<Variant> variants(Job job) {
     Variant shorter =
         new Variant(
-            "join-bound", Boundary.DURATION, new IntervalJoin(beforeMillis, afterMillis / 6));
+            "join-bound", Boundary.DURATION, new IntervalJoin(beforeMillis, afterMillis / 2));
     Step exclusive = new IntervalJoin(beforeMillis, afterMillis - 1);
     return job.inSql()
         ? List.of(shorter)
