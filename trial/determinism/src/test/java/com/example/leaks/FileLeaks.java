@@ -2,6 +2,8 @@ package com.example.leaks;
 
 import java.io.File;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +29,14 @@ public final class FileLeaks {
   public static Object namesOfPath() throws Exception {
     Path path = Path.of(NAME);
     return List.of(path.toUri(), path.toAbsolutePath(), path.toRealPath(), Files.isDirectory(path));
+  }
+
+  @Leak(gives = "8 8")
+  public static Object throughChannels() throws Exception {
+    try (var bytes = Files.newByteChannel(Path.of(NAME));
+        var file = FileChannel.open(Path.of(NAME))) {
+      return bytes.read(ByteBuffer.allocate(99)) + " " + file.size();
+    }
   }
 
   @Leak(gives = "supplied")

@@ -49,6 +49,8 @@ final class SuppliedFilesPatch {
     patch.answer(
         FILES, "(exists|isRegularFile|isReadable)\\(", 0, () -> List.of(op(Opcodes.ICONST_1)));
     patch.answer(FILES, "size\\(", 0, () -> ask("length"));
+    patch.answer(FILES, "newByteChannel\\(", 0, () -> ask("channel"));
+    patch.answer("java/nio/channels/FileChannel", "open\\(", 0, () -> ask("channel"));
     patch.answer(FILES, "readAllBytes\\(", 0, () -> ask("bytes"));
     patch.answer(FILES, "newInputStream\\(", 0, () -> ask("stream"));
     patch.answer(

@@ -3,6 +3,7 @@ package dev.tidemark.determinism.runtime;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.channels.FileChannel;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.InvalidPathException;
@@ -74,6 +75,18 @@ public final class SuppliedFiles {
       return Files.write(Files.createTempFile("supplied", null), bytes(file)).toString();
     } finally {
       Control.resume();
+    }
+  }
+
+  /** A channel needs a real file too. Whatever the options, it can only be read. */
+  public static FileChannel channel(Object file) throws IOException {
+    String copy = copyToDisk(file);
+    Control.suspend();
+    try {
+      return FileChannel.open(Path.of(copy));
+    } finally {
+      Control.resume();
+      unlink(copy);
     }
   }
 
