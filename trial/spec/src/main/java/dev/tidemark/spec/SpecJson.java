@@ -15,6 +15,7 @@ import java.util.List;
  * spelling of numbers leave no mark, and nor does the {@code run} section, which changes no trial.
  */
 public final class SpecJson {
+  private static final String MAX_DELAY = "maxDelayMillis";
   private static final ObjectMapper MAPPER =
       Json.MAPPER
           .rebuild()
@@ -55,9 +56,22 @@ public final class SpecJson {
     return tree.toString();
   }
 
-  /** Whether two specs hold a job to one contract. */
-  public static boolean sameContract(Spec one, Spec other) {
-    return terms(one).equals(terms(other));
+  /** Whether two specs hold a job to one contract, or the later only lets rows come more freely. */
+  public static boolean sameContract(Spec earlier, Spec later) {
+    JsonNode then = terms(earlier);
+    JsonNode now = terms(later);
+    for (var output : now.path("outputs").properties()) {
+      if (output.getValue() instanceof ObjectNode is
+          && then.path("outputs").path(output.getKey()) instanceof ObjectNode was) {
+        if (is.path("order").asText().equalsIgnoreCase("any")) {
+          List.of(is, was).forEach(each -> each.remove("order"));
+        }
+        if (is.path(MAX_DELAY).asLong() >= was.path(MAX_DELAY).asLong()) {
+          List.of(is, was).forEach(each -> each.remove(MAX_DELAY));
+        }
+      }
+    }
+    return then.equals(now);
   }
 
   /**

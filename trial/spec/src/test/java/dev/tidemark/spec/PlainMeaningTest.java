@@ -81,6 +81,15 @@ class PlainMeaningTest {
   }
 
   @Test
+  void aContractThatOnlyLetsRowsComeMoreFreelyStillFitsTheEarlierBuild() {
+    String output = "contract.outputs.totals.";
+    for (String looser : new String[] {"order=any", "max-delay=10m"}) {
+      assertThat(SpecJson.sameContract(parse(SPEC), parse(SPEC, output + looser))).isTrue();
+      assertThat(SpecJson.sameContract(parse(SPEC, output + looser), parse(SPEC))).isFalse();
+    }
+  }
+
+  @Test
   void theNumberOfKeysIsNoPartOfTheContract() {
     assertThat(SpecJson.sameContract(parse(SPEC, "workload.keys=7"), parse(SPEC))).isTrue();
     assertThat(SpecJson.sameContract(parse(SPEC.replace("1m", "2m")), parse(SPEC))).isFalse();

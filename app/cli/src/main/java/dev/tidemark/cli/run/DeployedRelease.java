@@ -74,7 +74,7 @@ record DeployedRelease(ClusterClient client, Path folder) {
   private LoadedSpec after(LoadedSpec current, Commit deployed) throws IOException {
     Spec old = SpecJson.read(deployed.spec());
     if (!Builds.sameContract(deployed, current.spec(), Harness.version())) {
-      return alone(current, "the deployed commit,  " + deployed.label() + ", has another contract");
+      return alone(current, "the deployed commit, " + deployed.label() + ", has another contract");
     }
     Optional<PipelineSpec.Consumer> version =
         old.pipeline().consumers().stream()
