@@ -58,7 +58,7 @@ We first meant to make that the default delay for every spec with the line. A ri
 
 ## Limits
 
-- A duration that a formula or a query writes as a plain number is not seen here. Nor is one that only a job has, unless it is a timer or a time to live.
+- A query's plain number counts where it is compared with `TIMESTAMPDIFF` or with two `UNIX_MILLIS`, and not once a subquery has renamed those. A formula's is not seen here. Nor is a duration that only a job has, unless it is a timer or a time to live.
 - Durations below a minute are taken as reached, and so are idleness timeouts up to 5 minutes.
 - Where a stage computes its key, or a query joins by other fields, pairs are counted by the inputs' own keys. Filters between stages are not applied.
 - A model's long timer vouches for its shorter ones, from whichever line.
