@@ -2,12 +2,13 @@ package dev.tidemark.sim;
 
 /**
  * What keeps one task from its input, and for how long it has: full outputs, watermark alignment,
- * and pauses.
+ * the wait for other readers at the end, and pauses.
  */
 final class Hindrances {
   private final Scheduler clock;
   private int fullOutputs;
   private boolean awaitsAlignment;
+  private boolean awaitsTheEnd;
   private long countedUntilMillis;
   private long backpressuredMillis;
   private long pausedMillis;
@@ -29,13 +30,18 @@ final class Hindrances {
     awaitsAlignment = now;
   }
 
+  void awaitsTheEnd(boolean now) {
+    backpressuredMillis();
+    awaitsTheEnd = now;
+  }
+
   boolean backpressured() {
     return fullOutputs > 0;
   }
 
   /** Brings the count up to date. */
   long backpressuredMillis() {
-    if (backpressured() || awaitsAlignment) {
+    if (backpressured() || awaitsAlignment || awaitsTheEnd) {
       backpressuredMillis += clock.nowMillis() - countedUntilMillis;
     }
     countedUntilMillis = clock.nowMillis();

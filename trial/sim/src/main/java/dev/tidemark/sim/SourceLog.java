@@ -121,16 +121,21 @@ final class SourceLog implements Log, LogOffsets {
   @Override
   public long millisUntilAllIsRead() {
     List<SourceLog> logs = world.job.tasks().stream().map(each -> each.log).toList();
-    return logs.stream().anyMatch(log -> log.aligns)
-        ? 0
-        : logs.stream()
+    if (logs.stream().anyMatch(log -> log.aligns)) {
+      task.hindrances.awaitsTheEnd(false);
+      return 0;
+    }
+    OptionalLong untilTheLastEnds =
+        logs.stream()
             .flatMap(log -> log.cursors.stream())
             .filter(cursor -> !cursor.finished())
-            .mapToLong(
-                cursor ->
-                    Math.max(END_POLL_MILLIS, cursor.endsAtMillis - world.scheduler.nowMillis()))
-            .max()
-            .orElseGet(() -> mayOvertakeRecords() ? END_POLL_MILLIS : 0);
+            .mapToLong(cursor -> cursor.endsAtMillis - world.scheduler.nowMillis())
+            .max();
+    boolean waits = untilTheLastEnds.isPresent() || mayOvertakeRecords();
+    // In production more records would come while the others catch up. If this reader went idle,
+    // their end would overtake what an operator after it still holds for its watermark.
+    task.hindrances.awaitsTheEnd(waits && untilTheLastEnds.orElse(0) <= 0);
+    return waits ? Math.max(END_POLL_MILLIS, untilTheLastEnds.orElse(0)) : 0;
   }
 
   /**

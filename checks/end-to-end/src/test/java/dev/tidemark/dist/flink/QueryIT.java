@@ -166,6 +166,34 @@ class QueryIT {
         .containsOnly(outcome);
   }
 
+  /**
+   * A deduplication holds its last rows until a watermark comes, which an idle source never sends.
+   */
+  @Test
+  void anInputThatWaitsForAnothersBacklogAtTheEndLosesNoRow() {
+    String once =
+        "(SELECT card, cents, paid_at FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY card, cents, ts ORDER BY paid_at) AS n FROM %s) WHERE n = 1)";
+    String pairs =
+        "SELECT p.card, CAST(p.@ AS TIMESTAMP(3)) AS window_start, r.cents AS payments, p.cents FROM %s p JOIN %s r"
+            + " ON p.card = r.card AND r.@ BETWEEN p.@ AND p.@ + INTERVAL '5' SECOND";
+    String distinct = "(SELECT DISTINCT card, cents, ts FROM %s)";
+    String job =
+        "CREATE TABLE refunds WITH ('topic' = 'refunds') LIKE payments; INSERT INTO spend "
+            + pairs.formatted(once.formatted("payments"), once.formatted("refunds"));
+    Harness harness =
+        spending(
+            "",
+            pairs.formatted(distinct.formatted("payments"), distinct.formatted("refunds")),
+            "pipeline.options.sql=" + job.replace("@", "paid_at"),
+            "pipeline.parallelism=1",
+            "contract.inputs.refunds={key: card, time: ts, fields: {cents: long 1..9}, watermarks: {disorder: 4999ms, idleness: 2m}}",
+            "workload={events: 1500, keys: 1, span: 20m, inputs: {payments: {partitions: 1}, refunds: {partitions: 1, share: 4%}}}",
+            "faults={search: none, checkpoints: 5, pinned: [{kind: backpressure, point: any-time, role: window, at: 1152s, salt: 2}]}");
+
+    assertThat(verdicts(harness, 3))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+  }
+
   @Test
   void aRowThatIsWrittenTwiceFails() {
     String query = TOTALS.formatted(TUMBLE);

@@ -29,7 +29,8 @@ public interface LogOffsets {
   /**
    * How long to wait before asking again whether all of the job's tasks have read their partitions
    * to the end, and left nothing for an unaligned checkpoint to save, or 0 if they have. It is also
-   * 0 once a task aligns its watermarks, since that one may be waiting for the caller.
+   * 0 once a task aligns its watermarks, since that one may be waiting for the caller. Once the log
+   * has ended, the wait counts as backpressure.
    */
   long millisUntilAllIsRead();
 
