@@ -103,6 +103,19 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <!-- The manual's list is the one that a query is checked against. -->
+        <directory>../../docs</directory>
+        <includes>
+          <include>query-forms.txt</include>
+        </includes>
+        <targetPath>dev/tidemark/query/sql</targetPath>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

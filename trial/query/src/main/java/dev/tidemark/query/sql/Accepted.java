@@ -28,7 +28,7 @@ final class Accepted {
             .formatted(
                 form,
                 near.isEmpty()
-                    ? "docs/contracts.md says what a query can use, and a model can compute anything"
+                    ? "docs/query-forms.txt lists what a query can use, and a model can compute anything"
                     : "Cast its operands, as for " + near));
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.query.sql;
 
+import com.google.common.collect.ImmutableList;
 import java.util.Objects;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalAsofJoin;
@@ -29,6 +30,6 @@ final class AsOfJoins {
             join.getCondition(),
             Objects.requireNonNull(RexUtil.invert(join.getCluster().getRexBuilder(), match)),
             join.getJoinType(),
-            com.google.common.collect.ImmutableList.of());
+            ImmutableList.of());
   }
 }

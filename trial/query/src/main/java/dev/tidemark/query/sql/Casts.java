@@ -9,12 +9,10 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoField;
-import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.apache.calcite.linq4j.function.Strict;
-import org.apache.commons.lang3.StringUtils;
 
 /**
  * Flink's casts, where Calcite's differ. Generated code calls them, with a timestamp or a time of
@@ -25,7 +23,6 @@ public final class Casts {
   private static final DateTimeFormatter TIMESTAMP =
       DateTimeFormatter.ofPattern("uuuu-MM-dd HH:mm:ss.SSSSSSSSS", Locale.ROOT)
           .withZone(ZoneOffset.UTC);
-  private static final long DAY_MILLIS = 86_400_000;
   private static final int DATE_LENGTH = "2026-01-31".length();
   private static final int DIGITS_OF_NANOS = 9;
   private static final int DIGITS_OF_A_COMPACT_DECIMAL = 18;
@@ -107,27 +104,6 @@ public final class Casts {
   /** Without the digits of a second that its type lacks. */
   public static long truncated(long millis, int digits) {
     return millis - Math.floorMod(millis, (long) Math.pow(10, Math.max(0, 3 - digits)));
-  }
-
-  /** A month has passed on the same day of the next, or on its last if it has no such day. */
-  public static int monthsBetween(long from, long to, int monthsInAUnit) {
-    LocalDate start = LocalDate.ofEpochDay(Math.floorDiv(from, DAY_MILLIS));
-    LocalDate end = LocalDate.ofEpochDay(Math.floorDiv(to, DAY_MILLIS));
-    long months = end.isBefore(start) ? -wholeMonths(end, start) : wholeMonths(start, end);
-    boolean hoursShort =
-        start.plusMonths(months).equals(end)
-            && Math.floorMod(to, DAY_MILLIS) < Math.floorMod(from, DAY_MILLIS);
-    return (int) (hoursShort ? months - 1 : months) / monthsInAUnit;
-  }
-
-  private static long wholeMonths(LocalDate start, LocalDate end) {
-    long months = ChronoUnit.MONTHS.between(start, end);
-    return start.plusMonths(months + 1).isAfter(end) ? months : months + 1;
-  }
-
-  public static String trimmed(String text, String letters, boolean start, boolean end) {
-    String rest = start ? StringUtils.stripStart(text, letters) : text;
-    return end ? StringUtils.stripEnd(rest, letters) : rest;
   }
 
   public static long timestamp(String text, int digits) {

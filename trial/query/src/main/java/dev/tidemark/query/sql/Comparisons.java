@@ -41,7 +41,7 @@ record Comparisons(Calls calls) {
       RelDataType order =
           calls.type(
               SqlTypeName.INTEGER, doubles[doubles[0].getType().isNullable() ? 0 : 1].getType());
-      return List.of(calls.of(Decimals.class, "order", order, doubles), calls.number(0));
+      return List.of(calls.of(Operators.class, "order", order, doubles), calls.number(0));
     }
     int scale = Math.max(sides.get(0).getType().getScale(), sides.get(1).getType().getScale());
     return sides.stream().map(side -> scaled(side, scale)).toList();

@@ -111,7 +111,7 @@ final class Conversions {
             .reduce(
                 (one, other) ->
                     calls.of(
-                        Decimals.class,
+                        Operators.class,
                         call.getKind().lowerName,
                         calls.type(SqlTypeName.DOUBLE, type),
                         one,
@@ -124,7 +124,7 @@ final class Conversions {
     return each == null
         ? null
         : calls.of(
-            Casts.class,
+            Operators.class,
             "monthsBetween",
             type,
             calls.as(SqlTypeName.TIMESTAMP, operand(1)),

@@ -5,7 +5,7 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import org.apache.calcite.linq4j.function.Strict;
 
-/** Arithmetic on numbers of any type. Generated code calls it, and then casts the result. */
+/** Exact arithmetic on numbers of any type. Generated code calls it, and then casts the result. */
 @Strict
 public final class Decimals {
   private static final MathContext WIDEST =
@@ -43,19 +43,6 @@ public final class Decimals {
 
   public static BigDecimal truncate(Object number, long places) {
     return decimalOf(number).setScale(Math.toIntExact(places), RoundingMode.DOWN);
-  }
-
-  /** As Flink compares a double with a decimal: NaN is above all, and -0.0 below 0. */
-  public static int order(double left, double right) {
-    return Double.compare(left, right);
-  }
-
-  public static double greatest(double left, double right) {
-    return order(left, right) < 0 ? right : left;
-  }
-
-  public static double least(double left, double right) {
-    return order(left, right) > 0 ? right : left;
   }
 
   /** A float has the digits of the double that it is. */

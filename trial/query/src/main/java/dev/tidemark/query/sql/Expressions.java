@@ -80,7 +80,7 @@ final class Expressions extends RexShuttle {
     if (call.getKind() == SqlKind.TRIM) {
       Flag side = ((RexLiteral) operands.get(0)).getValueAs(Flag.class);
       return calls.of(
-          Casts.class,
+          Operators.class,
           "trimmed",
           type,
           operands.get(2),

@@ -16,7 +16,7 @@ import java.util.regex.Pattern;
 
 /**
  * One thing that a query may use, such as {@code SUBSTR(string, int)}. They are listed in {@code
- * accepted.txt}, which explains its notation.
+ * docs/query-forms.txt}, which explains its notation.
  *
  * @param template its text, with {@code $1} for the first choice, and so on
  * @param choices each a word of SQL, or an operand's kind in lower case
@@ -48,7 +48,8 @@ record Form(String template, List<String> choices, List<String> samples) {
   }
 
   private static String table() {
-    try (InputStream in = Objects.requireNonNull(Form.class.getResourceAsStream("accepted.txt"))) {
+    try (InputStream in =
+        Objects.requireNonNull(Form.class.getResourceAsStream("query-forms.txt"))) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
