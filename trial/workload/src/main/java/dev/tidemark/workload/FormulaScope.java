@@ -102,7 +102,7 @@ public final class FormulaScope {
     return new Target(
         nameOf(aim),
         missed(aim)
-            + " (give the fields ranges that reach it, raise workload.events, or have your generator"
+            + " (give the fields ranges that reach it, give its windows more or fewer events with workload.events, or have your generator"
             + " make it; if production never does, say assume: {%s: [\"%s\"]})"
                 .formatted(Assumption.UNREACHED_BOUNDARIES, textOf(aim)),
         isMet(aim) || isExcused(aim));

@@ -200,7 +200,7 @@ class BoundaryValuesTest {
   void whatATrialIsTooSmallForIsOwedUntilItIsAssumed() {
     assertThat(judged(spec("count() >= 5000")).formulas().targets())
         .singleElement()
-        .matches(target -> !target.met() && target.why().contains("raise workload.events"))
+        .matches(target -> !target.met() && target.why().contains("workload.events"))
         .matches(target -> target.why().contains("{unreached-boundaries: [\"count() >= 5000\"]}"));
     assertThat(
             judged(spec("count() >= 5000", "assume.unreached-boundaries=[count() >= 5000]"))

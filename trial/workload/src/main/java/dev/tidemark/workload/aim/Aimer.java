@@ -6,10 +6,12 @@ import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.timeline.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,17 +42,19 @@ public final class Aimer {
   private final Drafts drafts;
   private final Dice dice;
   private final List<Search> searches = new ArrayList<>();
+  private final List<Integer> upstream;
   private final long firstTime;
   private final long lastTime;
   private final long lengthMillis;
 
-  /** Of the windows before a boundary, or null. */
+  /** Of the windows before its boundaries, or null. Those with another have another aimer. */
   private final Stage.@Nullable Window longest;
 
-  private Aimer(Aims aims, List<Aim> wanted, Events events, Dice dice) {
+  private Aimer(Aims aims, List<Aim> wanted, Drafts drafts, Dice dice) {
     this.aims = aims;
     this.dice = dice;
-    drafts = new Drafts(events);
+    this.drafts = drafts;
+    upstream = aims.upstreamOf(wanted.stream().mapToInt(aim -> aim.step)).boxed().toList();
     List<Goal> goals = wanted.stream().flatMap(aim -> aim.goals().stream()).toList();
     for (Goal goal : goals) {
       List<Goal> others =
@@ -61,7 +65,7 @@ public final class Aimer {
       searches.add(new Search(goal, others, drafts, dice));
     }
     List<Lane> lanes =
-        events.inputs().stream()
+        drafts.events.inputs().stream()
             .flatMap(input -> input.lanes().stream())
             .filter(lane -> lane.length() > 0 && lane.leadMillis() == 0)
             .toList();
@@ -73,30 +77,48 @@ public final class Aimer {
     firstTime = lanes.isEmpty() ? 0 : times.getMin();
     lastTime = lanes.isEmpty() ? 0 : times.getMax();
     long count = Math.max(1, lanes.stream().mapToLong(Lane::length).sum());
-    longest =
-        aims.upstreamOf(goals.stream().mapToInt(goal -> goal.aim().step))
-            .mapToObj(aims.steps::get)
-            .filter(Step.Window.class::isInstance)
-            .map(step -> ((Step.Window) step).shape())
-            .max(Comparator.comparingLong(Aimer::lengthOf))
-            .orElse(null);
+    longest = longestBefore(aims, wanted.get(0));
     lengthMillis = 1 + (lastTime - firstTime) * FEWEST_EVENTS / count;
   }
 
   /** Changes some events. An aim that the ranges rule out has no result. */
   public static Map<Aim, Result> aim(Aims aims, List<Aim> wanted, Events events, Dice dice) {
-    Aimer aimer = new Aimer(aims, wanted, events, dice);
-    long seen = 0;
-    for (int number = 0; number < MOST_SLICES && seen < MOST_EVENTS; number++) {
-      if (!aimer.searches.stream().allMatch(Search::isOver)) {
-        Slice slice = aimer.slice(number);
-        seen += slice.size;
-        aimer.search(slice);
+    Map<Long, List<Aim>> byWindow = new TreeMap<>();
+    for (Aim aim : wanted) {
+      long length = lengthOf(longestBefore(aims, aim));
+      byWindow.computeIfAbsent(length, first -> new ArrayList<>()).add(aim);
+    }
+    Drafts drafts = new Drafts(events);
+    Map<Aim, Result> results = new HashMap<>();
+    for (List<Aim> alike : byWindow.values()) {
+      for (Search search : new Aimer(aims, alike, drafts, dice).searchAll()) {
+        if (search.goal.which() == Goal.Case.ON) {
+          results.put(search.goal.aim(), search.result());
+        }
       }
     }
-    return aimer.searches.stream()
-        .filter(search -> search.goal.which() == Goal.Case.ON)
-        .collect(Collectors.toMap(search -> search.goal.aim(), Search::result));
+    return results;
+  }
+
+  private static Stage.@Nullable Window longestBefore(Aims aims, Aim aim) {
+    return aims.upstreamOf(IntStream.of(aim.step))
+        .mapToObj(aims.steps::get)
+        .filter(Step.Window.class::isInstance)
+        .map(step -> ((Step.Window) step).shape())
+        .max(Comparator.comparingLong(Aimer::lengthOf))
+        .orElse(null);
+  }
+
+  private List<Search> searchAll() {
+    long seen = 0;
+    for (int number = 0; number < MOST_SLICES && seen < MOST_EVENTS; number++) {
+      if (!searches.stream().allMatch(Search::isOver)) {
+        Slice slice = slice(number);
+        seen += slice.size;
+        search(slice);
+      }
+    }
+    return searches;
   }
 
   /** A record serves few goals, so those with the least so far come first, and the owed ones. */
@@ -106,18 +128,13 @@ public final class Aimer {
     open.sort(
         Comparator.<Search>comparingInt(search -> search.worth)
             .thenComparing(search -> !search.goal.isOwed()));
-    List<List<Computed>> records =
-        open.stream()
-            .<List<Computed>>map(
-                search -> new ArrayList<>(slice.computedBy(search.goal.aim().step)))
-            .toList();
     boolean[] goesOn = new boolean[open.size()];
     for (int i = 0; i < goesOn.length; i++) {
-      goesOn[i] = open.get(i).findOne(records.get(i));
+      goesOn[i] = open.get(i).findOne(slice);
     }
     for (int i = 0; i < goesOn.length; i++) {
       if (goesOn[i] && !open.get(i).isOver()) {
-        open.get(i).findOne(records.get(i));
+        open.get(i).findOne(slice);
       }
     }
   }
@@ -141,12 +158,18 @@ public final class Aimer {
       bounds.first(to);
       to = Math.max(firstEnd, bounds.start);
     }
-    long beyond = longest == null ? 0 : 2 * lengthOf(longest);
+    long beyond = 2 * lengthOf(longest);
     return new Slice(
-        aims, drafts, from <= firstTime ? from - beyond : from, to > lastTime ? to + beyond : to);
+        aims,
+        upstream,
+        drafts,
+        from <= firstTime ? from - beyond : from,
+        to > lastTime ? to + beyond : to);
   }
 
-  private static long lengthOf(Stage.Window window) {
-    return window.sizeMillis() * (window.shape() == Stage.Shape.SESSION ? GAPS : 1);
+  private static long lengthOf(Stage.@Nullable Window window) {
+    return window == null
+        ? 0
+        : window.sizeMillis() * (window.shape() == Stage.Shape.SESSION ? GAPS : 1);
   }
 }

@@ -14,19 +14,17 @@ final class Attempt {
   /** A field that moved nothing in so many events is left alone in the others. */
   private static final int IDLE_TURNS = 3;
 
-  private static final int MOST_WINDOWS = 3;
   private static final int MOST_SCRAMBLED = 24;
 
-  /** About how many formulas it has computed. */
-  long work;
+  /** Of a larger window's events it changes the values of only so many in a pass. */
+  private static final int MOST_EVENTS = 256;
 
   private final Computed record;
   private final Drafts drafts;
   private final Dice dice;
-  private final long mostWork;
+  private long mostWork;
   private final boolean pastFilters;
   private final List<Headcount> headcounts = new ArrayList<>();
-  private final List<Folded> windows;
   private boolean retimes;
 
   /**
@@ -36,22 +34,31 @@ final class Attempt {
     this.record = record;
     this.drafts = drafts;
     this.dice = dice;
-    this.mostWork = mostWork;
+    this.mostWork = drafts.work + mostWork;
     this.pastFilters = pastFilters;
-    windows = record.lineage(Folded.class);
   }
 
-  /** Lets it change events' keys and times too, and not only their values. */
-  void widen() {
+  /**
+   * Lets it change events' keys and times too, and not only their values.
+   *
+   * @param thins whether it starts from a window with few events, whose totals have fine steps
+   */
+  void widen(boolean thins) {
     retimes = true;
-    dice.shuffled(windows).stream()
-        .limit(MOST_WINDOWS)
-        .forEach(window -> Headcount.of(window, drafts).ifPresent(headcounts::add));
+    long before = drafts.work;
+    for (Folded window : record.lastWindows()) {
+      Headcount.of(window, drafts).ifPresent(headcounts::add);
+    }
+    for (Headcount count : thins ? headcounts : List.<Headcount>of()) {
+      count.set(Math.min(count.get(), dice.below(4)));
+    }
+    mostWork += drafts.work - before;
   }
 
   /** Starts from other values, and perhaps on other boundaries of the same formulas. */
   void scramble(List<Goal> others) {
     List<Knob> knobs = knobs();
+    knobs.removeIf(knob -> knob instanceof Headcount && knob.places() > MOST_EVENTS);
     for (Knob knob : knobs.subList(0, Math.min(MOST_SCRAMBLED, knobs.size()))) {
       long before = knob.get();
       switch (dice.below(8)) {
@@ -120,7 +127,7 @@ final class Attempt {
   private void turnAll(Goal goal) {
     Int2IntOpenHashMap idle = new Int2IntOpenHashMap();
     for (Knob knob : goal.isMetBy(record) ? List.<Knob>of() : knobs()) {
-      if (work < mostWork && idle.get(knob.kind()) < IDLE_TURNS && !goal.isMetBy(record)) {
+      if (drafts.work < mostWork && idle.get(knob.kind()) < IDLE_TURNS && !goal.isMetBy(record)) {
         boolean moves =
             goal.boundary().kind() == Boundary.Kind.EQUALITY
                 ? Roots.find(knob, () -> exists() ? goal.miss(record) : Double.NaN, dice)
@@ -152,17 +159,15 @@ final class Attempt {
   }
 
   private boolean exists() {
-    work++;
-    for (Folded window : windows) {
-      work += 1 + window.members.size() / 4;
-    }
+    drafts.work++;
     return record.fresh().values != null && (pastFilters || record.source.passes);
   }
 
   /** Whole events come first, since they are the coarsest steps. */
   private List<Knob> knobs() {
-    List<Knob> knobs = new ArrayList<>(fields());
-    for (Leaf leaf : record.lineage(Leaf.class)) {
+    List<Leaf> events = events();
+    List<Knob> knobs = new ArrayList<>(fields(events));
+    for (Leaf leaf : events) {
       boolean ordinary = !leaf.unsure && (leaf.lane().mark(leaf.offset) & Lane.UNUSUAL) == 0;
       if (retimes && ordinary && drafts.mayChange(leaf) && leaf.input().disorderMillis() > 0) {
         knobs.add(new Knob.OfTime(drafts, leaf));
@@ -173,10 +178,15 @@ final class Attempt {
     return all;
   }
 
-  private List<Knob.OfField> fields() {
+  private List<Leaf> events() {
+    List<Leaf> all = record.lineage(Leaf.class);
+    drafts.work += all.size();
+    return all.size() <= MOST_EVENTS ? all : dice.shuffled(all).subList(0, MOST_EVENTS);
+  }
+
+  private List<Knob.OfField> fields(List<Leaf> events) {
     List<Knob.OfField> knobs = new ArrayList<>();
-    for (Leaf leaf : record.lineage(Leaf.class)) {
-      work++;
+    for (Leaf leaf : events) {
       Draft draft = drafts.of(leaf);
       for (int slot = 0; slot < leaf.input().rules().fields().size(); slot++) {
         Lattice lattice = leaf.input().fields().latticeOf(draft.version, slot, draft.time);
@@ -189,7 +199,9 @@ final class Attempt {
   }
 
   private List<Knob.OfField> doubles() {
-    return fields().stream().filter(knob -> isDouble(knob.leaf(), knob.slot())).toList();
+    return fields(record.lineage(Leaf.class)).stream()
+        .filter(knob -> isDouble(knob.leaf(), knob.slot()))
+        .toList();
   }
 
   private static boolean hasExactDoubles(Leaf leaf) {

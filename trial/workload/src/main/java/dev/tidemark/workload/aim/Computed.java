@@ -37,9 +37,17 @@ final class Computed extends Node {
     }
   }
 
+  /** What an event that may be late adds to a {@link #cost}. */
+  static final long UNSURE_EVENT = 1 << 12;
+
   final Node source;
 
+  /** The last goal that it was found to meet. */
+  @Nullable Goal served;
+
   private final Runner runner;
+  private long cost;
+  private int costAt = -1;
   private @Nullable Boundary wrong;
 
   Computed(Runner runner, Node source) {
@@ -74,6 +82,21 @@ final class Computed extends Node {
     }
     passes &= step.filter() < 0 || registers[step.filter()] == 1;
     values = made;
+  }
+
+  /** The fewer events are behind it, and the more is well with them, the lower. */
+  long cost(Drafts drafts) {
+    if (costAt != drafts.kept) {
+      costAt = drafts.kept;
+      cost = 0;
+      for (Node node : lineage(Node.class)) {
+        cost +=
+            node instanceof Leaf leaf
+                ? 1 + (leaf.unsure ? UNSURE_EVENT : 0) + (drafts.mayChange(leaf) ? 0 : 1 << 8)
+                : node.unsure ? 1L << 40 : 1;
+      }
+    }
+    return cost;
   }
 
   long left(Boundary boundary) {

@@ -11,6 +11,12 @@ import java.util.function.Consumer;
 final class Drafts {
   final Events events;
 
+  /** About how many records have been looked at so far. */
+  long work;
+
+  /** How often it has kept changes. */
+  int kept;
+
   private final Map<Leaf, Draft> changed = new LinkedHashMap<>();
 
   /** The events behind each record that meets a goal, and those that were moved out of its way. */
@@ -55,9 +61,11 @@ final class Drafts {
         });
     behind.forEach(leaf -> settled.add(leaf.id));
     changed.clear();
+    kept++;
   }
 
   private void show(Leaf leaf, Draft draft) {
+    work += 8;
     leaf.show(draft.time, events.finish(draft));
   }
 }

@@ -23,15 +23,14 @@ final class Folded extends Node {
   private final long key;
   private final long[] keyValues;
 
-  /** All records that the step reads. */
-  private final List<Node> incoming;
+  private final Windows all;
 
-  Folded(Step.Window step, Node first, long start, long end, List<Node> incoming) {
-    this.step = step;
+  Folded(Node first, long start, long end, Windows all) {
+    this.all = all;
+    step = all.step();
     this.start = start;
     this.end = end;
-    this.incoming = incoming;
-    keyPlaces = Steps.firstPlaces(step.keyWidth());
+    keyPlaces = all.key();
     key = first.keyAt(keyPlaces);
     keyValues = Arrays.copyOf(first.values == null ? new long[0] : first.values, step.keyWidth());
   }
@@ -46,9 +45,13 @@ final class Folded extends Node {
     return record.keyAt(keyPlaces) == key && spans(record);
   }
 
-  /** The records of its time that have other keys. */
+  /** The records of its time that have other keys. A frame of so many rows has room for none. */
   List<Node> strangers() {
-    return incoming.stream().filter(record -> spans(record) && !holds(record)).toList();
+    all.drafts().work += all.incoming().size() / 8;
+    boolean byRows = step.frameRows() > 0 && step.frameRows() < Integer.MAX_VALUE;
+    return byRows
+        ? List.of()
+        : all.incoming().stream().filter(record -> spans(record) && !holds(record)).toList();
   }
 
   private boolean spans(Node record) {
@@ -70,6 +73,7 @@ final class Folded extends Node {
   /** If filters have let no member through, its values are those that it would have had. */
   @Override
   void compute() {
+    all.drafts().work += members.size() / 4;
     time = end - 1;
     passes = false;
     for (Node member : members) {

@@ -100,6 +100,15 @@ abstract class Node {
         .toList();
   }
 
+  /** The windows that it is made from with no other window between. */
+  final List<Folded> lastWindows() {
+    return walk(List.of(this), node -> node instanceof Folded ? List.of() : node.fresh().sources())
+        .stream()
+        .filter(Folded.class::isInstance)
+        .map(Folded.class::cast)
+        .toList();
+  }
+
   /** Some records, and all that is made from them. */
   static List<Node> offspring(List<? extends Node> records) {
     return walk(records, node -> node.readers);

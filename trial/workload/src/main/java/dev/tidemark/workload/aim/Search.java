@@ -6,23 +6,30 @@ import dev.tidemark.workload.draw.Dice;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** One trial's search for records that meet one goal. Its effort is counted, and never timed. */
 final class Search {
   private static final int ATTEMPTS = 32;
 
-  /** So many attempts change only values, and then so many accept only a record that matters. */
+  /**
+   * So many attempts change only values, unless more events than {@link #LARGE} are behind them.
+   */
   private static final int NARROW_ATTEMPTS = 4;
 
-  private static final int CHOOSY_ATTEMPTS = 20;
+  private static final int LARGE = 100;
 
+  /** After so many records that meet the goal and change no row, it takes one of those. */
+  private static final int MOST_IDLE = 12;
+
+  private static final int MOST_CANDIDATES = 512;
   private static final int SAMPLE = 64;
 
-  /** In a slice. All slices together may take four times as much. */
-  private static final long WORK_IF_OWED = 400_000;
+  /** In a slice. All slices together may take four times as much, to find an owed goal's first. */
+  private static final long WORK_ON_A_BOUNDARY = 400_000;
 
-  private static final long WORK_OTHERWISE = 30_000;
+  private static final long WORK_BESIDE_IT = 30_000;
 
   /** A record is worth 2, or 1 if a job may make another. Faults can take any away. */
   private static final int WORTH_IF_OWED = 8;
@@ -52,13 +59,13 @@ final class Search {
     this.others = others;
     this.drafts = drafts;
     this.dice = dice;
-    workInASlice = goal.isOwed() ? WORK_IF_OWED : WORK_OTHERWISE;
+    workInASlice = goal.which() == Goal.Case.ON ? WORK_ON_A_BOUNDARY : WORK_BESIDE_IT;
   }
 
   boolean isOver() {
     return worth >= (goal.isOwed() ? WORTH_IF_OWED : WORTH_OTHERWISE)
-        || work > 4 * workInASlice
-        || (failures >= 2 && !goal.isOwed())
+        || work > (goal.isOwed() && worth < 2 ? 4 : 1) * workInASlice
+        || (failures >= (goal.which() == Goal.Case.ON ? 4 : 2) && !goal.isOwed())
         || isBehindAFilter();
   }
 
@@ -77,26 +84,38 @@ final class Search {
   }
 
   /** Aims one more record of the slice, if it can. */
-  boolean findOne(List<Computed> records) {
-    List<Computed> order = candidates(records);
-    long limit = work + workInASlice;
+  boolean findOne(Slice slice) {
+    List<Computed> order = candidates(slice.recordsOf(goal.aim().step));
+    // To thin a window out, an attempt may have to move a good part of the slice.
+    long allowed = goal.isOwed() ? Math.max(workInASlice, 8L * slice.size) : workInASlice;
+    long limit = work + allowed;
+    int idle = 0;
     for (int number = 0; number < ATTEMPTS && work < limit && !order.isEmpty(); number++) {
+      long before = drafts.work;
       Computed record = order.get(number % order.size());
-      boolean choosy = number < CHOOSY_ATTEMPTS && limit - work > workInASlice / 2;
-      Attempt attempt = new Attempt(record, drafts, dice, (limit - work + 1) / 2, false);
-      if (number >= NARROW_ATTEMPTS && number % 4 < 2) {
-        attempt.widen();
+      boolean choosy = idle < MOST_IDLE && limit - work > allowed * 3 / 4;
+      Attempt attempt = new Attempt(record, drafts, dice, workInASlice / 4, false);
+      int events = record.lineage(Leaf.class).size();
+      boolean large = events > LARGE;
+      if (8L * events > allowed) {
+        work += events;
+        continue;
+      }
+      if (large ? number % 4 != 1 : number >= NARROW_ATTEMPTS && number % 4 < 2) {
+        attempt.widen(large || number % 2 == 0);
       }
       if (number >= 2 && number % 3 != 1) {
         attempt.scramble(others);
       }
-      boolean reached = attempt.reaches(goal) && (!choosy || attempt.matters(goal.boundary()));
-      boolean found = reached && attempt.isHarmless();
-      overflowed |= reached && !found;
-      work += attempt.work;
+      boolean reached = attempt.reaches(goal);
+      boolean counts = reached && (!choosy || attempt.matters(goal.boundary()));
+      boolean found = counts && attempt.isHarmless();
+      idle += reached && !counts ? 1 : 0;
+      overflowed |= counts && !found;
+      work += drafts.work - before;
       if (found) {
         attempt.keep();
-        records.remove(record);
+        record.served = goal;
         worth += isSure(record) ? 2 : 1;
         return true;
       }
@@ -110,20 +129,24 @@ final class Search {
   }
 
   private boolean isMetPastFilters(Computed record) {
-    Attempt attempt = new Attempt(record, drafts, dice, WORK_OTHERWISE, true);
+    Attempt attempt = new Attempt(record, drafts, dice, WORK_BESIDE_IT, true);
     boolean met = attempt.reaches(goal) && !record.source.passes;
     attempt.undo();
     return met;
   }
 
   /** By turns the cheapest of a sample, and those that are nearest to the goal as they are. */
-  private List<Computed> candidates(List<Computed> records) {
+  private List<Computed> candidates(List<Node> records) {
     Boundary boundary = goal.boundary();
+    int first = dice.below(Math.max(1, records.size()));
     List<Computed> live =
-        records.stream()
+        IntStream.range(first, first + records.size())
+            .mapToObj(place -> (Computed) records.get(place % records.size()))
+            .filter(record -> !goal.equals(record.served))
             .filter(record -> record.source.fresh().passes)
             .filter(
                 record -> record.left(boundary) != Type.NULL && record.right(boundary) != Type.NULL)
+            .limit(MOST_CANDIDATES)
             .toList();
     if (live.isEmpty()) {
       return live;
@@ -139,7 +162,7 @@ final class Search {
             .sorted(Comparator.comparingLong(Candidate::cost))
             .map(Candidate::record)
             .limit(SAMPLE)
-            .filter(Search::isSure)
+            .filter(record -> record.cost(drafts) < Computed.UNSURE_EVENT)
             .limit(ATTEMPTS / 2)
             .toList();
     List<Computed> order = new ArrayList<>();
@@ -152,23 +175,10 @@ final class Search {
 
   private List<Computed> byCost(Stream<Computed> records) {
     return records
-        .map(record -> new Candidate(record, costOf(record)))
+        .map(record -> new Candidate(record, record.cost(drafts)))
         .sorted(Comparator.comparingLong(Candidate::cost))
         .map(Candidate::record)
         .toList();
-  }
-
-  private long costOf(Computed record) {
-    List<Node> lineage = record.lineage(Node.class);
-    long cost = lineage.size();
-    for (Node node : lineage) {
-      if (node instanceof Leaf leaf) {
-        cost += (leaf.unsure ? 1 << 12 : 0) + (drafts.mayChange(leaf) ? 0 : 1 << 8);
-      } else if (node.unsure) {
-        cost += 1L << 32;
-      }
-    }
-    return cost;
   }
 
   private static boolean isSure(Computed record) {

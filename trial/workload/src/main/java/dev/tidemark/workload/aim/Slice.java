@@ -10,8 +10,11 @@ import java.util.stream.IntStream;
 
 /** The records of every step, for the events of one stretch of time. */
 final class Slice {
-  /** Beyond so many events of an input, it takes only some of the keys. */
-  private static final int MOST_EVENTS = 300_000;
+  /** About 200 MB. If an input would give more records, it takes only some of the keys. */
+  private static final int MOST_RECORDS = 1_500_000;
+
+  /** A step after the boundaries only tells whether a record matters, so it takes no more. */
+  private static final int MOST_DOWNSTREAM = 20_000;
 
   /** How many earlier events of an input it takes as partners. */
   private static final int EARLIER_PARTNERS = 8_192;
@@ -20,13 +23,24 @@ final class Slice {
   int size;
 
   private final Drafts drafts;
+  private final int mostEvents;
   private final long from;
   private final long to;
   private final List<List<Node>> streams = new ArrayList<>();
   private boolean hasAllPartners = true;
 
-  /** A bound beyond the trial's own is as good as none. */
-  Slice(Aims aims, Drafts drafts, long from, long to) {
+  /**
+   * A bound beyond the trial's own is as good as none.
+   *
+   * @param upstream the steps of the boundaries in hand, and all before them
+   */
+  Slice(Aims aims, List<Integer> upstream, Drafts drafts, long from, long to) {
+    int firstWindow =
+        (int)
+            upstream.stream()
+                .takeWhile(step -> !(aims.steps.get(step) instanceof Step.Window))
+                .count();
+    mostEvents = MOST_RECORDS / Math.max(1, firstWindow - drafts.events.inputs().size() + 1);
     this.drafts = drafts;
     this.from = from;
     this.to = to;
@@ -37,6 +51,12 @@ final class Slice {
     long ahead = joins.stream().mapToLong(join -> join.rule().toMillis()).reduce(0, Math::max);
     for (Step step : aims.steps) {
       boolean partner = partners.contains(streams.size());
+      if (!upstream.contains(streams.size())
+          && step.reads().stream().anyMatch(read -> streams.get(read).size() > MOST_DOWNSTREAM)) {
+        step.reads().forEach(read -> streams.get(read).forEach(record -> record.shown = true));
+        streams.add(List.of());
+        continue;
+      }
       streams.add(
           step instanceof Step.Source source
               ? events(source, partner ? EARLIER_PARTNERS : 0, partner ? ahead : 0)
@@ -44,9 +64,8 @@ final class Slice {
     }
   }
 
-  /** Of a {@link Step.Compute}. */
-  List<Computed> computedBy(int step) {
-    return streams.get(step).stream().map(Computed.class::cast).toList();
+  List<Node> recordsOf(int step) {
+    return streams.get(step);
   }
 
   private List<Node> recordsOf(Step step) {
@@ -58,7 +77,7 @@ final class Slice {
       Computed.Runner runner = new Computed.Runner(compute);
       return incoming.stream().<Node>map(record -> new Computed(runner, record)).toList();
     } else if (step instanceof Step.Window window) {
-      return new Windows(window, incoming, from, to).all();
+      return new Windows(window, incoming, from, to, drafts).all();
     } else if (step instanceof Step.Join join) {
       return Joined.all(join, incoming, streams.get(join.with()), hasAllPartners);
     } else if (step instanceof Step.Distinct distinct) {
@@ -99,7 +118,7 @@ final class Slice {
             .toArray();
     hasAllPartners &= earlier == 0 || IntStream.of(firsts).sum() == 0;
     int count = IntStream.of(ends).sum() - IntStream.of(firsts).sum();
-    int sample = input.isTable() ? 1 : 1 + count / MOST_EVENTS;
+    int sample = input.isTable() ? 1 : 1 + count / mostEvents;
     List<Leaf> leaves = new ArrayList<>();
     for (int partition : Steps.firstPlaces(firsts.length)) {
       drafts.events.forEach(

@@ -10,12 +10,13 @@ import java.util.List;
 
 /** Groups a slice's records. A window that reaches beyond the slice's bounds is unsure. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
-record Windows(Step.Window step, int[] key, List<Node> incoming, long from, long to) {
+record Windows(
+    Step.Window step, int[] key, List<Node> incoming, long from, long to, Drafts drafts) {
   /** Where a record is in more sliding windows or frames than about this, some are left out. */
   private static final int MOST_OF_A_RECORD = 8;
 
-  Windows(Step.Window step, List<Node> incoming, long from, long to) {
-    this(step, Steps.firstPlaces(step.keyWidth()), incoming, from, to);
+  Windows(Step.Window step, List<Node> incoming, long from, long to, Drafts drafts) {
+    this(step, Steps.firstPlaces(step.keyWidth()), incoming, from, to, drafts);
   }
 
   List<Node> all() {
@@ -39,7 +40,7 @@ record Windows(Step.Window step, int[] key, List<Node> incoming, long from, long
         if (whole ? (bounds.start - from) / shape.slideMillis() % every == 0 : partial++ == 0) {
           Folded window = open.get(owner + bounds.start);
           if (window == null) {
-            window = new Folded(step, record, bounds.start, bounds.end, incoming);
+            window = new Folded(record, bounds.start, bounds.end, this);
             window.unsure = !whole;
             open.put(owner + bounds.start, window);
             windows.add(window);
@@ -58,7 +59,7 @@ record Windows(Step.Window step, int[] key, List<Node> incoming, long from, long
     for (Node record : passingInOrder()) {
       Folded session = open.get(keyOf(record));
       if (session == null || record.time > session.end) {
-        session = new Folded(step, record, record.time, record.time, incoming);
+        session = new Folded(record, record.time, record.time, this);
         open.put(keyOf(record), session);
         sessions.add(session);
       }
@@ -69,7 +70,7 @@ record Windows(Step.Window step, int[] key, List<Node> incoming, long from, long
     return sessions;
   }
 
-  /** The record that a frame belongs to is its first member. A frame of rows takes no stranger. */
+  /** The record that a frame belongs to is its first member. */
   private List<Node> frames() {
     boolean byRows = step.frameRows() < Integer.MAX_VALUE;
     Long2ObjectMap<List<Node>> byKey = new Long2ObjectOpenHashMap<>();
@@ -83,8 +84,7 @@ record Windows(Step.Window step, int[] key, List<Node> incoming, long from, long
               : Node.countUpTo(earlier, start - 1);
       List<Node> members = earlier.subList(first, earlier.size());
       if (earlier.size() % Math.max(1, members.size() / MOST_OF_A_RECORD) == 0) {
-        Folded frame =
-            new Folded(step, record, start, record.time + 1, byRows ? List.of() : incoming);
+        Folded frame = new Folded(record, start, record.time + 1, this);
         frame.unsure = (start < from && (!byRows || first == 0)) || record.time >= to;
         frame.add(record);
         members.forEach(frame::add);
