@@ -1,6 +1,7 @@
 package dev.tidemark.generator.mutations;
 
 import static dev.tidemark.generator.contracts.Contract.COMPARE;
+import static dev.tidemark.generator.contracts.Contract.MODEL;
 import static dev.tidemark.generator.contracts.Contract.QUERY;
 import static dev.tidemark.generator.contracts.Contract.STAGES;
 
@@ -50,10 +51,28 @@ public record Beyond(
               Set.of(QUERY), "lateness"::equals, job -> true, Limit.UNSEEN, "Nothing is late."),
           new Beyond(
               Set.of(QUERY),
-              Set.of("reorder", "delete-first")::contains,
+              "reorder"::equals,
               job -> true,
               Limit.UNSEEN,
-              "A query gives the rows in the end, with no order and no history."),
+              "A query gives the rows in no order."),
+          new Beyond(
+              Set.of(QUERY),
+              "delete-first"::equals,
+              job ->
+                  job.has(Deduplication.class)
+                      || job.has(Job.Join.class)
+                      || job.steps().stream().filter(Window.class::isInstance).count() > 1,
+              Limit.UNSEEN,
+              "A query that ranks rows or totals other totals may delete, and does not say when."),
+          new Beyond(
+              Set.of(MODEL),
+              "delete-first"::equals,
+              job ->
+                  job.first(Window.class)
+                      .filter(window -> window.latenessMillis() == 0)
+                      .isPresent(),
+              Limit.UNSEEN,
+              "No row is updated, and a tombstone before a key's first row deletes nothing."),
           new Beyond(
               Set.of(QUERY),
               "delay"::equals,

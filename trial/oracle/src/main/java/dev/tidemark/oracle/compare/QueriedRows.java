@@ -85,7 +85,7 @@ public final class QueriedRows {
       for (QueriedRows one : outputs) {
         one.postDueRows();
         if (reruns.neverDeletes(one.name)) {
-          new Postings(run.rows, one.output, run.ledger).postDeletes(one.difference.expected, 0);
+          new Postings(run.rows, one.output, run.ledger).forbidDeletes();
         }
         doubt = doubt == null ? one.uncheckedDelay(spec) : doubt;
       }

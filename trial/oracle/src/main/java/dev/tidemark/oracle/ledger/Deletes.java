@@ -57,6 +57,17 @@ public final class Deletes {
     }
   }
 
+  /** A tombstone finds no row, under a contract that can never delete one. */
+  public void needless(Write tombstone) {
+    if (tombstone.batch().survived()) {
+      onBreach.accept(
+          () ->
+              tombstone
+                  .about("A tombstone was written, though the contract never deletes a row.")
+                  .expected("no tombstone"));
+    }
+  }
+
   public void written(long key, Write write) {
     load(key, write);
     if (kept[STATE] == VANISHED && !(write.inTable && kept[DELETED_IN] == commitOf(write))) {

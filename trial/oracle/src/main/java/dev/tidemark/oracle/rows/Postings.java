@@ -100,6 +100,17 @@ public final class Postings {
   }
 
   /**
+   * For a contract that can never delete. A job that deletes before a key's first row would before
+   * an update too.
+   */
+  public void forbidDeletes() {
+    postDeletes(actual.another(), 0);
+    IntStream.range(0, actual.size())
+        .filter(row -> actual.isTombstone(row) && actual.keyOf(row) == RowTable.NO_KEY)
+        .forEach(row -> account.deletes.needless(writes.get(row)));
+  }
+
+  /**
    * Holds an upsert's deletes to the predicted ones.
    *
    * @param spare how many more each key may have, if any is predicted at all

@@ -38,7 +38,7 @@ public final class RowTable {
   private record Name(String text, int number, long hash, boolean inKey) {}
 
   /** That of a tombstone whose record key has never had a row. */
-  private static final long NO_KEY = 0;
+  static final long NO_KEY = 0;
 
   final Contract.Output output;
   private final FieldNames naming;
