@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.verdict.FindingKind;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class MidUpgradeTest {
   private static final String NEWER_HARNESS = ClusterVersion.CURRENT + ".0+1";
+  private static final long BAD_SEED = 99;
 
   @TempDir Path folder;
 
@@ -50,8 +52,24 @@ class MidUpgradeTest {
           cluster.own(new ClusterClient(cluster.file(ClusterSetup.CLIENT), Duration.ofSeconds(2)));
 
       RunStatus older = submit(client, "older", TestCluster.HARNESS);
-      cluster.worker("worker", 1).start(Stubs::pass);
+      cluster
+          .worker("worker", 1)
+          .start(
+              seed ->
+                  seed == BAD_SEED ? Stubs.fail(seed, FindingKind.DUPLICATE) : Stubs.pass(seed));
       assertThat(TestCluster.awaitEnd(client, older).outcome()).isEqualTo(RunStatus.Result.PASS);
+      TestCluster.awaitEnd(
+          client,
+          client.submit(
+              "risk",
+              "older",
+              TestCluster.HARNESS,
+              "{}",
+              List.of(),
+              RunOptions.of(1, BAD_SEED, 0)));
+      assertThat(client.status(older.run()).outcome())
+          .as("as an older leader would show it")
+          .isEqualTo(RunStatus.Result.PASS);
       assertThatThrownBy(() -> submit(hasty, "newer", NEWER_HARNESS))
           .hasMessageContaining("The upgrade to cluster version 0.7 waits for");
       assertThatThrownBy(() -> submit(client, "later", "0.100.0+1"))
@@ -64,6 +82,7 @@ class MidUpgradeTest {
       client.requireUpgraded();
       cluster.stop(cluster.leader());
 
+      assertThat(client.status(older.run()).outcome()).isEqualTo(RunStatus.Result.FAIL);
       assertThat(submit(client, "newer", NEWER_HARNESS).harness()).isEqualTo(NEWER_HARNESS);
     }
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.state;
 
 import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ClusterVersion;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -15,6 +16,11 @@ final class KnownFailures {
   /** A failed seed, and a run that has it. */
   record Failure(String run, long seed) {}
 
+  /**
+   * While a coordinator of this version can still lead, it would show such a run as passed again.
+   */
+  private static final ClusterVersion UNAWARE = new ClusterVersion(0, 6);
+
   private final Rows rows;
   private final Map<Long, Optional<Failure>> byCommit = new HashMap<>();
 
@@ -23,6 +29,9 @@ final class KnownFailures {
   }
 
   Optional<Failure> of(Book book) {
+    if (Versions.load(rows).equals(UNAWARE)) {
+      return Optional.empty();
+    }
     return byCommit.computeIfAbsent(
         book.number(),
         any ->
