@@ -23,6 +23,9 @@ The interpreter was written from memory of MySQL's rules, and then:
 | 3 | 10 of 1,500 | A rewritten batch takes all its ids at once. The older collations sort `_` after the letters. A null that is set to null |
 | 4 | 0 of 1,600, with 20,138 statements that ran without an error | |
 | 5, with typed setters and `useServerPrepStmts` | 24 of 400 | 20 had that setting, which had been listed as harmless: a float arrives as a float, and the server guesses a parameter's type from its neighbours. Which of several rows fails first |
+| 6 | 1 of 2,000 | The null again, in a statement in lower case, which the test did not recognise |
+
+The test varies only the settings that it is given. A model that tested the build found a right job that failed with `serverTimezone=UTC`, which was not among them, and now is.
 
 Division was right at once: MySQL computes a quotient in words of nine digits and cuts it off, so `1 / 3` in a `double` is 0.333333333.
 XA had been given PostgreSQL's error codes. It now has MySQL's, and 4,000 random calls from three clients agree.

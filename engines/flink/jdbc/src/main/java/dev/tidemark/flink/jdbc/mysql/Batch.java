@@ -92,7 +92,7 @@ final class Batch {
       }
       row.add(parameter);
     }
-    return new Mysql.Row(row, session.preparesOnServer, session.task.lineageOfRow());
+    return new Mysql.Row(row, session.literals.onServer, session.task.lineageOfRow());
   }
 
   /** A driver empties its batch whether or not it arrives. */
@@ -116,9 +116,8 @@ final class Batch {
       throw new SQLException("Parameter index out of range (" + index + ").", "S1009");
     }
     parameters[index - 1] =
-        Literals.of(
+        session.literals.of(
             method.equals("setNull") ? null : arguments[1],
-            arguments.length > 2 ? arguments[2] : null,
-            session.preparesOnServer);
+            arguments.length > 2 ? arguments[2] : null);
   }
 }

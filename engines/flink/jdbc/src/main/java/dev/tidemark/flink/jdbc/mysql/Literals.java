@@ -3,36 +3,64 @@ package dev.tidemark.flink.jdbc.mysql;
 import static java.time.temporal.ChronoField.NANO_OF_SECOND;
 
 import dev.tidemark.flink.jdbc.mysql.Type.Kind;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import java.math.BigDecimal;
+import java.net.URLDecoder;
+import java.nio.charset.StandardCharsets;
 import java.sql.Date;
 import java.sql.Time;
 import java.sql.Timestamp;
 import java.sql.Types;
+import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.OffsetDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The driver writes each parameter into the statement as a literal, a time in its JVM's zone. */
+/**
+ * The driver writes each parameter into the statement as a literal, an instant in its connection's
+ * zone.
+ */
 final class Literals {
   private static final DateTimeFormatter MILLIS = DateTimeFormatter.ofPattern(".SSS", Locale.ROOT);
 
   private static final int NANOS_IN_MICRO = 1000;
 
-  private Literals() {}
+  /** Whether a value is sent as it is, with {@code useServerPrepStmts}. */
+  final boolean onServer;
+
+  private final ZoneId zone;
+
+  Literals(Map<String, String> settings) {
+    onServer = Boolean.parseBoolean(settings.get(DriverRules.PREPARES_ON_SERVER));
+    String name =
+        settings.getOrDefault(
+            DriverRules.ZONE, settings.getOrDefault(DriverRules.OLDER_ZONE, "LOCAL"));
+    try {
+      zone =
+          switch (name.toUpperCase(Locale.ROOT)) {
+            case "LOCAL" -> ZoneId.systemDefault();
+            case "SERVER" -> ZoneOffset.UTC;
+            default -> ZoneId.of(URLDecoder.decode(name, StandardCharsets.UTF_8));
+          };
+    } catch (DateTimeException | IllegalArgumentException e) {
+      throw Errors.refusal("the time zone " + name);
+    }
+  }
 
   /**
    * @param target the JDBC type that {@code setObject} was given. It may only be the value's own
-   * @param onServer whether it is sent as it is, with {@code useServerPrepStmts}
    */
-  static Term of(@Nullable Object value, @Nullable Object target, boolean onServer) {
+  Term of(@Nullable Object value, @Nullable Object target) {
     if (value == null) {
       return Term.constant(Kind.NULL, null);
     }
@@ -87,8 +115,7 @@ final class Literals {
   }
 
   @SuppressWarnings("JavaUtilDate")
-  private static String time(Object value) {
-    ZoneId zone = ZoneId.systemDefault();
+  private String time(Object value) {
     Object time =
         value instanceof Timestamp stamp
             ? stamp.toInstant()
@@ -99,7 +126,8 @@ final class Literals {
       return time(LocalDateTime.ofInstant(instant, zone));
     }
     if (time instanceof Time clock) {
-      LocalTime local = LocalTime.ofInstant(Instant.ofEpochMilli(clock.getTime()), zone);
+      LocalTime local =
+          LocalTime.ofInstant(Instant.ofEpochMilli(clock.getTime()), ZoneId.systemDefault());
       return time(local.withNano(0)) + (local.get(NANO_OF_SECOND) == 0 ? "" : MILLIS.format(local));
     }
     if (time instanceof LocalTime clock) {

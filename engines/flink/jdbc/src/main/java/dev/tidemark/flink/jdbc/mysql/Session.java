@@ -41,7 +41,7 @@ public final class Session {
   /** Whether that branch takes no more statements. */
   boolean branchEnded;
 
-  final boolean preparesOnServer;
+  final Literals literals;
   private final boolean rewritesBatches;
   private boolean autoCommit = true;
   private boolean closed;
@@ -53,7 +53,7 @@ public final class Session {
     host = task.host();
     database.store.settings.putAll(settings);
     rewritesBatches = Boolean.parseBoolean(settings.get(DriverRules.REWRITES));
-    preparesOnServer = Boolean.parseBoolean(settings.get(DriverRules.PREPARES_ON_SERVER));
+    literals = new Literals(settings);
     if (!host.reaches(OutsideSystem.STORE, 0)) {
       throw Errors.broken("The connection attempt failed.");
     }

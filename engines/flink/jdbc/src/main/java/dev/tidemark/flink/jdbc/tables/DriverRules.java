@@ -12,6 +12,8 @@ public final class DriverRules {
   public static final String PREPARES_ON_SERVER = "useServerPrepStmts";
   public static final String SYNCHRONOUS_COMMIT = "synchronous_commit";
   public static final String UNLOGGED = "unlogged";
+  public static final String ZONE = "connectionTimeZone";
+  public static final String OLDER_ZONE = "serverTimezone";
   public static final String REWRITES = "rewriteBatchedStatements";
 
   public static final SettingRules RULES =
@@ -65,6 +67,7 @@ public final class DriverRules {
           .notModelled("text could be changed on its way", Set.of("true"), "useUnicode")
           .modelled("it decides which columns take text", "stringtype")
           .modelled("a parameter keeps its type", PREPARES_ON_SERVER)
+          .modelled("an instant is written in that zone", ZONE, OLDER_ZONE)
           .modelled("a batch is atomic", REWRITES);
 
   private DriverRules() {}

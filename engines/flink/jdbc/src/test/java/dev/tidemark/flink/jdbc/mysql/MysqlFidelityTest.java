@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.flink.jdbc.TestXid;
 import dev.tidemark.flink.jdbc.mysql.RandomSql.Step;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Properties;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TimeZone;
@@ -78,7 +80,7 @@ class MysqlFidelityTest {
     List<String> differences = new ArrayList<>();
     List<String> taken = new ArrayList<>();
     for (int seed = 0; seed < SCRIPTS; seed++) {
-      XAConnection client = server.connect("&" + settingOf(seed) + "=true");
+      XAConnection client = server.connect("&" + settingsOf(seed));
       String difference = play(seed, client.getConnection(), taken);
       if (difference != null) {
         differences.add("seed " + seed + ": " + difference);
@@ -98,10 +100,17 @@ class MysqlFidelityTest {
         .contains("IF(", "CASE", "CONCAT", "FROM_UNIXTIME", "NOW(3)", "IGNORE", "AS new", "DELETE");
   }
 
-  private static String settingOf(int seed) {
-    return List.of(
-            "rewriteBatchedStatements", "useServerPrepStmts", "cachePrepStmts", "tcpKeepAlive")
-        .get(seed % 4);
+  private static String settingsOf(int seed) {
+    List<String> flags =
+        List.of("rewriteBatchedStatements", "useServerPrepStmts", "cachePrepStmts", "tcpKeepAlive");
+    List<String> zones =
+        List.of(
+            "",
+            "&serverTimezone=UTC",
+            "&connectionTimeZone=Asia%2FKolkata",
+            "&connectionTimeZone=SERVER",
+            "&connectionTimeZone=LOCAL");
+    return flags.get(seed % flags.size()) + "=true" + zones.get(seed % zones.size());
   }
 
   /**
@@ -110,7 +119,7 @@ class MysqlFidelityTest {
   private static String play(int seed, Connection real, List<String> taken) throws Exception {
     RandomSql random = new RandomSql(seed);
     send(real, "DROP TABLE IF EXISTS t", random.table);
-    Map<String, String> settings = Map.of(settingOf(seed), "true");
+    Map<String, String> settings = DriverRules.settingsOf("?" + settingsOf(seed), new Properties());
     List<Step> steps = new ArrayList<>();
     TestDatabase simulated = null;
     Connection connection = null;
@@ -143,7 +152,7 @@ class MysqlFidelityTest {
       List<Object> theirs = List.of(realReply, Set.copyOf(Replies.json(table, realRows)));
       if (!ours.equals(theirs)) {
         boolean setsNullAgain =
-            step.sql().contains("UPDATE")
+            step.sql().toUpperCase(Locale.ROOT).contains("UPDATE")
                 && table.rows().stream().anyMatch(row -> Arrays.asList(row).contains(null));
         if (setsNullAgain
             && butForChanges(reply, table, table.rows())
