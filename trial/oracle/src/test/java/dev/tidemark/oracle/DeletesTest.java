@@ -7,12 +7,17 @@ import dev.tidemark.api.contract.Values;
 import dev.tidemark.oracle.ScriptedJob.Fact;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
+import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upsert of each key's last value, whose row is deleted by a small one. Its job restarts. */
@@ -40,6 +45,31 @@ class DeletesTest {
   @ValueSource(longs = {0, 1, 2, 3})
   void twoUpdatesThatAreWrittenAsADeleteAndAnInsertFail(long seed) {
     assertThat(judge(seed, true)).map(Finding::kind).containsExactly(FindingKind.LOST);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, PASS", "1, FAIL", "2, FAIL"})
+  void aQueryThatOnlyAddsUpAllowsNoTombstone(int deletesBeforeRow, Outcome outcome)
+      throws SQLException {
+    String spec =
+        SPEC.replaceAll("model: .*", "compare: fault-free")
+            .replace("order: any", "query: 'SELECT k, SUM(x) AS x FROM `in` GROUP BY k'");
+    Consumer<ScriptedJob> script =
+        job -> {
+          Map<Object, Long> sums = new HashMap<>();
+          Map<Object, Integer> rows = new HashMap<>();
+          job.forEach(
+              0,
+              event -> {
+                Object key = Objects.requireNonNull(event.fields().get("k"));
+                if (rows.merge(key, 1, Integer::sum) == deletesBeforeRow) {
+                  job.write(0, rowOf(key, 0), 0);
+                }
+                job.write(0, Map.of("k", key, "x", sums.merge(key, event.get("x"), Long::sum)), 0);
+              });
+        };
+
+    assertThat(new ScriptedVerdicts(spec, 1, script, script).judge().outcome()).isEqualTo(outcome);
   }
 
   private static List<Finding> judge(long seed, boolean wrong) {

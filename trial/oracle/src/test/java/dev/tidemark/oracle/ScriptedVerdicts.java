@@ -16,6 +16,7 @@ import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -106,6 +107,11 @@ final class ScriptedVerdicts {
         seen,
         right,
         new QueriedRows.Reruns() {
+          @Override
+          public boolean neverDeletes(String output) {
+            return Objects.requireNonNull(QUERIES.get(spec + output)).neverDeletes();
+          }
+
           @Override
           public Optional<RowTable> rows(String output, QueriedRows.Reading reading) {
             return Optional.empty();
