@@ -16,7 +16,8 @@
 A gap can be too long for busy keys in a span that holds it many times. The eightfold span that [a quiet key's timer](bug-short-cleanup-timer-passes.md) gets serves there too.
 
 A model that allows one alert a day needs no timer, and no trial sees its duration. Reading constants from its bytecode would miss one that is computed or configured. So one seed in 8 is also executed over
-a span that outlasts a day, and one in 64 a month. No target rests on that guess: only a failure counts, and a run of fewer seeds can pass without it.
+a span that outlasts a day. No target rests on that guess: only a failure counts, and a run of fewer seeds can pass without it.
+One seed in 64 at first outlasted a month. Nine trials of `flink-desks` at 20,000 events then had a tail of 39 s, on a busy machine, so that went again, and such a model with a month in it is not tested.
 
 ## Options, weighed on paper
 

@@ -191,7 +191,7 @@ class HarnessTest {
       Verdict verdict = harness.run(1, new Progress(), broken);
 
       assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
-      assertThat(verdict.reason()).contains("the harness failed", "nothing is read");
+      assertThat(verdict.reason()).contains("the harness failed", "nothing is saved");
       assertThat(harness.run(1, new Progress()).ending()).isEqualTo(Ending.Kind.FINISHED);
     }
   }
@@ -202,7 +202,7 @@ class HarnessTest {
             TaskTap.class.getClassLoader(),
             new Class<?>[] {TaskTap.class},
             (proxy, method, arguments) -> {
-              Invariant.check(!method.getName().equals("read"), "nothing is read", method);
+              Invariant.check(!method.getName().equals("snapshot"), "nothing is saved", method);
               return method.invoke(tap, arguments);
             });
   }

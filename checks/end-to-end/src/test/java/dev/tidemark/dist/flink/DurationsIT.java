@@ -108,7 +108,7 @@ class DurationsIT {
     String contract =
         "inputs: {%s}, stages: {sum: {key: key, window: {session: 30m, late: dropped}, fields: {total: sum(amount)}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"
             .formatted(EVENTS, FIELDS);
-    tellsApart(contract, "PT30M", "PT25M", "step=session", "workload.keys=5");
+    tellsApart(contract, "PT30M", "PT45M", "step=session", "workload.keys=5");
   }
 
   @Test

@@ -76,11 +76,13 @@ class NoEventTimeIT {
         .hasMessageContaining("'watermarks' is missing");
   }
 
-  /** The job sends watermarks that nothing reads, and each repeat is behind them. */
+  /** The job sends watermarks that nothing reads, and most events are behind them. */
   @Test
   void lateEventsExcuseNoneOfItsRows() throws Exception {
     String query = "SELECT `key`, amount FROM (SELECT DISTINCT `key`, amount, `count` FROM events)";
-    LengthsRun run = new LengthsRun(folder, LengthsRun.underAQuery(query, input("events", true)));
+    LengthsRun run =
+        new LengthsRun(
+            folder, LengthsRun.underAQuery(query, input("events", true).replace("5s", "10m")));
     String[] repeats = {
       "workload.inputs.events.resent=20%", "workload.inputs.events.resent-within=1h", "step=first"
     };

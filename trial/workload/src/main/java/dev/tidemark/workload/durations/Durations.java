@@ -48,7 +48,6 @@ public final class Durations {
 
   private static final long DAY_MILLIS = 86_400_000;
   private static final int SEEDS_FOR_A_DAY = 8;
-  private static final int SEEDS_FOR_A_MONTH = 64;
 
   private static final String BOUND_NEED =
       "It has a bound of %s. A run passes only if some trial has two events of one key that are %s far apart, and inputs that do not go idle between events. Raise workload.span or workload.events, or lower workload.keys.";
@@ -89,7 +88,7 @@ public final class Durations {
 
   /**
    * A model may compare times by itself, as for one alert a day, and nothing shows how far apart.
-   * So a few seeds outlast a day, and fewer a month.
+   * So a few seeds outlast a day.
    *
    * @return 0 for the other seeds, and if the contract has no model whose durations count
    */
@@ -103,9 +102,7 @@ public final class Durations {
     if (models.allMatch(owner -> spec.assume().has(Assumption.HARMLESS_EXPIRY, owner))) {
       return 0;
     }
-    return Math.floorMod(seed + 1, SEEDS_FOR_A_MONTH) == 0
-        ? 31 * DAY_MILLIS
-        : Math.floorMod(seed + 1, SEEDS_FOR_A_DAY) == 0 ? DAY_MILLIS : 0;
+    return Math.floorMod(seed + 1, SEEDS_FOR_A_DAY) == 0 ? DAY_MILLIS : 0;
   }
 
   private static String ownerOfTheModel(Contract contract) {
