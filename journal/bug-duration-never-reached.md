@@ -14,6 +14,6 @@ Status: fixed in 0.7.0.
 
 **Fix.** [Each duration must be reached](outlasting-durations.md), and the assumption names the length that it trusts.
 
-**Test.** `DurationsIT` has a wrong job and its twin for a model's timer, a bound, an `INTERVAL`, a window, a gap and a time to live. `ModelTimersTest`.
+**Test.** `DurationsIT` has a wrong job and its twin for each kind of duration. All fail with the fix taken out, but for the session under `stages`, whose rule already sees a window's end. `ModelTimersTest`, `IntervalsTest`.
 
-**Cost.** A right job with such a duration takes a second execution for each seed.
+**Cost.** A right job with such a duration takes a second execution for each seed. A join of a day between four busy keys takes about 10 s a trial under a query, where it took 0.2.
