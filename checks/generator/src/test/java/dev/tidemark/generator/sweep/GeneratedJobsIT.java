@@ -50,6 +50,11 @@ class GeneratedJobsIT {
   }
 
   private boolean take(Case each) {
-    return each.mutant() == null || taken.merge(each.kind(), 1, Integer::sum) <= MUTANTS_OF_A_KIND;
+    // The rule for a window's updates catches most of these, so few test the rule for a key's
+    // order.
+    boolean reorders = each.kind().endsWith(".reorder");
+    return each.mutant() == null
+        || reorders
+        || taken.merge(each.kind(), 1, Integer::sum) <= MUTANTS_OF_A_KIND;
   }
 }
