@@ -29,3 +29,14 @@ The same text ran as the job and as the query, on 2,000 events with faults.
 
 Four of Calcite's defaults are not Flink's, and are set: case and backticks, 38 digits in a decimal, nulls first, and no padding of a `CASE`'s strings.
 Its `TUMBLE` uses `%`, which I expected to go wrong before 1970, so a contract with a query has no negative times.
+
+Since 0.7.0 [a generated test](a-query-means-what-flink-means.md) holds all that a query may use to Flink.
+
+## Is it right that `default-guarantee` passes under `examples/flink-sql/compare.yaml`?
+
+Yes, for crashes. The output is an upsert, and only each tier's last row counts. An at-least-once sink keeps the rows of a history that is rolled back, but the replay takes
+each card through the same totals again, and so writes or deletes each of those tiers again. The same mistake under an exactly-once output fails as `duplicate`.
+
+Only a zombie can leave a wrong last row, by writing after its successor's last write to that tier. That is possible in production, and I did not get it to happen: 160 trials
+of 2,000 events passed, 41 of them with a zombie, and so did 35 with a zombie pinned near the end. In the three that I replayed, the rolled-back rows were committed, and the successor wrote
+for ten seconds more. So this job says little about how well a zombie's overwrite is found.
