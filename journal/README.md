@@ -25,6 +25,11 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A fail under a model must rule out every order of the timers](timer-races.md)
 - [Results as data](typed-results.md)
 - [What a pass covers](what-a-pass-covers.md)
+- [A query means what Flink means](a-query-means-what-flink-means.md)
+- [One deadline for each row](one-deadline.md)
+- [One ledger for all contracts](one-ledger.md)
+- [One loop of executions](one-loop.md)
+- [Outlasting the contract's durations](outlasting-durations.md)
 
 ## Finding bugs
 
@@ -35,6 +40,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Why aiming wins 17-fold on `gap-loss`, and not 1,000-fold](detection-baseline.md)
 - [Wrong jobs that were written without sight of the simulator](jobs-written-blind.md)
 - [Planted bugs live outside the correct code](planted-bugs-as-subclasses.md)
+- [A frozen corpus of verdicts](frozen-corpus.md)
+- [Tests in two tiers](tests-in-tiers.md)
 
 ## The simulated world
 
@@ -56,6 +63,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Unaligned checkpoints, on Flink's aligned code](unaligned-checkpoints.md)
 - [Watermark alignment](watermark-alignment.md)
 - [Backends, lookups, lost watermarks and options](what-a-cluster-chooses.md)
+- [Aiming inputs at the contract's boundaries in value](aiming-at-values.md)
+- [Inputs that delete](changelog-inputs.md)
+- [A small MySQL that is held to the real one](mysql-interpreter.md)
+- [The real PostgreSQL in a trial](real-postgres.md)
 
 ## Hosting Flink
 
@@ -68,6 +79,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Two Flink releases, and connectors that we do not model](flink-two-releases.md)
 - [Following records through a gap before the window](lineage-by-values.md)
 - [The guard against Flink's lost watermark leaked while idle](watermark-guard.md)
+- [A SQL job is planned by its own release](planned-by-its-own-release.md)
 
 ## Replaying exactly
 
@@ -108,6 +120,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Telling a stuck trial from a slow machine](stuck-trial-or-slow-machine.md)
 - [A verdict is one row, and a run's status is another](verdict-storage.md)
 - [The watchdog blamed the job for the oracle's work](watchdog-and-the-oracle.md)
+- [One recheck in a clean JVM](clean-recheck.md)
+- [One cluster version](cluster-version.md)
+- [The previous release is what was deployed](deployed-release.md)
+- [Waiting earns a place](waiting-earns-a-place.md)
 
 ## The speed of a trial
 
@@ -150,10 +166,27 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
+None.
+
+## Bugs that were fixed in 0.7.0
+
 - [Right rows that are some minutes late pass under a model](bug-briefly-held-rows-pass.md)
-- [A right job that drops stale events can fail over the longer span, even without faults](bug-longer-span-sends-old-events.md)
+- [A job passed with another duration than its contract's](bug-duration-never-reached.md)
+- [Rules that assumed a small and steady fleet](bug-elastic-fleet.md)
+- [The end of a trial overtook the rows of an idle input](bug-end-overtakes-an-idle-input.md)
+- [Equal collections had different hashes](bug-equal-values-hash-apart.md)
+- [`explain` took a filled cache for a changed record](bug-explain-calls-a-cache-a-change.md)
+- [An autoscaler parted the guard from its window](bug-guard-parted-from-its-window.md)
+- [H2 stored other values than the database that it stood for](bug-h2-poses-as-the-database.md)
+- [A key's rows that are committed out of order pass](bug-key-order-broken-passes.md)
 - [A job that cuts microseconds on the way to Parquet or Iceberg passes](bug-microseconds-in-lakes-pass.md)
+- [A job with no event time was judged by watermarks](bug-no-event-time-held-to-watermarks.md)
 - [A leader of 0.4.0 passed a run that tested too little](bug-old-leader-passes-untested-run.md)
+- [A query computed something else than Flink](bug-query-differs-from-flink.md)
+- [Ties and resends decided a query's verdict](bug-query-has-more-than-one-answer.md)
+- [A verdict depended on its runner](bug-runner-reaches-trial.md)
+- [A formula that nothing was held to](bug-stage-formulas-never-compared.md)
+- [An update that is written as a delete and an insert passes](bug-update-written-as-delete-passes.md)
 - [Replicas differed on a run's `--set` flags](bug-upgrade-drops-set-flags.md)
 - [A watermark that waits under a minute too long passes, if its lag varies](bug-varying-watermark-lag-passes.md)
 
@@ -538,3 +571,4 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The wire rounded a large integer in a `double`](bug-wire-rounds-long-in-double.md)
 - [A job that windowed by the wrong timestamp field passed](bug-wrong-timestamp-field-passes.md)
 - [Some rows of a rolled-back history were not held to that history](bug-zombie-rows-unchecked.md)
+- [A right job that drops stale events failed over the longer span, even without faults](bug-longer-span-sends-old-events.md)
