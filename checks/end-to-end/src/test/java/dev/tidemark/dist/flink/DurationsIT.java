@@ -48,6 +48,16 @@ class DurationsIT {
   }
 
   @Test
+  void butAMonthIsNeverOutlasted() throws Exception {
+    LengthsRun run =
+        new LengthsRun(folder, LengthsRun.underAModel(LengthsJob.OncePerMonth.class, false, true));
+
+    assertThat(run.of(LongStream.range(3, 11), "step=rare", "length=P20D").verdicts())
+        .as("expected to fail: model-compares-with-a-month-passes")
+        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+  }
+
+  @Test
   void anIdlenessTimeout() throws Exception {
     String contract =
         "inputs: {%s}, stages: {sum: {key: key, window: {tumbling: 10m, late: dropped}, fields: {total: sum(amount)}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"

@@ -178,15 +178,27 @@ public final class LengthsJob {
   }
 
   /** At most one event a day of each key, with no timer. */
-  public static final class OncePerDay implements SequentialModel {
+  public static class OncePerDay implements SequentialModel {
     private final Map<String, Long> last = new HashMap<>();
 
     @Override
     public void onEvent(String input, Values event, SequentialModel.Context context) {
-      if (context.time() - last.getOrDefault(context.key(), 0L) >= DAY_MILLIS) {
+      if (context.time() - last.getOrDefault(context.key(), 0L) >= millis()) {
         last.put(context.key(), context.time());
         context.emit("sum", Map.of("key", context.key(), "amount", event.getLong("amount")));
       }
+    }
+
+    long millis() {
+      return DAY_MILLIS;
+    }
+  }
+
+  /** The same, for 30 days. */
+  public static final class OncePerMonth extends OncePerDay {
+    @Override
+    long millis() {
+      return 30 * DAY_MILLIS;
     }
   }
 
