@@ -54,7 +54,7 @@ folds constants by their type, but only in a filter. The generator of jobs found
 
 ## Limits
 
-- CI runs one seed, which draws one width for each operand of a form with several. `-Dseed=N` draws others. Seeds 1 to 5 were run as the table grew; the last table has only had seed 1.
+- CI runs one seed, which draws one width for each operand of a form with several. `-Dseed=N` draws others. Seeds 1 to 5 were run as the table grew, and the last table agrees under 1 and 7.
 - The yardstick is Flink 2.3. A job on another release may differ.
 - Patterns are values, so only some of `LIKE`, `REGEXP` and `DATE_FORMAT` are tried. The last two use the same classes of the JDK as Flink does.
 - Some of BigQuery's functions ran before and are now refused, such as `SAFE_DIVIDE` and `TIMESTAMP_TRUNC`. So is `WITH RECURSIVE`. `CUMULATE`, `window_time` and `TRY_CAST` never ran.
