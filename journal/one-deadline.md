@@ -50,6 +50,7 @@ They now pass with `max-delay: 1h`, and must fail without.
 - The limit that needs no timer was at first given to a window's late rows too. A test of slow sinks then failed, so they keep only the limits that need one.
 - A model that tested the build found that `max-delay` did nothing under stages with no event time, since no task's watermarks counted there, and nothing under `compare`. The first now goes by the events that were read.
   The second is refused, and a query without windows is inconclusive.
+- That mend at first applied the default there too, and failed a right job that delays a tape by 15 minutes on purpose. Such stages say nothing of time, so only a stated delay counts.
 
 ## Limits
 

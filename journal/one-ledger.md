@@ -33,7 +33,8 @@ The ledger says whether a rolled-back row may stay. Playing its history again is
 ## What it cost
 
 `trial/oracle` did not shrink. Its sources had 21,627 lines in 0.6.0, and have about 23,500, with this release's other checks. Twelve classes went, but order, deletes and the finer deadline are new, and a seam costs lines where a copy cost none.
-The usual rows of a window meet the ledger once for each window and batch, and not once each.
+The usual rows of a window meet the ledger once for each window and batch, and not once each. So `flink-risk` costs what it did: 4.19, 4.41 and 4.28 CPU-seconds a trial, against 4.37, 4.17 and 4.46 for 0.6.0.
+Those are alternate runs of `checks/bench/per-trial` on a busy machine, with this release's other changes in them. `stages` was not timed.
 
 ## Proof
 

@@ -54,6 +54,13 @@ final class StageTerms {
               }
             });
 
+    if (graph.stages().values().stream().noneMatch(Stage::usesEventTime)
+        && contract.outputs().values().stream()
+            .allMatch(output -> output.maxDelayMillis() == null)) {
+      gap.accept(
+          "how soon a row is written",
+          "no stage goes by event time, and no output has a 'max-delay'");
+    }
     graph.stages().values().forEach(stage -> gaps(stage, graph, gap));
   }
 

@@ -1,12 +1,10 @@
 package dev.tidemark.dist.flink;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -72,13 +70,14 @@ class LateTimersIT {
   @Test
   void aStatedDelayIsCheckedThoughNoStageGoesByEventTime_andRefusedWhereNothingIsDue()
       throws Exception {
-    assertThat(copies("").verdicts()).allMatch(verdict -> verdict.outcome() == Outcome.PASS);
-    copies("delay/PT3M").assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
+    copies("", MAX_DELAY + "1m").assertEachTrialPasses();
+    copies("delay/PT15M", CALM).assertEachTrialPasses();
+    copies("delay/PT3M", MAX_DELAY + "1m").assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
     assertThatThrownBy(() -> run(Basis.COMPARE, 1, MAX_DELAY + "1m"))
         .hasMessageContaining("cannot tell when a row is due");
   }
 
-  private TimeRun copies(String then) throws Exception {
+  private TimeRun copies(String then, String terms) throws Exception {
     return TimeRun.of(
         folder,
         Basis.STAGES,
@@ -87,7 +86,7 @@ class LateTimersIT {
         "copies=true",
         "then=" + then,
         "contract.stages={sum: {from: events, filter: 'true'}}",
-        MAX_DELAY + "1m",
+        terms,
         CALM,
         PLAIN);
   }

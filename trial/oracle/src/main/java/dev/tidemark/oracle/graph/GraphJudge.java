@@ -189,15 +189,18 @@ public final class GraphJudge implements Judge {
   }
 
   /**
-   * If no stage goes by watermarks, nothing holds them to the events, and there may be none. A
-   * stated delay is then measured by the events that have been read.
+   * If no stage goes by watermarks, a row is due only where a delay is stated. Nothing holds them
+   * to the events then, and there may be none, so the events that have been read bound them.
    */
   private long eventTime(long passed) {
     if (run.wiring.graph.stages().values().stream().anyMatch(Stage::usesEventTime)) {
       return passed;
     }
     long newest = run.wiring.step.newestRead();
-    return passed == Long.MIN_VALUE && statesDelay ? newest : Math.min(passed, newest);
+    if (!statesDelay) {
+      return Long.MIN_VALUE;
+    }
+    return passed == Long.MIN_VALUE ? newest : Math.min(passed, newest);
   }
 
   @Override
