@@ -165,6 +165,18 @@ class BoundaryValuesTest {
   }
 
   @Test
+  void butAThresholdBeyondARangeThatNobodyStatedIsNeitherMetNorOwed() {
+    String unstated = "contract.inputs.trades.fields.quantity=int";
+    Scenario right = judged(spec("max(quantity) > 50000", unstated));
+    Scenario wrong = scenario(spec("max(quantity) >= 50000", unstated), 1);
+
+    assertThat(rows(wrong, right.workload()))
+        .as("expected to fail: unaimed-threshold-passes")
+        .isEqualTo(rows(right, right.workload()));
+    assertThat(right.formulas().targets()).isEmpty();
+  }
+
+  @Test
   void aBoundaryIsMetOnlyByWhatTheOracleComputes() {
     assertThat(scenario(spec("sum(amount) > 5"), 1).formulas().targets())
         .singleElement()
