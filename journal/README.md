@@ -166,7 +166,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-None.
+- [A job passes with 20 days where its model, which sets no timer, has 30](bug-model-compares-with-a-month-passes.md)
+- [A job with `>=` for `>` passes where no input is aimed at the threshold](bug-unaimed-threshold-passes.md)
 
 ## Bugs that were fixed in 0.7.0
 
@@ -189,6 +190,7 @@ None.
 - [An update that is written as a delete and an insert passes](bug-update-written-as-delete-passes.md)
 - [Replicas differed on a run's `--set` flags](bug-upgrade-drops-set-flags.md)
 - [A watermark that waits under a minute too long passes, if its lag varies](bug-varying-watermark-lag-passes.md)
+- [A broken invariant of the harness could be taken for the job's exception](bug-broken-invariant-blamed-on-job.md)
 
 ## Bugs that were fixed in 0.6.0
 
