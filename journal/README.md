@@ -168,6 +168,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 - [A job passes with 20 days where its model, which sets no timer, has 30](bug-model-compares-with-a-month-passes.md)
 - [A job with `>=` for `>` passes where no input is aimed at the threshold](bug-unaimed-threshold-passes.md)
+- [Rows in a wrong order pass where the contract predicts none](bug-unpredicted-order-passes.md)
 
 ## Bugs that were fixed in 0.7.0
 

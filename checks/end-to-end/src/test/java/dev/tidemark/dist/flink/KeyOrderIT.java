@@ -1,9 +1,13 @@
 package dev.tidemark.dist.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -29,6 +33,13 @@ class KeyOrderIT {
   void aKeyByAfterAShuffleDoesNotMendIt(Basis basis) throws Exception {
     run(basis, 2, "keyed=shuffled", CALM, PLAIN)
         .assertFailsWith(FindingKind.OUT_OF_ORDER, "the other way round");
+  }
+
+  @Test
+  void butUnderAQueryItGoesUnseen() throws Exception {
+    assertThat(run(Basis.QUERY, 2, "keyed=shuffled", CALM, PLAIN).verdicts())
+        .as("expected to fail: unpredicted-order-passes")
+        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
   }
 
   @ParameterizedTest
