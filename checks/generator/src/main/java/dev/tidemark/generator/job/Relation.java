@@ -30,6 +30,6 @@ public record Relation(Job job, String name, List<Column> columns, boolean inFli
     }
     return millis % 60_000 == 0
         ? "INTERVAL '" + millis / 60_000 + "' MINUTE"
-        : "INTERVAL '" + millis / 1_000 + "' SECOND";
+        : "INTERVAL '" + millis / 1_000 + (millis < 100_000 ? "' SECOND" : "' SECOND(3)");
   }
 }

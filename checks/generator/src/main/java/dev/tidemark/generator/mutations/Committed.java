@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 
-/** The rows that one trial committed, in order. */
+/** The rows that one trial committed, in the order in which a reader sees them. */
 public record Committed(Sink sink, List<JsonNode> rows) {
   /** Whether a reader who relies on the sink's guarantee can tell the two apart. */
   boolean differsFrom(Committed other) {

@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** Runs cases in one warm runner, and holds each verdict to what is known of the job. */
@@ -85,13 +86,17 @@ final class Examiner {
     Path file = scratch.resolve("outputs.jsonl");
     Files.writeString(file, "");
     slot.record(load(folder.write(each)), seed, scratch);
-    List<JsonNode> rows = new ArrayList<>();
+    List<JsonNode> lines = new ArrayList<>();
     for (String text : Files.readAllLines(file)) {
-      JsonNode line = Json.MAPPER.readTree(text);
-      if (line.path("output").asText().equals("rows")) {
-        rows.add(line.has("values") ? line.path("values") : line.path("base64"));
-      }
+      lines.add(Json.MAPPER.readTree(text));
     }
-    return new Committed(each.job().sink(), rows);
+    // A reader sees rows in the order of their writes, which need not be that of their commits.
+    return new Committed(
+        each.job().sink(),
+        lines.stream()
+            .filter(line -> line.path("output").asText().equals("rows"))
+            .sorted(Comparator.comparingLong(line -> line.path("sequence").asLong()))
+            .map(line -> line.path(line.has("values") ? "values" : "base64"))
+            .toList());
   }
 }
