@@ -109,6 +109,7 @@ final class Inlet {
     }
     if (tied) {
       reports.guessed(
+          name,
           "several records that stem from the same events were on their way to stage '%s', and it is unknown which came first"
               .formatted(name));
     }

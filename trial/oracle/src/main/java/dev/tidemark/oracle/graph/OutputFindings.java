@@ -34,6 +34,9 @@ final class OutputFindings {
   private final Reports reports;
   private final Counts counts;
 
+  /** The stages that have a part in the output's records. */
+  private final List<String> upstream;
+
   /** Whether the job's own records could show that an earlier stage has made a wrong value. */
   private final boolean worthACloserLook;
 
@@ -56,6 +59,10 @@ final class OutputFindings {
     reports = wiring.reports;
     sender = stream == null ? name : wiring.senderOf(stream);
     layout = stream == null ? Layout.EMPTY : wiring.values.code().layoutOf(stream);
+    upstream =
+        stream == null
+            ? List.of()
+            : wiring.graph.upstreamOf(stream).stream().map(Stage::name).toList();
     worthACloserLook =
         !lookedCloser
             && stream != null
@@ -129,7 +136,7 @@ final class OutputFindings {
     if (worthACloserLook && !twice && !stage.equals(name)) {
       reports.askForACloserLook();
     }
-    reports.add(WRONG_TOTAL, stage, evidence);
+    reports.addRestingOn(upstream, WRONG_TOTAL, stage, evidence);
   }
 
   /** The last stage that computed a field which a cell is made from. */

@@ -94,7 +94,7 @@ final class PairingRule extends Rule {
       return isOwn ? Route.TOO_LATE : Route.LATE_PARTNER;
     }
     if (record.values() == null) {
-      reports.guessed("stage '" + name + "' took a record whose key is unknown");
+      reports.guessed(name, "stage '" + name + "' took a record whose key is unknown");
       return Route.TAKEN;
     }
     long key = Keys.of(record.values(), side.key);

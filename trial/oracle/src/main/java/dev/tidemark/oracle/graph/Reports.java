@@ -10,11 +10,14 @@ import dev.tidemark.workload.Event;
 import dev.tidemark.workload.Lineage;
 import dev.tidemark.workload.Workload;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,11 @@ final class Reports {
   private final List<String> order = new ArrayList<>();
 
   private final Map<FindingKind, Integer> firstPlaces = new EnumMap<>(FindingKind.class);
+
+  /** The stages at which the oracle has guessed. */
+  private final Set<String> guessedAt = new HashSet<>();
+
+  private boolean gaveUp;
   private @Nullable String uncertainty;
   private @Nullable String doubt;
 
@@ -42,11 +50,22 @@ final class Reports {
     order.addAll(contract.outputs().keySet());
   }
 
-  /** A wrong value shows only in a row, which may come after a later stage has tripped over it. */
   void add(FindingKind kind, String stage, Supplier<Evidence> evidence) {
-    if (!stands()) {
-      return;
+    if (stands()) {
+      keep(kind, stage, evidence);
     }
+  }
+
+  /** For a finding that rests on these stages alone, so that a guess at another leaves it true. */
+  void addRestingOn(
+      List<String> stages, FindingKind kind, String stage, Supplier<Evidence> evidence) {
+    if ((!gaveUp && Collections.disjoint(stages, guessedAt)) || stands()) {
+      keep(kind, stage, evidence);
+    }
+  }
+
+  /** A wrong value shows only in a row, which may come after a later stage has tripped over it. */
+  private void keep(FindingKind kind, String stage, Supplier<Evidence> evidence) {
     int place = order.indexOf(stage);
     if (place < firstPlaces.getOrDefault(kind, Integer.MAX_VALUE)) {
       firstPlaces.put(kind, place);
@@ -78,13 +97,15 @@ final class Reports {
   }
 
   /** From here on the oracle goes by a guess, so a disagreement may be its own. */
-  void guessed(String why) {
+  void guessed(String stage, String why) {
+    guessedAt.add(stage);
     uncertainty = uncertainty == null ? why : uncertainty;
   }
 
   /** The rest cannot be judged at all. */
   void gaveUp(String why) {
-    guessed(why);
+    gaveUp = true;
+    uncertainty = uncertainty == null ? why : uncertainty;
     undecided(why);
   }
 
