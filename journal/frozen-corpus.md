@@ -58,3 +58,16 @@ worst outcome, one of its kinds of finding, and half of its failures. On few see
 
 For the same reason CI does not compare with the frozen file. A slice that no change of input could turn would have only the bugs that every seed finds, which the end-to-end tests
 already have. CI checks that each job is frozen, and that the command notices an edited verdict.
+
+## Against 0.7.0
+
+The corpus was run after the loop of executions, the ledger, the real PostgreSQL and the aiming at values had all landed. Three jobs that hold their rows had been [turned on purpose](one-deadline.md), and one JDBC job had gone from
+inconclusive to a true failure. Of the other verdicts, five were judged otherwise, and 292 of the 1,152 had other digests.
+
+| Job | Frozen seeds | Seeds 0 to 39, failures on 0.6.0 and on 0.7.0 |
+|---|---|---|
+| `flink-risk` with `gap-loss` | One no longer fails | 23 and 22 |
+| A generated SQL job that drops every fifth update | Its one seed no longer fails | 25 and 24 |
+| `flink-risk` with `commit-on-snapshot` or `gap-duplicate`, and the Kafka test's `gap-loss` | One more fails in each | Not run |
+
+All five have other digests: aiming changes a few events, so the seed is another trial. The corpus was then frozen again.
