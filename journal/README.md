@@ -42,6 +42,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Planted bugs live outside the correct code](planted-bugs-as-subclasses.md)
 - [A frozen corpus of verdicts](frozen-corpus.md)
 - [Tests in two tiers](tests-in-tiers.md)
+- [Generated Flink jobs](generated-jobs.md)
 
 ## The simulated world
 
