@@ -3,7 +3,7 @@
 **Problem.** Each wrong verdict was mended with one example, and the next lay one step beside it. `RandomGraph` drew graphs, but ran them on a
 naive job, so no generated job met the Flink host or a connector. `ContractsAgreeTest` had mutations, but of one tumbling window.
 
-**Decision.** [`checks/generator`](../checks/generator/README.md) draws a job from a seed, states it in each contract that fits, and gives it mistakes.
+**Decision.** `checks/generator` draws a job from a seed, states it in each contract that fits, and gives it mistakes.
 
 | A seed draws | From |
 |---|---|
