@@ -119,6 +119,15 @@ final class Cluster {
     return pipeline.isInconclusive(seed, soundHeapMebibytes);
   }
 
+  /**
+   * Whether one worker is sound, and the cluster has counted others, so that it may be the sick
+   * one.
+   */
+  boolean lacksASecondWitness() {
+    return workers.stream().filter(each -> each.defect == WorkerNode.Defect.NONE).count() == 1
+        && coordinators.stream().anyMatch(node -> node.knownWorkers() > 1);
+  }
+
   boolean isCalm() {
     return events.nowMillis() >= calmAtMillis;
   }

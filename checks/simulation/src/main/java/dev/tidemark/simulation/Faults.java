@@ -19,6 +19,8 @@ final class Faults {
     ELECTION,
     CLOCK_JUMP,
     KILL_WORKER,
+    WORKER_LEAVES,
+    ALL_WORKERS_LEAVE,
     PAUSE_WORKER,
     PAUSE_SOUND_WORKERS
   }
@@ -39,6 +41,9 @@ final class Faults {
     for (int i = kinds.isEmpty() ? 0 : events.between(1, 10); i > 0; i--) {
       Kind kind = events.oneOf(kinds);
       events.after(events.between(0, forMillis), () -> faults.strike(kind));
+    }
+    if (events.chance(0.25)) {
+      events.after(events.between(0, forMillis), faults::churn);
     }
     cluster.network.noise = events.oneOf(List.of(0.0, 0.0, 0.01, 0.05));
     events.after(forMillis, () -> cluster.network.noise = 0);
@@ -74,12 +79,25 @@ final class Faults {
       case ELECTION -> cluster.log.elect();
       case CLOCK_JUMP -> node.jumpWallClock(events.between(-1_000_000_000, 1_000_000_000));
       case KILL_WORKER -> kill(worker.host, millis, () -> worker.start(events.chance(0.3)));
+      case WORKER_LEAVES -> leave(worker, millis);
+      case ALL_WORKERS_LEAVE -> cluster.workers.forEach(each -> leave(each, millis));
       case PAUSE_WORKER -> worker.host.pause(millis);
       case PAUSE_SOUND_WORKERS ->
           cluster.workers.stream()
               .filter(each -> each.defect == WorkerNode.Defect.NONE)
               .forEach(each -> each.host.pause(millis));
     }
+  }
+
+  private void leave(WorkerNode worker, int millis) {
+    int noticeMillis = events.between(0, millis);
+    worker.leave(noticeMillis, millis - noticeMillis);
+  }
+
+  /** Spot machines: a third of the workers is replaced each minute, and that never ends. */
+  private void churn() {
+    events.oneOf(cluster.workers).leave(30_000, events.between(0, 5_000));
+    events.after(180_000 / cluster.workers.size(), this::churn);
   }
 
   private Stream<Host> callers() {

@@ -22,6 +22,8 @@ record Pipeline(String spec, Nature nature) {
   enum Nature {
     CORRECT,
     FAILS,
+    /** It fails by throwing on every restart. */
+    THROWS,
     HANGS,
     UNDECIDED,
     NEEDS_A_LARGE_HEAP,
@@ -38,7 +40,7 @@ record Pipeline(String spec, Nature nature) {
     return switch (at(seed)) {
       case HANGS, UNDECIDED -> true;
       case NEEDS_A_LARGE_HEAP -> heapMebibytes < LARGE_HEAP;
-      case CORRECT, FAILS, ERRATIC -> heapMebibytes < USUAL_HEAP;
+      case CORRECT, FAILS, THROWS, ERRATIC -> heapMebibytes < USUAL_HEAP;
     };
   }
 
@@ -51,11 +53,30 @@ record Pipeline(String spec, Nature nature) {
               : Ending.Kind.EXHAUSTED;
       return Verdict.inconclusive(seed, new Ending(kind, nature + " in " + heapMebibytes + " MiB"));
     }
+    if (nature == Nature.THROWS) {
+      return thrown(seed, "the job");
+    }
     long variant = nature == Nature.ERRATIC ? random.nextLong() : 0;
     return concluded(seed, nature == Nature.FAILS || variant % 3 == 1, variant);
   }
 
-  private Verdict concluded(long seed, boolean fails, long variant) {
+  /** A failure that rests on an exception from that place. */
+  Verdict thrown(long seed, String place) {
+    Verdict failed = concluded(seed, true, place.hashCode());
+    return new Verdict(
+        seed,
+        Outcome.FAIL,
+        failed.traceSha256(),
+        failed.outputSha256(),
+        failed.checks(),
+        failed.findings(),
+        "It throws on every restart\nat " + place,
+        List.of(),
+        List.of(),
+        Ending.Kind.CRASH_LOOP);
+  }
+
+  Verdict concluded(long seed, boolean fails, long variant) {
     Outcome outcome = fails ? Outcome.FAIL : Outcome.PASS;
     List<Finding> findings =
         fails

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class Promises {
   /** By commit, when a failure of it was first acknowledged. */
   private final Map<String, Long> failedAtMillis = new HashMap<>();
 
+  private final Set<Pipeline> miscomputed = new HashSet<>();
   private History.@Nullable Breach breach;
 
   Promises(Cluster cluster) {
@@ -97,6 +99,11 @@ final class Promises {
     }
   }
 
+  void miscomputed(Pipeline pipeline) {
+    cluster.count("wrong findings");
+    miscomputed.add(pipeline);
+  }
+
   void acknowledged(Report report, Receipt receipt) {
     for (int i = 0; i < report.results().size(); i++) {
       Verdict verdict = report.results().get(i).verdict();
@@ -111,7 +118,10 @@ final class Promises {
           verdict);
       if (fate == Receipt.Fate.UNCONFIRMED) {
         require(
-            !isConclusive(verdict), Promise.SAVED_IS_DURABLE, "A conclusion was dropped", verdict);
+            !isConclusive(verdict) || verdict.ending() == Ending.Kind.CRASH_LOOP,
+            Promise.SAVED_IS_DURABLE,
+            "A conclusion was dropped",
+            verdict);
         continue;
       }
       require(
@@ -151,6 +161,12 @@ final class Promises {
         isConclusive(verdict) || cluster.cannotConclude(pipeline, verdict.seed()),
         Promise.NO_FALSE_PASS,
         "A machine's lack became a verdict",
+        verdict);
+    require(
+        verdict.ending() != Ending.Kind.CRASH_LOOP
+            || pipeline.at(verdict.seed()) == Pipeline.Nature.THROWS,
+        Promise.NO_FALSE_PASS,
+        "A machine's exception failed a seed",
         verdict);
   }
 
@@ -244,6 +260,8 @@ final class Promises {
       boolean cause =
           pipeline.nature() == Pipeline.Nature.FAILS
               || pipeline.nature() == Pipeline.Nature.ERRATIC
+              || pipeline.nature() == Pipeline.Nature.THROWS
+              || (miscomputed.contains(pipeline) && (run.alarmCount() > 0 || run.failed() == 0))
               || hasInconclusiveSeed(run);
       require(
           cause,
@@ -260,7 +278,9 @@ final class Promises {
 
   void abandonedInCalm(RunStatus run) {
     require(
-        hasInconclusiveSeed(run),
+        hasInconclusiveSeed(run)
+            || (pipelineOf(run.commitId()).nature() == Pipeline.Nature.THROWS
+                && cluster.lacksASecondWitness()),
         Promise.RUNS_END,
         "A run that a sound worker could finish was abandoned",
         run.reason() + " in " + run.run());

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.EventLoop;
 import dev.tidemark.worker.Executions;
@@ -38,7 +39,11 @@ final class WorkerNode {
     BROKEN,
     /** They die now and then. */
     UNRELIABLE,
-    FULL_DISK
+    FULL_DISK,
+    /** Its jobs now and then throw what they would throw on no other machine. */
+    THROWS,
+    /** It now and then finds a breach that is not there, as a machine with bad memory would. */
+    MISCOMPUTES
   }
 
   final Host host;
@@ -50,6 +55,13 @@ final class WorkerNode {
   private final int slots;
   private final int trialMillis;
   private int renamed;
+  private @Nullable LeaderLoops loops;
+  private boolean leaving;
+
+  /** Of this process: the trials under way, and the results that no receipt has answered. */
+  private int running;
+
+  private int unacknowledged;
 
   WorkerNode(String name, Cluster cluster, Defect defect, int heapMebibytes) {
     this.cluster = cluster;
@@ -75,19 +87,46 @@ final class WorkerNode {
             slots,
             heapMebibytes(),
             10,
-            cluster.newRunner());
+            cluster.newRunner(),
+            new WorkerInfo.Start(host.name.hashCode(), events.nowMillis()));
     HeldTrials held = new HeldTrials(info);
     Executor fetchers = task -> process.after(events.between(5, 800), task);
-    new LeaderLoops(
+    leaving = false;
+    running = 0;
+    unacknowledged = 0;
+    loops =
+        new LeaderLoops(
             held,
             calls(new Caller(cluster, host, process, PATIENCE_MILLIS)),
             process,
             this::fetch,
-            fetchers)
-        .start();
+            fetchers);
+    loops.start();
     for (int i = 0; i < slots; i++) {
       new ModelSlot(process, held).takeNext();
     }
+  }
+
+  /** As on SIGTERM. Another process starts some time after this one has ended. */
+  void leave(int noticeMillis, int awayMillis) {
+    if (host.process() == null || leaving) {
+      return;
+    }
+    leaving = true;
+    long toldAtMillis = events.nowMillis();
+    cluster.count(running > 0 ? "departures of busy workers" : "departures of idle workers");
+    requireNonNull(loops)
+        .leave(noticeMillis)
+        .thenRun(
+            () -> {
+              boolean early = events.nowMillis() - toldAtMillis < noticeMillis - 1_000;
+              if (early && running + unacknowledged > 0) {
+                cluster.promises.broken(
+                    Promise.NO_BUG, host.name + " left work that it had time for");
+              }
+              host.kill();
+              events.after(awayMillis, () -> start(events.chance(0.7)));
+            });
   }
 
   private Subject fetch(String commit) throws IOException {
@@ -111,6 +150,8 @@ final class WorkerNode {
             .whenComplete(
                 (receipt, failure) -> {
                   if (failure == null) {
+                    unacknowledged -=
+                        (int) report.results().stream().filter(each -> !each.locating()).count();
                     cluster.guarded(() -> cluster.promises.acknowledged(report, receipt));
                   }
                 });
@@ -120,6 +161,16 @@ final class WorkerNode {
       public CompletableFuture<Heartbeat.Reply> heartbeat(Heartbeat heartbeat) {
         return caller.call(
             0, node -> CompletableFuture.completedFuture(node.work().heartbeat(heartbeat)));
+      }
+
+      @Override
+      public CompletableFuture<?> goodbye(Heartbeat last) {
+        return caller.call(
+            0,
+            node -> {
+              node.work().goodbye(last);
+              return CompletableFuture.completedFuture(true);
+            });
       }
     };
   }
@@ -151,12 +202,17 @@ final class WorkerNode {
         held.nextChange().thenRun(() -> loop.execute(this::takeNext));
         return;
       }
+      if (leaving) {
+        cluster.promises.broken(Promise.NO_BUG, host.name + " began a trial while leaving");
+      }
+      running++;
       killed = events.chance(cluster.network.noise);
       takesMillis =
           events.between(trialMillis / 2, events.chance(0.03) ? 12 * trialMillis : 2 * trialMillis);
       loop.after(
           takesMillis,
           () -> {
+            running--;
             try {
               loop.after(executions.run(task), this::takeNext);
             } catch (InterruptedException e) {
@@ -179,11 +235,24 @@ final class WorkerNode {
       Verdict verdict =
           defect == Defect.BROKEN || (defect == Defect.UNRELIABLE && events.chance(0.4))
               ? Verdict.inconclusive(seed, "the JVM crashed on " + host.name)
-              : pipeline.run(seed, heapMebibytes(), events.random);
+              : spoilt(pipeline, pipeline.run(seed, heapMebibytes(), events.random));
+      unacknowledged++;
       cluster.promises.executed(pipeline, verdict, process, lastWasShared);
       events.note(
           () -> host.name + " ran " + pipeline.spec() + " seed " + seed + ": " + verdict.outcome());
       return verdict;
+    }
+
+    private Verdict spoilt(Pipeline pipeline, Verdict right) {
+      if (defect == Defect.THROWS && events.chance(0.5)) {
+        cluster.count("wrong exceptions");
+        return pipeline.thrown(right.seed(), host.name);
+      }
+      if (defect == Defect.MISCOMPUTES && right.outcome() == Outcome.PASS && events.chance(0.2)) {
+        cluster.promises.miscomputed(pipeline);
+        return pipeline.concluded(right.seed(), true, events.random.nextLong());
+      }
+      return right;
     }
 
     @Override

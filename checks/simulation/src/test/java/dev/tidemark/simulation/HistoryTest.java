@@ -24,6 +24,9 @@ class HistoryTest {
     assertThat(counts)
         .containsKeys(
             "relayed requests",
+            "departures of busy workers",
+            "wrong exceptions",
+            "wrong findings",
             "results beside",
             "results unconfirmed",
             "runs complete, pass",

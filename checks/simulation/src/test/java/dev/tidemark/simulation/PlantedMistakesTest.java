@@ -55,6 +55,14 @@ class PlantedMistakesTest {
         "coordinator/schedule/Scheduler",
         "queries.fleet()",
         "FleetSize.of(List.of())"),
+    FORGETTING_EVERY_WORKER_THAT_SAID_GOODBYE(
+        Promise.NO_FALSE_PASS, "coordinator/schedule/Fleet", "> FEWEST_AFTER_GOODBYES", "> 0"),
+    BELIEVING_ONE_WORKERS_EXCEPTION(
+        Promise.NO_FALSE_PASS,
+        "coordinator/schedule/ThrownFailures",
+        "inNewRunner || onAnotherMachine",
+        "true"),
+    LEAVING_BEFORE_THE_LAST_RECEIPT(Promise.NO_BUG, "worker/Departure", " && !held.hasNews()", ""),
     READING_WITHOUT_A_BARRIER_WHILE_BELIEVING_TO_LEAD(
         Promise.PROGRESS_NEVER_FALLS,
         "coordinator/service/Proposer",

@@ -74,7 +74,8 @@ final class Explainer {
   /** One turn of the loop that hands in accounts and takes new inquests. */
   void exchange() throws InterruptedException {
     awaitTurn();
-    InquestRequest request = request(held.isIdle() && System.nanoTime() - restUntilNanos >= 0);
+    InquestRequest request =
+        request(held.isIdle() && !held.isLeaving() && System.nanoTime() - restUntilNanos >= 0);
     if (request.room() == 0 && request.holding().isEmpty() && request.ended().isEmpty()) {
       return;
     }

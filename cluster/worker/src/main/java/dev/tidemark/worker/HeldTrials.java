@@ -61,6 +61,7 @@ public final class HeldTrials {
   private final Map<String, Subject> subjectsByLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
   private int overtakings;
+  private boolean leaving;
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
 
   public HeldTrials(WorkerInfo worker) {
@@ -69,7 +70,18 @@ public final class HeldTrials {
 
   /** The coordinator decides how large a backlog this worker gets; the limit here is a backstop. */
   synchronized boolean isFull() {
-    return waiting.size() + results.size() >= MAX_HELD;
+    return leaving || waiting.size() + results.size() >= MAX_HELD;
+  }
+
+  /** No trial begins from now on. Those that wait are better off on a worker that stays. */
+  synchronized void leave() {
+    leaving = true;
+    waiting.clear();
+    changed();
+  }
+
+  synchronized boolean isLeaving() {
+    return leaving;
   }
 
   synchronized LeaseRequest leaseRequest(int waitMillis) {
@@ -80,6 +92,9 @@ public final class HeldTrials {
   /** Returns the commits that the caller must now fetch. */
   synchronized List<String> add(Lease lease) {
     drop(lease.drop());
+    if (leaving) {
+      return List.of();
+    }
     lease.trials().forEach(trial -> waiting.put(trial.id(), trial));
     changed();
     return expect(lease.trials().stream().map(trial -> trial.id().commit()).toList());
@@ -205,7 +220,7 @@ public final class HeldTrials {
 
   /** Returns whether the trial is still wanted, and so will be tried again. */
   synchronized boolean putBack(Lease.Trial trial) {
-    boolean wanted = stopRunning(trial.id());
+    boolean wanted = stopRunning(trial.id()) && !leaving;
     if (wanted) {
       waiting.put(trial.id(), trial);
     }
@@ -215,7 +230,8 @@ public final class HeldTrials {
   /** Hands back every waiting trial of the commit. */
   synchronized void giveUp(Report.Problem problem) {
     waiting.keySet().removeIf(id -> id.commit().equals(problem.commit()));
-    if (problems.stream().noneMatch(known -> known.commit().equals(problem.commit()))) {
+    // A machine that shuts down takes disks and runners away, which is no sickness.
+    if (!leaving && problems.stream().noneMatch(known -> known.commit().equals(problem.commit()))) {
       problems.add(problem);
     }
     changed();
@@ -274,7 +290,7 @@ public final class HeldTrials {
             slot.interrupt();
           }
         });
-    return new Heartbeat(worker, progress, notRunning().toList());
+    return new Heartbeat(worker, progress, notRunning().toList(), leaving, 0);
   }
 
   synchronized void drop(Collection<TrialId> unwanted) {

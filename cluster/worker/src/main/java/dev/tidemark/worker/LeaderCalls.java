@@ -20,6 +20,8 @@ public interface LeaderCalls {
 
   CompletableFuture<Heartbeat.Reply> heartbeat(Heartbeat heartbeat);
 
+  CompletableFuture<?> goodbye(Heartbeat last);
+
   /** Each call blocks one of the threads. */
   static LeaderCalls through(ClusterClient client, Executor threads) {
     return new LeaderCalls() {
@@ -36,6 +38,11 @@ public interface LeaderCalls {
       @Override
       public CompletableFuture<Heartbeat.Reply> heartbeat(Heartbeat heartbeat) {
         return CompletableFuture.supplyAsync(() -> client.heartbeat(heartbeat), threads);
+      }
+
+      @Override
+      public CompletableFuture<?> goodbye(Heartbeat last) {
+        return CompletableFuture.runAsync(() -> client.goodbye(last), threads);
       }
     };
   }

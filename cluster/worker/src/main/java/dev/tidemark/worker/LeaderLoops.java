@@ -28,6 +28,7 @@ public final class LeaderLoops {
   private final Subjects subjects;
   private final Executor fetchers;
 
+  private final long startMillis;
   private @Nullable String setAside;
 
   /**
@@ -40,6 +41,7 @@ public final class LeaderLoops {
     this.loop = loop;
     this.subjects = subjects;
     this.fetchers = fetchers;
+    startMillis = loop.nowMillis();
   }
 
   public void start() {
@@ -47,6 +49,11 @@ public final class LeaderLoops {
     loop.execute(() -> repeat(new LoopLog("lease"), this::lease));
     loop.execute(() -> repeat(new LoopLog("heartbeat"), this::heartbeat));
     loop.execute(() -> repeat(new LoopLog("report"), reporter::reportOnce));
+  }
+
+  /** Completes within the notice, with whether every trial that ran was acknowledged. */
+  public CompletableFuture<Boolean> leave(long noticeMillis) {
+    return new Departure(held, leader, loop).within(noticeMillis);
   }
 
   /**
@@ -87,7 +94,7 @@ public final class LeaderLoops {
 
   private CompletableFuture<Integer> heartbeat() {
     return leader
-        .heartbeat(held.heartbeat())
+        .heartbeat(held.heartbeat().after(loop.nowMillis() - startMillis))
         .thenApply(
             reply -> {
               held.drop(reply.drop());
@@ -108,9 +115,9 @@ public final class LeaderLoops {
   /** Blocks. */
   void fetch(String commit) {
     try {
-      long startMillis = loop.nowMillis();
+      long beganMillis = loop.nowMillis();
       held.fetched(commit, subjects.fetch(commit), subjects);
-      LOG.debug("Fetched {} in {} ms", commit, loop.nowMillis() - startMillis);
+      LOG.debug("Fetched {} in {} ms", commit, loop.nowMillis() - beganMillis);
     } catch (BadInputException refusal) {
       held.notFetched(new Report.Problem(commit, true, String.valueOf(refusal.getMessage())));
     } catch (IOException | RuntimeException failure) {

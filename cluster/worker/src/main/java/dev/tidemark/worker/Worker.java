@@ -6,11 +6,17 @@ import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.worker.supervision.Limits;
 import dev.tidemark.worker.supervision.Slot;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -22,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker implements AutoCloseable {
   private static final int PARALLEL_CALLS = 3;
+  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int PARALLEL_FETCHES = 4;
   private static final long RECENT_COMMITS_MILLIS = 10 * 60_000;
   private static final long RECENT_COMMITS_RETRY_MILLIS = 10_000;
@@ -53,11 +60,20 @@ public final class Worker implements AutoCloseable {
             slots.size(),
             limits.heapMebibytes(),
             limits.stallSeconds(),
-            ThreadLocalRandom.current().nextInt());
+            ThreadLocalRandom.current().nextInt(),
+            startHere());
     held = new HeldTrials(info);
     leaderLoops =
         new LeaderLoops(held, LeaderCalls.through(client, callers), eventLoop, subjects, fetchers);
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
+  }
+
+  private static WorkerInfo.@Nullable Start startHere() {
+    try {
+      return new WorkerInfo.Start(Files.readString(BOOT_ID).hashCode(), System.currentTimeMillis());
+    } catch (IOException notLinux) {
+      return null;
+    }
   }
 
   /** Starts working. The worker closes the slots in the end, but not the client. */
@@ -124,6 +140,23 @@ public final class Worker implements AutoCloseable {
       }
     } catch (InterruptedException stopping) {
       // Only close() interrupts.
+    }
+  }
+
+  /** Finishes what it can within the notice, says goodbye, and closes. */
+  public void leave(Duration notice) {
+    Logger log = LoggerFactory.getLogger(Worker.class);
+    log.info(
+        "Leaving within {} s; trials that still run: {}",
+        notice.toSeconds(),
+        held.progress().size());
+    try {
+      log.info(
+          leaderLoops.leave(notice.toMillis()).join()
+              ? "Goodbye. Every result is reported"
+              : "Goodbye. The notice is over, and other workers run what is left");
+    } finally {
+      close();
     }
   }
 

@@ -69,6 +69,12 @@ public final class WorkerCommand implements Callable<Integer> {
       description = "Where other workers fetch jar chunks from this one. Default: any free port.")
   int peerPort;
 
+  @Option(
+      names = "--notice-seconds",
+      paramLabel = "N",
+      description = "How long it may take over its running trials after SIGTERM. Default: 30.")
+  int noticeSeconds = 30;
+
   @Option(names = "--sharing", hidden = true)
   int workersOnMachine = 1;
 
@@ -86,6 +92,7 @@ public final class WorkerCommand implements Callable<Integer> {
     String id = name == null ? hostName() + "-" + lastingEnding() : name;
     SubmissionRules.checkName("The worker's name", id);
     Bounds.require("--peer-port", peerPort, 0, 65_535);
+    Bounds.require("--notice-seconds", noticeSeconds, 0, 3_600);
     int runners = options.runnersEach(workersOnMachine);
     Launcher launcher =
         options
@@ -100,7 +107,8 @@ public final class WorkerCommand implements Callable<Integer> {
       ClusterSubjects subjects = new ClusterSubjects(client, jars);
       List<Slot> slots =
           Stream.generate(() -> new Slot(launcher, subjects)).limit(runners).toList();
-      Console.onExit(Worker.start(id, client, slots, subjects, warmUps)::close);
+      Worker worker = Worker.start(id, client, slots, subjects, warmUps);
+      Console.onExit(() -> worker.leave(Duration.ofSeconds(noticeSeconds)));
       LoggerFactory.getLogger(Worker.class)
           .info(
               "{} works with {} on harness {}",

@@ -127,6 +127,7 @@ public record Api(
             Right.WORK),
         Route.of(
             "POST /v1/heartbeats", call -> work.heartbeat(call.json(Heartbeat.class)), Right.WORK),
+        Route.of("POST /v1/goodbyes", this::goodbye, Right.WORK),
         Route.of(
             "POST /v1/inquests",
             call -> inquests.exchange(call.json(InquestRequest.class)),
@@ -182,6 +183,11 @@ public record Api(
         Route.of("POST /v1/replica/lacking", this::lackingHere, Right.REPLICATE),
         Route.of("PUT /v1/replica/chunks/*", this::takeChunk, Right.REPLICATE),
         Route.of("POST /v1/replica/demands", this::meetDemand, Right.REPLICATE).blocking());
+  }
+
+  private Object goodbye(Exchange call) {
+    work.goodbye(call.json(Heartbeat.class));
+    return Map.of();
   }
 
   private Object status(Exchange call) {

@@ -1,14 +1,18 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.FleetSize;
+import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The live workers. Times here are by the leader's monotonic clock. */
@@ -22,7 +26,19 @@ final class Fleet {
   /** A fleet that has been smaller for so long has shrunk, and nobody is merely away. */
   private static final long MEMORY_MILLIS = 3_600_000;
 
+  /**
+   * Goodbyes shrink the usual fleet to no fewer. Or a sick machine would be believed alone whenever
+   * the sound ones restart, or if it is the first to come after a night without any.
+   */
+  private static final int FEWEST_AFTER_GOODBYES = Witnesses.CERTAIN;
+
   private final Map<String, WorkerState> agents = new LinkedHashMap<>();
+
+  /**
+   * The processes that said goodbye last. A late message of one must not pass for a second machine.
+   */
+  private final Set<WorkerInfo> departed = new LinkedHashSet<>();
+
   private long musteredAtMillis;
   private int joined;
   private int slots;
@@ -40,6 +56,9 @@ final class Fleet {
   }
 
   WorkerState hear(WorkerInfo info, long nowMillis) {
+    if (departed.contains(info)) {
+      throw new ApiException(ApiError.Code.CONFLICT, "Worker " + info.id() + " has said goodbye");
+    }
     WorkerState agent = agents.get(info.id());
     if (agent == null) {
       SubmissionRules.limit("The cluster", agents.size() + 1L, WORKERS, "workers");
@@ -47,11 +66,32 @@ final class Fleet {
       agents.put(info.id(), agent);
     } else {
       agent.namesakes.admit(agent.info, info, nowMillis);
+      if (agent.info.process() != info.process()) {
+        agent.leaving = false;
+        agent.upMillis = 0;
+      }
       slots -= agent.info.slots();
     }
     slots += info.slots();
     agent.info = info;
     agent.heardAtMillis = nowMillis;
+    return agent;
+  }
+
+  /** Takes a goodbye. Null if that process is not here, as when the goodbye is repeated. */
+  @Nullable WorkerState remove(WorkerInfo info) {
+    if (departed.add(info) && departed.size() > WORKERS) {
+      departed.remove(departed.iterator().next());
+    }
+    WorkerState agent = agents.get(info.id());
+    if (agent == null || agent.info.process() != info.process()) {
+      return null;
+    }
+    agents.remove(agent.id);
+    slots -= agent.info.slots();
+    if (usual.workers() > FEWEST_AFTER_GOODBYES) {
+      usual = new FleetSize(usual.workers() - 1, usual.heapMebibytes(), usual.stallSeconds());
+    }
     return agent;
   }
 
@@ -71,7 +111,9 @@ final class Fleet {
 
   /** Brings {@link #usual} up to date. */
   void measure(long nowMillis) {
-    FleetSize live = FleetSize.of(all().stream().map(agent -> agent.info).toList());
+    FleetSize live =
+        FleetSize.of(
+            all().stream().filter(agent -> !agent.leaving).map(agent -> agent.info).toList());
     usual = nowMillis - usualAtMillis > MEMORY_MILLIS ? live : usual.max(live);
     // After a night without workers, the first to come back is not the whole fleet.
     if (usual.equals(live) || agents.isEmpty()) {

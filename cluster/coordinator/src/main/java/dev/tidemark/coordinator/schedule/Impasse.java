@@ -17,6 +17,9 @@ final class Impasse {
   /** Witnesses are gathered sooner than this, as a rule. */
   private static final long WORTH_TELLING_MILLIS = 60_000;
 
+  private static final String CHURN =
+      "Workers leave before its trials end. Make the trials smaller, or keep some workers for longer";
+
   private final Plan plan;
   private final Fleet fleet;
   private final Roster roster;
@@ -25,7 +28,9 @@ final class Impasse {
   private final RollCall rollCall;
   private @Nullable String lastTrouble;
   private long movingAtMillis;
+  private long lookedAtMillis;
   private boolean stuck;
+  private boolean wasCutShort;
 
   Impasse(
       Plan plan,
@@ -41,6 +46,7 @@ final class Impasse {
     this.thrown = thrown;
     rollCall = new RollCall(fleet, STUCK_MILLIS);
     movingAtMillis = nowMillis;
+    lookedAtMillis = nowMillis;
   }
 
   void threw(WorkerState agent, long nowMillis) {
@@ -60,15 +66,22 @@ final class Impasse {
     lastTrouble = "Worker " + agent.id + " cannot run it: " + why;
   }
 
+  void cutShort(WorkerState agent, long nowMillis) {
+    rollCall.failed(agent, nowMillis);
+    wasCutShort = true;
+  }
+
   /**
    * Why the run should end although seeds are left. A cluster's only worker has nobody to wait for.
    *
    * @param drained whether every seed has been handed out
    */
   Optional<String> deadEnd(Run run, boolean drained, long nowMillis) {
-    rollCall.observe(run);
+    long emptyMillis = fleet.all().isEmpty() ? nowMillis - lookedAtMillis : 0;
+    lookedAtMillis = nowMillis;
+    rollCall.observe(run, emptyMillis);
     if (fleet.mustered(nowMillis) && rollCall.isOver(agent -> isStuck(agent, drained, nowMillis))) {
-      return trouble();
+      return troubleOrChurn();
     }
     stuck =
         trouble().isPresent()
@@ -76,7 +89,7 @@ final class Impasse {
             && !fleet.all().isEmpty()
             && fleet.all().stream().allMatch(agent -> isStuck(agent, drained, nowMillis));
     if (!stuck) {
-      movingAtMillis = nowMillis;
+      movingAtMillis = fleet.all().isEmpty() ? movingAtMillis + emptyMillis : nowMillis;
     }
     boolean hopeless =
         fleet.usual().workers() == 1
@@ -91,6 +104,10 @@ final class Impasse {
     return thrown.obstacle().or(() -> Optional.ofNullable(lastTrouble));
   }
 
+  private Optional<String> troubleOrChurn() {
+    return trouble().or(() -> Optional.of(CHURN).filter(any -> wasCutShort));
+  }
+
   private Stream<Long> openSeeds() {
     return Stream.concat(quorum.openSeeds(), thrown.openSeeds());
   }
@@ -98,7 +115,7 @@ final class Impasse {
   private boolean canAddNothing(WorkerState agent, long seed, long nowMillis) {
     return quorum.doubts(agent, seed)
         || !quorum.mayTry(agent, seed, nowMillis)
-        || (thrown.awaitsWitness(agent, seed) && !thrown.mayConfirmItself(agent, nowMillis));
+        || (thrown.awaitsWitness(agent, seed) && !quorum.mayConfirmItself(agent, seed, nowMillis));
   }
 
   private boolean isStuck(WorkerState agent, boolean drained, long nowMillis) {
@@ -118,7 +135,7 @@ final class Impasse {
   /** What keeps the run from going on, if a person can mend it. */
   Optional<String> obstacle(long nowMillis) {
     if (stuck || rollCall.failingForMillis(nowMillis) >= WORTH_TELLING_MILLIS) {
-      return trouble();
+      return troubleOrChurn();
     }
     if (!fleet.mustered(nowMillis)
         || fleet.all().stream().anyMatch(agent -> roster.admits(agent, nowMillis))) {

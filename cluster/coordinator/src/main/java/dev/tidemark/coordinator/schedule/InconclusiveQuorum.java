@@ -88,6 +88,15 @@ final class InconclusiveQuorum {
             nowMillis);
   }
 
+  /**
+   * Whether the worker's own second runner can confirm its exception: no peer saw the seed end
+   * otherwise.
+   */
+  boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
+    Witnesses seen = witnesses.get(seed);
+    return (seen == null || !seen.hasPeerOf(agent)) && thrown.mayConfirmItself(agent, nowMillis);
+  }
+
   /** A worker tries a seed a second time only if nobody else is left to. */
   boolean mayTry(WorkerState agent, long seed, long nowMillis) {
     Witnesses seen = witnesses.get(seed);

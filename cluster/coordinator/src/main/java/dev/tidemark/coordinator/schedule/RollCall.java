@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Run;
+import dev.tidemark.protocol.message.WorkerInfo;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -17,7 +18,7 @@ final class RollCall {
 
   private final Fleet fleet;
   private final long waitMillis;
-  private final Set<String> failedAgain = new HashSet<>();
+  private final Set<WorkerInfo> failedAgain = new HashSet<>();
   private long revision;
   private long failingSinceMillis = NEVER;
   private long calledAtMillis;
@@ -31,13 +32,18 @@ final class RollCall {
     failingSinceMillis = Math.min(failingSinceMillis, nowMillis);
     if (failingForMillis(nowMillis) >= waitMillis) {
       calledAtMillis = failedAgain.isEmpty() ? nowMillis : calledAtMillis;
-      failedAgain.add(agent.id);
+      failedAgain.add(agent.info);
     }
   }
 
-  /** Whatever is saved for the run begins the wait anew, and so does a time without workers. */
-  void observe(Run run) {
-    if (run.revision() != revision || fleet.all().isEmpty()) {
+  /**
+   * Whatever is saved for the run begins the wait anew.
+   *
+   * @param emptyMillis for how long there was no worker since the last call, which does not count
+   */
+  void observe(Run run, long emptyMillis) {
+    failingSinceMillis += failingSinceMillis == NEVER ? 0 : emptyMillis;
+    if (run.revision() != revision) {
       revision = run.revision();
       failingSinceMillis = NEVER;
       failedAgain.clear();
@@ -50,8 +56,9 @@ final class RollCall {
 
   boolean isOver(Predicate<WorkerState> hasNothingToTry) {
     return failedAgain.size() >= Witnesses.UNPROVEN
+        && !fleet.all().isEmpty()
         && fleet.all().stream()
             .filter(agent -> agent.joinedAtMillis <= calledAtMillis)
-            .allMatch(agent -> failedAgain.contains(agent.id) || hasNothingToTry.test(agent));
+            .allMatch(agent -> failedAgain.contains(agent.info) || hasNothingToTry.test(agent));
   }
 }

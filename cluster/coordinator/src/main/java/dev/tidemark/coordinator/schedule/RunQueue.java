@@ -358,7 +358,8 @@ final class RunQueue {
       return false;
     }
     if (thrown.awaitsWitness(agent, seed)) {
-      return thrown.isNextToRetry(agent, seed, nowMillis)
+      return thrown.isNextToRetry(agent, seed)
+          && quorum.mayConfirmItself(agent, seed, nowMillis)
           && quorum.isLeftTo(agent, seed, other -> thrown.awaitsWitness(other, seed), nowMillis);
     }
     Saved first = rechecks.get(seed);

@@ -118,7 +118,7 @@ public final class Scheduler {
     if (poll != null) {
       long nowMillis = clock.monotonicMillis();
       List<Lease.Trial> trials =
-          closed ? List.of() : planner.deal(agent, nowMillis, clock.epochMillis());
+          closed || agent.leaving ? List.of() : planner.deal(agent, nowMillis, clock.epochMillis());
       if (!trials.isEmpty() || agent.hasNews() || closed || nowMillis >= poll.untilMillis()) {
         agent.answer(trials);
       }
@@ -132,12 +132,31 @@ public final class Scheduler {
     loopLimit.noteStalls(agent);
     Set<TrialId> has = new HashSet<>(heartbeat.waiting());
     heartbeat.running().forEach(running -> has.add(running.id()));
-    active.reconcile(agent, has, LEASE_IN_FLIGHT_MILLIS, nowMillis);
+    agent.leaving |= heartbeat.leaving();
+    agent.upMillis = Math.max(agent.upMillis, heartbeat.upMillis());
+    active.reconcile(agent, has, heartbeat.leaving() ? 0 : LEASE_IN_FLIGHT_MILLIS, nowMillis);
     List<TrialId> drop = new ArrayList<>(loopLimit.toStop(agent, nowMillis));
     has.stream().filter(trial -> !closed && !active.needs(trial)).forEach(drop::add);
     active.letGo(agent, trial -> has.contains(trial) && !active.needs(trial));
     offer(agent);
-    return new Heartbeat.Reply(drop, agent.setAside(nowMillis), planner.upcoming(agent, nowMillis));
+    return new Heartbeat.Reply(
+        drop,
+        agent.setAside(nowMillis),
+        agent.leaving ? List.of() : planner.upcoming(agent, nowMillis));
+  }
+
+  /** The worker's trials go out again at once, and nothing counts against it. */
+  public synchronized void goodbye(Heartbeat last) {
+    WorkerState agent = fleet.remove(last.worker());
+    if (agent != null) {
+      for (Heartbeat.Running cut : last.running()) {
+        active.of(cut.id().commit()).stream()
+            .filter(queue -> queue.needs(cut.id().seed()))
+            .forEach(queue -> queue.impasse.cutShort(agent, clock.monotonicMillis()));
+      }
+      active.letGo(agent, trial -> true);
+      agent.answer(List.of());
+    }
   }
 
   /** Frees the worker's slots at once. {@link #landed} must follow, whether or not it is saved. */

@@ -168,6 +168,7 @@ final class ThrownFailures {
     return !contradicted.contains(agent.id)
         && fleet.allHeardSince(agent.joinedAtMillis)
         && fleet.everyMachineHas(harness)
+        && fleet.all().stream().noneMatch(agent::isOtherLifeOf)
         && fleet.all().stream()
             .filter(other -> other.info.harness().equals(harness) && !other.equals(agent))
             .allMatch(other -> other.setAside(nowMillis) == null || fellShort.contains(other.id));
@@ -180,11 +181,9 @@ final class ThrownFailures {
   }
 
   /** A new runner is dear, so of the seeds with one exception only the oldest gets one. */
-  boolean isNextToRetry(WorkerState agent, long seed, long nowMillis) {
+  boolean isNextToRetry(WorkerState agent, long seed) {
     Word word = openWord(agent, seed);
-    return word != null
-        && seedsOf(word).stream().findFirst().orElse(seed) == seed
-        && mayConfirmItself(agent, nowMillis);
+    return word != null && seedsOf(word).stream().findFirst().orElse(seed) == seed;
   }
 
   /** Notes that the worker is to run the seed in a new runner, and returns its former one. */

@@ -87,6 +87,18 @@ final class Witnesses {
     return Objects.requireNonNull(byId.get(worker.id));
   }
 
+  /**
+   * Whether another of them gives a trial as much as this worker, and is not known to be broken.
+   */
+  boolean hasPeerOf(WorkerState worker) {
+    return byId.values().stream()
+        .anyMatch(
+            word ->
+                !word.worker.id.equals(worker.id)
+                    && !word.worker.hasFallenShort()
+                    && !FleetSize.givesMore(worker.info, word.info));
+  }
+
   boolean has(WorkerState worker) {
     return byId.containsKey(worker.id);
   }

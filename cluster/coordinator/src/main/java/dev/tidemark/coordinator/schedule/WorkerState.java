@@ -44,7 +44,11 @@ final class WorkerState {
   @Nullable Poll poll;
   List<Heartbeat.Running> running = List.of();
   long heardAtMillis;
+  long upMillis;
   long results;
+
+  /** It finishes what it runs, and gets no more. */
+  boolean leaving;
 
   /** A moving average of how long its trials take. */
   double trialMillis;
@@ -77,7 +81,21 @@ final class WorkerState {
 
   /** Whether the other has its name, or came only after it was last heard, and so may be. */
   boolean mayHaveBecome(WorkerState other) {
-    return id.equals(other.id) || heardAtMillis < other.joinedAtMillis;
+    return id.equals(other.id) || heardAtMillis < other.joinedAtMillis || isOtherLifeOf(other);
+  }
+
+  /**
+   * Whether they ran on one machine, and by its own clock not at the same time. A dead process's
+   * message may come after its successor's, so the leader's clock cannot tell.
+   */
+  boolean isOtherLifeOf(WorkerState other) {
+    WorkerInfo.Start own = info.start();
+    WorkerInfo.Start theirs = other.info.start();
+    return own != null
+        && theirs != null
+        && own.machine() == theirs.machine()
+        && (own.epochMillis() + upMillis < theirs.epochMillis()
+            || theirs.epochMillis() + other.upMillis < own.epochMillis());
   }
 
   boolean holdsAny(String commit) {
@@ -131,6 +149,11 @@ final class WorkerState {
   /** Whether it has concluded some trial, and has long failed at nothing that another could do. */
   boolean isSpotless() {
     return trialMillis > 0 && conclusionsOwed == 0;
+  }
+
+  /** Whether it has lately failed at something that another could do. */
+  boolean hasFallenShort() {
+    return conclusionsOwed > 0;
   }
 
   /** Whether it has been set aside, and has concluded nothing since. */

@@ -62,6 +62,11 @@ public final class WorkService {
     return scheduler().heartbeat(heartbeat);
   }
 
+  public void goodbye(Heartbeat last) {
+    WorkerRules.check(last);
+    scheduler().goodbye(last);
+  }
+
   public CompletableFuture<Receipt> report(Report given) {
     Report whole = WorkerRules.check(given);
     Scheduler scheduler = scheduler();

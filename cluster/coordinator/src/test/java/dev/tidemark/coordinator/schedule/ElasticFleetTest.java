@@ -114,6 +114,41 @@ class ElasticFleetTest {
     assertThat(ended.inconclusive()).isZero();
   }
 
+  private void sayGoodbye(Model worker) {
+    worker.alive = false;
+    fleet.scheduler.goodbye(worker.heartbeat(fleet.nowMillis));
+  }
+
+  @Test
+  void aRunWhoseTrialsOutlastEveryWorkerEndsAndSaysSo() {
+    fleet.add(6, 1, 240_000);
+    RunStatus run = fleet.submit("long", 100);
+    for (int oldest = 0; runs(run); oldest++) {
+      assertThat(fleet.nowMillis).as("simulated time").isLessThan(600_000);
+      fleet.runFor(30_000);
+      sayGoodbye(fleet.workers.get(oldest));
+      fleet.add(1, 1, 240_000);
+    }
+
+    assertThat(fleet.state.status(run.run()).reason()).contains("Workers leave before");
+  }
+
+  @Test
+  void aFleetThatWasScaledDownWaitsForNobodyAndARunOutlastsATimeWithNone() {
+    fleet.add(40, 1, 100);
+    fleet.workers.subList(12, 40).forEach(this::sayGoodbye);
+    fleet.runFor(100);
+    assertThat(fleet.scheduler.usualFleet().workers()).isEqualTo(12);
+
+    RunStatus run = fleet.submit("sound", 200);
+    fleet.runFor(500);
+    fleet.workers.subList(0, 12).forEach(this::sayGoodbye);
+    fleet.runFor(400_000);
+    fleet.add(3, 1, 100);
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(RunStatus.Result.PASS);
+  }
+
   @Test
   void longTrialsOutlastBrokenWorkersThatKeepComing() {
     Model sound = fleet.add(1, 2, 420_000).get(0);

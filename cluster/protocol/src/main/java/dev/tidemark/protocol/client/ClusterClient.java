@@ -252,6 +252,11 @@ public final class ClusterClient implements AutoCloseable {
     return failover.call(Call.post("/v1/heartbeats", heartbeat)).as(Heartbeat.Reply.class);
   }
 
+  /** The worker's last heartbeat. What still runs there is cut short. */
+  public void goodbye(Heartbeat last) {
+    failover.call(Call.post("/v1/goodbyes", last));
+  }
+
   public List<InquestRequest.Inquest> inquests(InquestRequest request) {
     return failover
         .call(Call.post("/v1/inquests", request))

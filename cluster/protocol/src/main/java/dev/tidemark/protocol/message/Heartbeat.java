@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -8,8 +9,26 @@ import org.jspecify.annotations.Nullable;
  * Sent every second. A worker that is silent for a few loses its leases.
  *
  * @param waiting trials that are leased but not begun, or finished but not acknowledged
+ * @param leaving the worker takes no more trials, and has let go of those that it does not list
+ * @param upMillis for how long its process has run
  */
-public record Heartbeat(WorkerInfo worker, List<Running> running, List<TrialId> waiting) {
+public record Heartbeat(
+    WorkerInfo worker,
+    List<Running> running,
+    List<TrialId> waiting,
+    boolean leaving,
+    long upMillis) {
+
+  @JsonCreator
+  public Heartbeat {}
+
+  public Heartbeat(WorkerInfo worker, List<Running> running, List<TrialId> waiting) {
+    this(worker, running, waiting, false, 0);
+  }
+
+  public Heartbeat after(long millis) {
+    return new Heartbeat(worker, running, waiting, leaving, millis);
+  }
 
   /** A trial under way, and its logical progress. */
   public record Running(TrialId id, long steps) {}
