@@ -40,3 +40,9 @@ each card through the same totals again, and so writes or deletes each of those 
 Only a zombie can leave a wrong last row, by writing after its successor's last write to that tier. That is possible in production, and I did not get it to happen: 160 trials
 of 2,000 events passed, 41 of them with a zombie, and so did 35 with a zombie pinned near the end. In the three that I replayed, the rolled-back rows were committed, and the successor wrote
 for ten seconds more. So this job says little about how well a zombie's overwrite is found.
+
+## Ties
+
+A difference is first excused by reading the events backwards, which turns a tie between events around. It does not turn one between groups, nor reach a row in the middle of three that tie. So a right top-N could fail.
+Now a third run leaves out every row that ties in a `ROW_NUMBER` or under a `LIMIT`. If the job lacks only rows that this run lacks too, the trial is inconclusive, and asks for the tie to be broken.
+Accepting any lawful choice would be kinder, but a later step of the query may add the chosen rows up, and then the choices must be searched.

@@ -25,7 +25,8 @@ We had thought that checkpoints six minutes apart could not see less than about 
 What is in flight in an async call, or in a batch that lives in state, does cross a checkpoint. After an outage, event time may move by many minutes meanwhile. So a wait counts only if the job has a timer that
 emitted later than any row of the contract is. That is what a hold looks like from outside. A window's results, and an output with a `max-delay`, also keep the old limit of two checkpoints, which needs no timer.
 
-A query's rows have no times. One more run of it asks whether all rows were due before the job's last timer, and only then four more ask which were due at some checkpoints.
+A query's rows have no times. If the job has timers of its own, one more run lists the ends of the windows that have rows. Only if the job's last timer is later than all, four more ask which rows were due at some checkpoints.
+At first that run gave only a yes or no, and a steady hold of up to five minutes passed, since steadiness takes the times. With the list, the checkpoints that are asked are also ones that fall within a hold.
 
 ## The default
 
@@ -55,6 +56,5 @@ They now pass with `max-delay: 1h`, and must fail without.
 ## Limits
 
 - A hold of only a few rows in the middle of a trial leaves no late last timer. It is found only after two checkpoints.
-- Under a query, a steady hold of five minutes or less needs a `max-delay`, since steadiness takes the rows' times.
 - A job that also holds rows for a processing-time timer is measured one checkpoint more kindly.
 - A generator that rounds its watermarks and also heeds only some events has no one bound, and keeps its minute.

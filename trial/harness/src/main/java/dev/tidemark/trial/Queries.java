@@ -15,6 +15,7 @@ import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -88,6 +89,24 @@ final class Queries {
             return queryOf(name)
                 .ofWindowsClosedBy(watermark)
                 .map(part -> rowsOfPart(part, spec, name, eventsOf(reading), texts));
+          }
+
+          @Override
+          public NavigableSet<Long> dueTimes(String name) {
+            try {
+              return queryOf(name).dueTimes(events);
+            } catch (SQLException e) {
+              throw new IllegalStateException("a query gave its rows, and not their times", e);
+            }
+          }
+
+          @Override
+          public Optional<RowTable> withoutTies(String name) {
+            try (Query untied = queryOf(name).withoutTies()) {
+              return Optional.of(rowsOf(untied, spec, name, events, texts));
+            } catch (SQLException e) {
+              return Optional.empty();
+            }
           }
 
           @Override

@@ -76,7 +76,7 @@ final class ClosedWindows {
   }
 
   /** The milliseconds of each bound, by column. Empty if a row may never be final. */
-  private static Optional<Map<Integer, Long>> bounds(RelNode step) {
+  static Optional<Map<Integer, Long>> bounds(RelNode step) {
     if (step instanceof TableFunctionScan windows) {
       return ofWindows(windows);
     }

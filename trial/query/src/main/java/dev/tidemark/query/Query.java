@@ -22,11 +22,13 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -63,6 +65,7 @@ public final class Query implements AutoCloseable {
   private final Map<String, CopiedTime> times;
   private final Program program;
   private final Supplier<QuerySketch> sketch;
+  private final Supplier<RelNode> freshPlan;
   private @Nullable TrueEvents events;
 
   /**
@@ -91,7 +94,8 @@ public final class Query implements AutoCloseable {
     try {
       String sql = Objects.requireNonNull(stated.query());
       Dialect dialect = new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest));
-      RelNode plan = dialect.plan(sql);
+      freshPlan = () -> dialect.plan(sql);
+      RelNode plan = freshPlan.get();
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       sketch = () -> Sketch.of(dialect.asWritten(sql), contract, name);
@@ -168,6 +172,21 @@ public final class Query implements AutoCloseable {
     return byWindow
         ? Optional.of(new Query(contract, name, plan -> ClosedWindows.only(plan, watermark)))
         : Optional.empty();
+  }
+
+  /** The watermarks that make rows final. Empty unless each row is that of one window. */
+  public NavigableSet<Long> dueTimes(TrueEvents seed) throws SQLException {
+    events = seed;
+    try {
+      return byWindow ? DueTimes.of(freshPlan.get()) : Collections.emptyNavigableSet();
+    } finally {
+      events = null;
+    }
+  }
+
+  /** The rows that are the same however the ties of a top-N are broken. */
+  public Query withoutTies() {
+    return new Query(contract, name, Ties::leftOutOf);
   }
 
   @Override

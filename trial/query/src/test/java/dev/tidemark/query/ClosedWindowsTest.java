@@ -11,6 +11,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -62,6 +63,8 @@ class ClosedWindowsTest {
     query.ofWindowsClosedBy(watermark).orElseThrow().run(events, false, closed::add);
 
     assertThat(closed).isNotEmpty().hasSizeLessThan(all.size());
+    assertThat(query.dueTimes(events))
+        .containsAll(all.stream().map(row -> Long.valueOf("" + row.get("closes"))).toList());
     all.removeIf(row -> Long.parseLong(String.valueOf(row.get("closes"))) > watermark);
     assertThat(closed).containsExactlyInAnyOrderElementsOf(all);
   }
@@ -101,11 +104,27 @@ class ClosedWindowsTest {
             rowsOf(sums.formatted(hop.formatted("(SELECT * FROM e WHERE n > 4)"))));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT k FROM (SELECT DISTINCT k, 1 AS same FROM e) ORDER BY %s LIMIT 2",
+        "SELECT k FROM (SELECT k, ROW_NUMBER() OVER (ORDER BY %s) AS place FROM (SELECT DISTINCT k, 1 AS same FROM e)) WHERE place <= 2"
+      })
+  void withoutItsTiesATopKeepsOnlyTheRowsThatEveryJobHas(String top) throws SQLException {
+    assertThat(rowsOf(top.formatted("k"), Query::withoutTies)).hasSize(2);
+    assertThat(rowsOf(top.formatted("same"), Query::withoutTies)).isEmpty();
+  }
+
   private List<Map<String, Object>> rowsOf(String sql) throws SQLException {
+    return rowsOf(sql, query -> query);
+  }
+
+  private List<Map<String, Object>> rowsOf(String sql, UnaryOperator<Query> part)
+      throws SQLException {
     Spec spec = specOf(sql);
     Workload workload = Scenarios.of(spec).create(1, getClass().getClassLoader()).workload();
     List<Map<String, Object>> rows = new ArrayList<>();
-    new Query(spec.contract(), "out")
+    part.apply(new Query(spec.contract(), "out"))
         .run(new TrueEvents(spec.contract(), workload, () -> {}), false, rows::add);
     return rows;
   }

@@ -50,12 +50,19 @@ class LateTimersIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WINDOW", "STAGES", "MODEL"})
+  @EnumSource(names = {"WINDOW", "STAGES", "MODEL", "QUERY"})
   void aLaterOperatorThatHoldsRowsForMinutesFails_unlessThatIsStated(Basis basis) throws Exception {
     TimeRun.of(folder, basis, 1, "workload.events=600", "then=delay/PT5M", CALM, PLAIN)
         .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
     TimeRun.of(folder, basis, 1, "workload.events=600", "then=delay/PT5M", MAX_DELAY + "5m")
         .assertEachTrialPasses();
+  }
+
+  @Test
+  void underAQueryASteadyHoldFails_andTimersThatAreRoundedUpAsFarPass() throws Exception {
+    TimeRun.of(folder, Basis.QUERY, 1, "workload.events=600", "then=delay/PT1M", CALM, PLAIN)
+        .assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
+    run(Basis.QUERY, 3, "coalesces=PT3M").assertEachTrialPasses();
   }
 
   @ParameterizedTest

@@ -166,6 +166,26 @@ class QueryIT {
         .containsOnly(outcome);
   }
 
+  /** Many cards have as many payments in a minute, and the query does not say which come first. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          payments DESC, cents | INCONCLUSIVE
+          payments, cents      | FAIL
+          """)
+  void soDoesATieBetweenGroups(String order, Outcome outcome) {
+    String top =
+        "SELECT card, window_start, payments, cents FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY window_start, window_end ORDER BY %s) AS place"
+            + " FROM (SELECT card, window_start, window_end, COUNT(*) AS payments, SUM(cents) AS cents FROM %s GROUP BY card, window_start, window_end)) WHERE place <= 4";
+    String query = top.formatted("payments DESC", TUMBLE);
+
+    assertThat(verdicts(spending(top.formatted(order, TUMBLE), query, "faults.search=none"), 1))
+        .extracting(Verdict::outcome)
+        .containsOnly(outcome);
+  }
+
   /**
    * A deduplication holds its last rows until a watermark comes, which an idle source never sends.
    */

@@ -8,11 +8,13 @@ import dev.tidemark.oracle.rows.RowFindings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +38,16 @@ public final class QueriedRows {
 
     /** An output's rows that a watermark has made final. Empty if its query does not say. */
     Optional<RowTable> closedBy(String output, Reading reading, long watermark);
+
+    /** The watermarks that make an output's rows final. Empty if its query does not say. */
+    default NavigableSet<Long> dueTimes(String output) {
+      return Collections.emptyNavigableSet();
+    }
+
+    /** An output's rows, but for those that tie in a top-N. */
+    default Optional<RowTable> withoutTies(String output) {
+      return Optional.empty();
+    }
 
     /** Whether no event can take a row of an upsert away. */
     default boolean neverDeletes(String output) {
@@ -127,8 +139,11 @@ public final class QueriedRows {
       return DifferingOutput.lateness(name, "under the faults", run);
     }
     Difference ties = new Difference(difference.expected, other);
+    if (!difference.liesWithin(ties)) {
+      ties = new Difference(difference.expected, reruns.withoutTies(name).orElse(other));
+    }
     return difference.liesWithin(ties)
-        ? "the query of '%s' has no one answer, as its rows depend on the order of the events: %s. Break its ties as the job does"
+        ? "the query of '%s' has no one answer, as its rows depend on the order of rows that tie: %s. Break its ties as the job does"
             .formatted(name, ties.example())
         : null;
   }
@@ -150,18 +165,12 @@ public final class QueriedRows {
 
   /** A query says only which rows a watermark has made final, and each answer is a run of it. */
   private void postDueRows() {
-    int rows = difference.expected.size();
     Postings postings = new Postings(run.rows, output, run.ledger);
     Expected terms = new Expected();
     // A job that shifts its timestamps has timers in another time than the query's.
-    LongPredicate allDueBy =
-        watermark ->
-            !run.shiftsTime()
-                && reruns
-                    .closedBy(name, reading, watermark)
-                    .filter(due -> due.size() == rows)
-                    .isPresent();
-    for (long watermark : run.ledger.of(output).deadline.watermarksToAsk(allDueBy).toArray()) {
+    Supplier<NavigableSet<Long>> times =
+        () -> run.shiftsTime() ? Collections.emptyNavigableSet() : reruns.dueTimes(name);
+    for (long watermark : run.ledger.of(output).deadline.watermarksToAsk(times).toArray()) {
       reruns
           .closedBy(name, reading, watermark)
           .ifPresent(due -> postings.post(due, row -> terms.of(watermark, watermark, 0)));

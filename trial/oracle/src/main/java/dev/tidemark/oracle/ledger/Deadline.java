@@ -7,10 +7,12 @@ import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TimerTimes;
+import java.util.Collections;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.LongPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -48,6 +50,9 @@ public final class Deadline {
   /** Whether a contract that knows no times has shown that no timer is later than its rows. */
   private boolean blameless;
 
+  /** Whether such a contract has listed them. Its rows then bear the watermark that was asked. */
+  private boolean knowsAllTimes;
+
   private long lastTime = Long.MIN_VALUE;
   private long longestWaitMillis;
   private long dueOfTheLongest;
@@ -67,7 +72,7 @@ public final class Deadline {
 
   /** The contract has a row of this time. */
   public void expects(long time) {
-    if (time != lastTime) {
+    if (time != lastTime && !knowsAllTimes) {
       lastTime = time;
       times.add(time);
       timers.explainedUpTo(time);
@@ -149,14 +154,15 @@ public final class Deadline {
    * For a contract that can only be asked which rows a watermark has made due: the watermarks whose
    * rows could be found too late.
    *
-   * @param allDueBy whether a watermark has made every row due
+   * @param dueTimes each watermark that makes a row due, which is costly to learn
    */
-  public LongStream watermarksToAsk(LongPredicate allDueBy) {
-    boolean suspect =
-        patience.stated() != null
-            || timers.lastOwn().stream()
-                .anyMatch(last -> allDueBy.test(last - 2 * Patience.LEAST_MILLIS));
-
+  public LongStream watermarksToAsk(Supplier<NavigableSet<Long>> dueTimes) {
+    NavigableSet<Long> due =
+        timers.lastOwn().isPresent() ? dueTimes.get() : Collections.emptyNavigableSet();
+    long behind = due.isEmpty() ? 0 : timers.lastOwn().orElseThrow() - due.last();
+    boolean suspect = patience.stated() != null || behind > Patience.LEAST_MILLIS;
+    due.forEach(this::expects);
+    knowsAllTimes = !due.isEmpty();
     blameless = !suspect;
     LongStream first =
         timers.beyondTheTrial().stream()
@@ -169,8 +175,21 @@ public final class Deadline {
             .filter(reached -> reached != Long.MIN_VALUE)
             .map(reached -> reached - patience.millis());
     return timers.job.isEndless()
-        ? LongStream.concat(first, samples).distinct()
+        ? LongStream.concat(LongStream.concat(first, samples), inASteadyHold(due, behind))
+            .distinct()
         : LongStream.empty();
+  }
+
+  /** If a timer is steadily behind the rows: the time of one that it held at a checkpoint. */
+  private LongStream inASteadyHold(NavigableSet<Long> due, long behind) {
+    return IntStream.range(1, timeline.epoch())
+        .mapToLong(timeline::reached)
+        .filter(reached -> reached != Long.MIN_VALUE && behind > patience.steadyMillis())
+        .mapToObj(
+            reached -> due.subSet(reached - behind, false, reached - patience.steadyMillis(), true))
+        .filter(held -> !held.isEmpty())
+        .mapToLong(NavigableSet::first)
+        .limit(timers.steadilyAfter(times, patience.steadyMillis()).isPresent() ? SAMPLES : 0);
   }
 
   void reportStranded(Reporter reporter) {

@@ -1,0 +1,45 @@
+package dev.tidemark.query;
+
+import dev.tidemark.query.sql.Program;
+import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.Collections;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.RelFactories;
+import org.apache.calcite.tools.RelBuilder;
+
+/** The watermarks at which rows of a plan with {@link ClosedWindows} become final. */
+final class DueTimes {
+  private DueTimes() {}
+
+  static NavigableSet<Long> of(RelNode plan) throws SQLException {
+    NavigableSet<Long> times = new TreeSet<>();
+    try (Program program = new Program(boundsOf(plan))) {
+      program.run(
+          row -> {
+            if (row.get(0) instanceof LocalDateTime bound && row.get(1) instanceof Number wait) {
+              times.add(bound.toInstant(ZoneOffset.UTC).toEpochMilli() + wait.longValue());
+            }
+          });
+    }
+    return times;
+  }
+
+  /** A bound and its milliseconds, from the last steps that still have one. */
+  private static RelNode boundsOf(RelNode step) {
+    RelBuilder rows = RelFactories.LOGICAL_BUILDER.create(step.getCluster(), null);
+    Map<Integer, Long> bounds = ClosedWindows.bounds(step).orElse(Map.of());
+    if (bounds.isEmpty()) {
+      step.getInputs().forEach(input -> rows.push(boundsOf(input)));
+      return rows.union(true, step.getInputs().size()).build();
+    }
+    var bound = Collections.max(bounds.entrySet(), Map.Entry.comparingByKey());
+    return rows.push(step)
+        .project(rows.field(bound.getKey()), rows.literal(bound.getValue()))
+        .build();
+  }
+}
