@@ -80,6 +80,5 @@ The first guess was that a window's size only costs time. In fact a sum of 20,00
 ## Left
 
 - A roll-up of tens of thousands of events, as above. Beyond 1,500,000 records a slice takes only some keys, and then misses a window with another key.
-- A field with no stated range is 0 to 1000, so `amount > 10000` is only listed. Such a default could reach the literal, but a stored field does not say whether its range was stated.
-- The thresholds in a model's Java are unseen, and a formula after a model is owed and not aimed.
+- Unstated ranges, subqueries and models came [later](bug-unaimed-threshold-passes.md). A formula after a model is owed and not aimed.
 - What a query's sketch cannot draw is listed and not owed. A tester found that such comparisons were at first dropped in silence, `SUM OVER` among them.

@@ -77,6 +77,16 @@ class QueryBoundariesTest {
           SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
           SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
           SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=
+          SELECT id FROM (SELECT id, qty FROM t UNION SELECT 0, 0 FROM t) WHERE qty < 5555          | <       | <=
+          SELECT k FROM (SELECT k, qty AS v FROM t UNION ALL SELECT k, cap FROM caps) WHERE v > 2000000 | >   | >=
+          SELECT k FROM (SELECT k, qty AS v FROM t UNION ALL SELECT k, -cap FROM caps) GROUP BY k HAVING SUM(v) > -7000000 | > | >=
+          SELECT qty FROM (SELECT qty FROM t EXCEPT SELECT id FROM t) WHERE qty > 77777             | >       | >=
+          SELECT k FROM t WHERE id IN (SELECT id FROM t WHERE qty * price > 2500000)                | >       | >=
+          SELECT id FROM t WHERE k IN (SELECT k FROM caps) AND qty > 77777                          | >       | >=
+          SELECT id FROM t a WHERE EXISTS (SELECT 1 FROM t b WHERE a.id = b.id AND b.qty > 77777)   | >       | >=
+          SELECT id FROM t a WHERE NOT EXISTS (SELECT 1 FROM t b WHERE a.id = b.id AND b.qty > 77777) | >     | >=
+          SELECT id FROM t WHERE qty > (SELECT MIN(cap) FROM caps c WHERE c.k = t.k)                | >       | >=
+          SELECT id FROM t, (VALUES (1), (2)) AS v(n) WHERE qty > 77777                             | >       | >=
           """)
   void aQueryThatIsWrongOnlyAtItsBoundaryGivesOtherRows(String sql, String part, String mistake)
       throws SQLException {
@@ -102,8 +112,6 @@ class QueryBoundariesTest {
           """
           SELECT id FROM t WHERE CHAR_LENGTH(k) * qty > 900                            | CHAR_LENGTH(k) * qty > 900
           SELECT id FROM t WHERE CASE WHEN k LIKE 'k%' THEN qty ELSE -qty END > 77     | CASE(LIKE(k, 'k%'), qty, -(qty)) > 77
-          SELECT id FROM t WHERE k IN (SELECT k FROM caps WHERE cap > 5000)            | cap > 5000
-          SELECT id FROM (SELECT id, qty FROM t UNION SELECT 0, 0 FROM t) WHERE qty < 5 | qty < 5
           """)
   void whatTheSketchCannotDrawIsListed(String sql, String comparison) throws SQLException {
     Spec spec = spec(sql);

@@ -5,6 +5,7 @@ import dev.tidemark.spec.expression.Type;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param alphabet for numbered strings, what some of them end in; null if they are only the pattern
  * @param wholeDecimal whether it is a decimal with no digits after its point, which SQL does not
  *     divide as an integer
+ * @param ceiling how far a range that nobody stated may grow, or else 0
  */
 public record Field(
     String name,
@@ -31,7 +33,8 @@ public record Field(
     boolean nulls,
     @Nullable Long usualMax,
     @Nullable Alphabet alphabet,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeDecimal) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeDecimal,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ceiling) {
 
   Field(
       String name,
@@ -42,7 +45,7 @@ public record Field(
       int scale,
       String pattern,
       List<String> symbols) {
-    this(name, type, draw, min, max, scale, pattern, symbols, false, null, null, false);
+    this(name, type, draw, min, max, scale, pattern, symbols, false, null, null, false, 0);
   }
 
   /** What a string may hold beyond its pattern. Each includes the one before it. */
@@ -102,7 +105,8 @@ public record Field(
         false,
         null,
         null,
-        wholeDecimal);
+        wholeDecimal,
+        0);
   }
 
   Field named(String other) {
@@ -118,7 +122,8 @@ public record Field(
         nulls,
         usualMax,
         alphabet,
-        wholeDecimal);
+        wholeDecimal,
+        ceiling);
   }
 
   Field allowingNull(boolean drawn) {
@@ -134,7 +139,8 @@ public record Field(
         drawn,
         usualMax,
         alphabet,
-        wholeDecimal);
+        wholeDecimal,
+        ceiling);
   }
 
   /** The same, but that a few values go on up to a greater bound. */
@@ -151,16 +157,111 @@ public record Field(
         nulls,
         max,
         alphabet,
-        wholeDecimal);
+        wholeDecimal,
+        ceiling);
+  }
+
+  /** The same, with a range that nobody stated. */
+  Field openUpTo(long most) {
+    return new Field(
+        name,
+        type,
+        draw,
+        min,
+        max,
+        scale,
+        pattern,
+        symbols,
+        nulls,
+        usualMax,
+        alphabet,
+        wholeDecimal,
+        most);
+  }
+
+  /** Whether it is a number whose range nobody stated. Such a range starts at 0. */
+  public boolean mayGrow() {
+    return ceiling > 0 && type.numeric();
+  }
+
+  /**
+   * If it may grow, a few of its values are up to 2^doublings times as great, or as far below 0.
+   */
+  public Field grown(int doublings, boolean belowZero) {
+    if (!mayGrow()) {
+      return this;
+    }
+    long most =
+        Math.max(max, (long) Math.min((double) ceiling, Math.scalb((double) max, doublings)));
+    return new Field(
+        name,
+        type,
+        draw,
+        belowZero ? -most : min,
+        most,
+        scale,
+        pattern,
+        symbols,
+        nulls,
+        usualMax == null ? max : usualMax,
+        alphabet,
+        wholeDecimal,
+        ceiling);
+  }
+
+  /** If nobody stated its strings, this is one of them too. */
+  public Field alsoHolding(String text) {
+    if (ceiling == 0 || type.numeric() || symbols.contains(text)) {
+      return this;
+    }
+    List<String> more = Stream.concat(symbols.stream(), Stream.of(text)).toList();
+    return new Field(
+        name,
+        type,
+        draw,
+        min,
+        max,
+        scale,
+        pattern,
+        more,
+        nulls,
+        usualMax,
+        alphabet,
+        wholeDecimal,
+        ceiling);
   }
 
   Field spelledIn(@Nullable Alphabet other) {
     return new Field(
-        name, type, draw, min, max, scale, pattern, symbols, nulls, usualMax, other, wholeDecimal);
+        name,
+        type,
+        draw,
+        min,
+        max,
+        scale,
+        pattern,
+        symbols,
+        nulls,
+        usualMax,
+        other,
+        wholeDecimal,
+        ceiling);
   }
 
   Field asDecimal() {
     return new Field(
-        name, type, draw, min, max, scale, pattern, symbols, nulls, usualMax, alphabet, scale == 0);
+        name,
+        type,
+        draw,
+        min,
+        max,
+        scale,
+        pattern,
+        symbols,
+        nulls,
+        usualMax,
+        alphabet,
+        scale == 0,
+        ceiling);
   }
 }

@@ -28,6 +28,10 @@ final class FieldSyntax {
   private static final Pattern RANGE = Pattern.compile("(\\S+?)\\s*\\.\\.\\s*(\\S+)");
   private static final Pattern NUMBERED = Pattern.compile("([^#]*#\\S*)?\\s*(\\S*)");
   private static final BigDecimal MAX_MAGNITUDE = new BigDecimal("4e18");
+
+  /** A sum of 100,000 such values fits in 64 bits. */
+  static final long OPEN_CEILING = 90_000_000_000_000L;
+
   private static final int DEFAULT_STRINGS = 100;
   private static final int MAX_TEXT = 1_000;
 
@@ -67,21 +71,28 @@ final class FieldSyntax {
     if (!rest.isEmpty() && List.of("boolean", "id", "uuid", "time").contains(type)) {
       throw new Mistake("'" + type + "' takes nothing after it, but found " + quoted(rest));
     }
-    return switch (type) {
-      case "long", "int" ->
-          numbers(
-              name,
-              type,
-              !rest.isEmpty() ? rest : keys > 0 ? "0.." + (Field.OPEN_KEY_VALUES - 1) : "0..1000");
-      case "decimal" -> numbers(name, type, rest.isEmpty() ? "0.00..1000.00" : rest).asDecimal();
-      case "double", "float" -> numbers(name, type, rest.isEmpty() ? "0..1000" : rest);
-      case "boolean" -> range(name, Type.BOOLEAN, 0, 1, 0);
-      case "string" -> strings(name, rest, keys);
-      case "id" -> unique(name, Type.INTEGER, Draw.SERIAL, "");
-      case "uuid" -> unique(name, Type.TEXT, Draw.UUID, "");
-      case "time" -> unique(name, Type.INTEGER, Draw.TIME, "");
-      default -> throw new Mistake(Nearest.unknown("type", type, TYPES));
-    };
+    Field field =
+        switch (type) {
+          case "long", "int" ->
+              numbers(
+                  name,
+                  type,
+                  !rest.isEmpty()
+                      ? rest
+                      : keys > 0 ? "0.." + (Field.OPEN_KEY_VALUES - 1) : "0..1000");
+          case "decimal" ->
+              numbers(name, type, rest.isEmpty() ? "0.00..1000.00" : rest).asDecimal();
+          case "double", "float" -> numbers(name, type, rest.isEmpty() ? "0..1000" : rest);
+          case "boolean" -> range(name, Type.BOOLEAN, 0, 1, 0);
+          case "string" -> strings(name, rest, keys);
+          case "id" -> unique(name, Type.INTEGER, Draw.SERIAL, "");
+          case "uuid" -> unique(name, Type.TEXT, Draw.UUID, "");
+          case "time" -> unique(name, Type.INTEGER, Draw.TIME, "");
+          default -> throw new Mistake(Nearest.unknown("type", type, TYPES));
+        };
+    boolean open =
+        rest.isEmpty() && keys == 0 && field.draw() == Draw.RANGE && !type.equals("boolean");
+    return open ? field.openUpTo(type.equals("int") ? Integer.MAX_VALUE : OPEN_CEILING) : field;
   }
 
   /** Checks that a default is a value of its field. */

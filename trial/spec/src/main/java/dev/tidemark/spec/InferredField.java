@@ -75,7 +75,8 @@ final class InferredField {
                 0,
                 Type.powerOfTen(usualDigits) - 1,
                 scale)
-            .asDecimal();
+            .asDecimal()
+            .openUpTo(FieldSyntax.OPEN_CEILING);
     int grownDigits = before.getMin() + 1 + scale;
     if (before.getMax() > before.getMin() && grownDigits <= MOST_DIGITS) {
       digits = Math.max(digits, grownDigits);

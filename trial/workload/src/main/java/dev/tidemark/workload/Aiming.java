@@ -1,8 +1,13 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.api.contract.Values;
+import dev.tidemark.spec.Contract.Input;
+import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.workload.aim.Draft;
 import dev.tidemark.workload.aim.Events;
 import java.util.Arrays;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -13,10 +18,18 @@ final class Aiming implements Events {
   private final EventSource[] sources;
   private final @Nullable UserEvents userEvents;
   private final List<Input> inputs;
+  private final Texts texts;
+  private final IdentityHashMap<Layout, NamedValues> views = new IdentityHashMap<>();
   private final Event event;
   private final EventRun run;
 
-  Aiming(Workload workload, Model model, EventSource[] sources, @Nullable UserEvents userEvents) {
+  Aiming(
+      Workload workload,
+      Model model,
+      EventSource[] sources,
+      @Nullable UserEvents userEvents,
+      Texts texts) {
+    this.texts = texts;
     this.workload = workload;
     this.sources = sources;
     this.userEvents = userEvents;
@@ -74,6 +87,23 @@ final class Aiming implements Events {
     Event aimed = workload.newEvent();
     take(draft, aimed);
     sources[EventIds.input(draft.id)].aimed.add(aimed);
+  }
+
+  @Override
+  public Values view(Layout layout, long[] values, @Nullable Draft source) {
+    NamedValues view = views.computeIfAbsent(layout, any -> new NamedValues(texts, layout));
+    if (source != null) {
+      view.add(workload.opaqueFields(EventIds.input(source.id)));
+      take(source, event);
+      view.show(event);
+    }
+    view.show(values);
+    return view;
+  }
+
+  @Override
+  public String keyText(long key) {
+    return workload.keyText(key);
   }
 
   private void draw(long id) {

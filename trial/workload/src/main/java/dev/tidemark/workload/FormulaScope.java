@@ -21,12 +21,14 @@ public final class FormulaScope {
   private final Model model;
   private final BoundaryWatch watch;
   private final Map<Aim, Result> aimed;
+  private final List<String> unmetInModels;
   private final List<Target> deletes;
 
   FormulaScope(Model model, BoundaryWatch watch, SeededWorkload workload) {
     this.model = model;
     this.watch = watch;
-    aimed = workload.aimed;
+    aimed = workload.aimed.results();
+    unmetInModels = workload.aimed.unmetInModels();
     deletes = workload.deletes();
   }
 
@@ -56,7 +58,7 @@ public final class FormulaScope {
             aimsOf(model).stream()
                 .filter(aim -> !isMet(aim) && (!isOwed(aim) || isExcused(aim)))
                 .map(aim -> new Gap(nameOf(aim), missed(aim) + whyNot(aim), false)),
-            model.aims().unseen().stream()
+            Stream.concat(model.aims().unseen().stream(), unmetInModels.stream())
                 .map(
                     name ->
                         new Gap(

@@ -4,12 +4,14 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.aim.Aims;
+import dev.tidemark.workload.aim.OpenRanges;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Registry;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 
 /** All that follows from a spec alone. No trial changes it, so none can learn from another. */
 record Model(
@@ -23,15 +25,23 @@ record Model(
     Formulas formulas = Formulas.of(spec.contract());
     var main =
         Objects.requireNonNull(spec.contract().inputs().get(spec.contract().window().input()));
-    List<InputModel> inputs = InputModel.of(spec, formulas.texts());
+    Function<List<InputModel>, Aims> aimsOver =
+        some ->
+            new Aims(
+                spec.contract(),
+                formulas,
+                sketches,
+                some.stream().map(InputModel::fields).toList());
+    Aims asWritten = aimsOver.apply(InputModel.of(spec, formulas.texts()));
+    Contract grown = OpenRanges.grown(spec.contract(), asWritten, formulas.texts());
+    List<InputModel> inputs = InputModel.of(spec.withContract(grown), formulas.texts());
     return new Model(
         spec,
         formulas,
         inputs,
         new KeySpace(main, spec.workload().keys(), formulas.texts()),
         new Registry(spec.contract()),
-        new Aims(
-            spec.contract(), formulas, sketches, inputs.stream().map(InputModel::fields).toList()));
+        aimsOver.apply(inputs));
   }
 
   Model forSeed(long seed) {

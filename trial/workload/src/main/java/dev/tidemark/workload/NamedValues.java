@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import dev.tidemark.api.contract.Values;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
+import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.format.Boxing;
 import dev.tidemark.workload.format.OpaqueFields;
@@ -23,6 +24,14 @@ final class NamedValues implements Values {
 
   NamedValues(Texts texts) {
     this.texts = texts;
+  }
+
+  /** Shows a stream's records, and lets nothing be set. */
+  NamedValues(Texts texts, Layout layout) {
+    this(texts);
+    for (int place = 0; place < layout.size(); place++) {
+      add(layout.slots().get(place).name(), place, layout.slots().get(place).type(), false);
+    }
   }
 
   void add(String name, int index, Type type, boolean settable) {

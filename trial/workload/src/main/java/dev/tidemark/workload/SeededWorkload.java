@@ -9,7 +9,6 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.verdict.Target;
-import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer;
 import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeySpace;
@@ -33,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class SeededWorkload implements Workload {
   private static final int RECENT_RUNS = 8;
 
-  final Map<Aim, Aimer.Result> aimed;
+  final Aimer.Outcome aimed;
 
   private final List<InputModel> models;
   private final KeySpace keySpace;
@@ -75,14 +74,16 @@ final class SeededWorkload implements Workload {
     userEvents = UserEvents.ifAny(model, seed ^ variant, texts, user);
     recent = new RunCache<>(this, RECENT_RUNS, () -> new EventRun(finishing), this::load);
     // There are no filters yet, which would take what is only tried for what the job was sent.
+    boolean aims = variant == 0 && timeline.has(Edge.BOUNDARY_VALUES);
     aimed =
-        variant == 0 && timeline.has(Edge.BOUNDARY_VALUES)
+        aims
             ? Aimer.aim(
                 model.aims(),
                 FormulaScope.aimsOf(model),
-                new Aiming(this, model, sources, userEvents),
+                new Aiming(this, model, sources, userEvents, texts),
+                user.loader,
                 timeline.dice(900))
-            : Map.of();
+            : new Aimer.Outcome(Map.of(), List.of());
     for (InputModel input : models) {
       if (timing != null && timing.sooner() > 1) {
         sendSooner(input.index(), timing.sooner(), timeline.originMillis());

@@ -64,10 +64,7 @@ public final class StageValues {
 
   /** Shows records to the user's class. Each view is valid until the next is asked for. */
   Function<long[], Values> viewer(Layout layout) {
-    NamedValues view = new NamedValues(texts);
-    for (int place = 0; place < layout.size(); place++) {
-      view.add(layout.slots().get(place).name(), place, layout.slots().get(place).type(), false);
-    }
+    NamedValues view = new NamedValues(texts, layout);
     return record -> {
       view.show(record);
       return view;

@@ -44,7 +44,7 @@ final class UserCode {
   }
 
   private final Spec spec;
-  private final ClassLoader loader;
+  final ClassLoader loader;
   private int restarts;
 
   UserCode(Spec spec, ClassLoader loader) {

@@ -143,6 +143,14 @@ class BoundaryValuesTest {
           sum(round_even(score * quantity, 2))                       | _even      | ""                    |
           round_even(sum(amount) * partner.cap / 1000000, 2)         | _even      | ""                    |
           round_even(sum(amount) / sum(quantity), 6)                 | _even      | ""                    |
+          sum(if(quantity > 50000, 1, 0))                            | >          | >=                    | contract.inputs.trades.fields.quantity=int
+          sum(if(quantity > 1000, 1, 0))                             | 1000       | 1001                  | contract.inputs.trades.fields.quantity=int
+          max(quantity) > 50000                                      | >          | >=                    | contract.inputs.trades.fields.quantity=int
+          sum(quantity) > 5000000                                    | >          | >=                    | contract.inputs.trades.fields.quantity=long
+          sum(if(quantity * price > 90000000, 1, 0))                 | >          | >=                    | contract.inputs.trades.fields.price=decimal
+          min(amount) < -2500.50                                     | <          | <=                    | contract.inputs.trades.fields.amount=decimal
+          max(score) > 9999.99                                       | >          | >=                    | contract.inputs.trades.fields.score=double
+          sum(if(shop == 'WEB' and amount > 5000, 1, 0))             | >          | >=                    | contract.inputs.trades.fields.shop=string
           sum(floor(amount * rate, 2))                               | rate,      | rate - 0.0000000001,  |
           """)
   void aFormulaThatIsWrongOnlyAtItsBoundaryGivesAnotherRow(
@@ -165,15 +173,26 @@ class BoundaryValuesTest {
   }
 
   @Test
-  void butAThresholdBeyondARangeThatNobodyStatedIsNeitherMetNorOwed() {
-    String unstated = "contract.inputs.trades.fields.quantity=int";
-    Scenario right = judged(spec("max(quantity) > 50000", unstated));
-    Scenario wrong = scenario(spec("max(quantity) >= 50000", unstated), 1);
+  void aRangeThatNobodyStatedGrowsOnlyWhereAThresholdNeedsIt_andInFewEvents() {
+    String fields = "contract.inputs.trades.fields.";
+    Workload events =
+        scenario(
+                spec(
+                    "max(quantity) > 50000 and sum(amount) > 5",
+                    fields + "quantity=int",
+                    fields + "amount=decimal"),
+                1)
+            .workload();
+    List<Map<String, Object>> trades =
+        Fixtures.events(events, 0).stream().map(events::describe).toList();
 
-    assertThat(rows(wrong, right.workload()))
-        .as("expected to fail: unaimed-threshold-passes")
-        .isEqualTo(rows(right, right.workload()));
-    assertThat(right.formulas().targets()).isEmpty();
+    assertThat(trades)
+        .allMatch(trade -> new BigDecimal("" + trade.get("amount")).intValue() <= 1000);
+    assertThat(trades)
+        .map(trade -> Long.valueOf("" + trade.get("quantity")))
+        .allMatch(quantity -> quantity >= 0 && quantity <= 200_000)
+        .filteredOn(quantity -> quantity > 50_000)
+        .hasSizeBetween(trades.size() / 100, trades.size() / 10);
   }
 
   @Test

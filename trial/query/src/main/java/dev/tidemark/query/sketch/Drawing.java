@@ -51,6 +51,22 @@ final class Drawing {
         prefix + stages.size(), kind, List.of(from), null, key, window, join, null, fields, filter);
   }
 
+  /** Adds the records of several streams, with the fields that all have in one type. */
+  String union(List<String> streams) {
+    return add(
+        new Stage(
+            prefix + stages.size(),
+            Stage.Kind.PLAIN,
+            streams,
+            null,
+            List.of(),
+            null,
+            null,
+            null,
+            Map.of(),
+            null));
+  }
+
   boolean fits(Stage stage) {
     Map<String, Stage> more = new LinkedHashMap<>(stages);
     more.put(stage.name(), stage);

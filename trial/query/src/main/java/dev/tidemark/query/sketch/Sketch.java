@@ -7,6 +7,7 @@ import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.workload.aim.QuerySketch;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,20 +18,25 @@ import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AsofJoin;
+import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.JoinInfo;
 import org.apache.calcite.rel.core.JoinRelType;
 import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.core.Sort;
 import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rel.core.TableScan;
+import org.apache.calcite.rel.core.Union;
+import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +59,14 @@ public final class Sketch {
   private record Rows(String stream, List<@Nullable String> columns, Stage.Window window) {
     Rows in(String later) {
       return new Rows(later, columns, window);
+    }
+
+    /** As the columns of a wider step, from some place on. */
+    Rows among(int first, RelNode step) {
+      List<@Nullable String> all =
+          new ArrayList<>(Collections.nCopies(step.getRowType().getFieldCount(), null));
+      all.addAll(first, columns);
+      return new Rows(stream, all.subList(0, step.getRowType().getFieldCount()), window);
     }
   }
 
@@ -85,15 +99,25 @@ public final class Sketch {
       String stream = drawing.hasInput(input) ? input : input.substring(0, input.lastIndexOf('_'));
       return Optional.of(new Rows(stream, columns, ALL_TIME));
     }
-    List<Rows> inputs = step.getInputs().stream().flatMap(each -> rowsOf(each).stream()).toList();
-    Optional<Rows> rows =
-        inputs.isEmpty() || inputs.size() < step.getInputs().size()
-            ? Optional.empty()
-            : Optional.ofNullable(after(step, inputs));
-    if (rows.isEmpty()) {
-      inputs.forEach(input -> drawing.end(input.stream));
+    List<Optional<Rows>> drawn = step.getInputs().stream().map(this::rowsOf).toList();
+    List<Rows> inputs = drawn.stream().flatMap(Optional::stream).toList();
+    if (inputs.isEmpty()) {
+      return Optional.empty();
     }
-    return rows;
+    Rows rows = inputs.size() == drawn.size() || step instanceof Union ? after(step, inputs) : null;
+    if (rows == null) {
+      inputs.forEach(input -> drawing.end(input.stream));
+      // Of a join that cannot be drawn, one side goes on, and the other's columns are unknown.
+      if (step instanceof Join || step instanceof Correlate) {
+        return Optional.of(
+            inputs
+                .get(0)
+                .among(
+                    drawn.get(0).isPresent() ? 0 : step.getInput(0).getRowType().getFieldCount(),
+                    step));
+      }
+    }
+    return Optional.ofNullable(rows);
   }
 
   private @Nullable Rows after(RelNode step, List<Rows> inputs) {
@@ -109,7 +133,40 @@ public final class Sketch {
     } else if (step instanceof TableFunctionScan scan) {
       return windowed((RexCall) scan.getCall(), first);
     }
-    return step instanceof Sort ? first : null;
+    if (step instanceof Union) {
+      return united(step, inputs);
+    }
+    inputs.stream().skip(1).forEach(other -> drawing.end(other.stream));
+    return step instanceof Sort || step instanceof SetOp ? first : null;
+  }
+
+  /** Each branch gives its columns the same names, and the scale of the union's. */
+  private Rows united(RelNode union, List<Rows> branches) {
+    List<String> taken = new ArrayList<>();
+    branches.forEach(branch -> taken.addAll(drawing.fieldsOf(branch.stream)));
+    List<String> streams = new ArrayList<>(branches.stream().map(Rows::stream).toList());
+    List<@Nullable String> columns = new ArrayList<>();
+    for (RelDataTypeField column : union.getRowType().getFieldList()) {
+      String name = unused(column.getName(), column.getName(), taken);
+      taken.add(name);
+      columns.add(name);
+      int scale = SqlTypeUtil.isDecimal(column.getType()) ? column.getType().getScale() : 0;
+      String form =
+          SqlTypeUtil.isApproximateNumeric(column.getType())
+              ? "double(`%s`)"
+              : scale > 0 ? "`%s` + 0." + "0".repeat(scale) : "`%s`";
+      for (int branch = 0; branch < streams.size(); branch++) {
+        String field = branches.get(branch).columns.get(column.getIndex());
+        Stage renaming = plain(streams.get(branch), Map.of(name, form.formatted(field)), null);
+        if (field != null && drawing.fits(renaming)) {
+          streams.set(branch, drawing.add(renaming));
+        }
+      }
+    }
+    String stream = drawing.union(streams);
+    List<String> shared = drawing.fieldsOf(stream);
+    columns.replaceAll(name -> shared.contains(name) ? name : null);
+    return new Rows(stream, columns, ALL_TIME);
   }
 
   private Rows projected(Project project, Rows incoming) {

@@ -17,6 +17,7 @@ import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelCollationTraitDef;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.schema.Table;
@@ -88,18 +89,23 @@ public final class Dialect {
 
   /**
    * A plan to read and not to run, whose casts, comparisons and averages are as they were written.
+   * Its subqueries are joins.
    */
   public RelNode asWritten(String sql) {
     StandardConvertletTable usual = StandardConvertletTable.INSTANCE;
-    return plan(
-        sql,
-        UnaryOperator.identity(),
-        call ->
-            call.getKind() == SqlKind.CAST
-                    || call.isA(SqlKind.COMPARISON)
-                    || call.getKind() == SqlKind.BETWEEN
-                ? usual.get(call)
-                : Conversions.of(call));
+    RelNode plan =
+        plan(
+            sql,
+            UnaryOperator.identity(),
+            call ->
+                call.getKind() == SqlKind.CAST
+                        || call.isA(SqlKind.COMPARISON)
+                        || call.getKind() == SqlKind.BETWEEN
+                    ? usual.get(call)
+                    : Conversions.of(call));
+    return RelDecorrelator.decorrelateQuery(
+        Program.withoutSubqueries(plan),
+        RelFactories.LOGICAL_BUILDER.create(plan.getCluster(), null));
   }
 
   private RelNode plan(String sql, UnaryOperator<SqlNode> edit, SqlRexConvertletTable conversions) {

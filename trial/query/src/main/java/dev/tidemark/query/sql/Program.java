@@ -43,7 +43,7 @@ public final class Program implements AutoCloseable {
   }
 
   /** They become joins, so that no expression is hidden from the mending. */
-  private static RelNode withoutSubqueries(RelNode plan) {
+  static RelNode withoutSubqueries(RelNode plan) {
     HepPlanner planner =
         new HepPlanner(
             HepProgram.builder()

@@ -49,9 +49,13 @@ public record Range(double min, double max, long stride, Control control) {
     return new Range(min, max, stride, control.with(other));
   }
 
-  /** Of a sum of any number of its values. */
-  public Range summed() {
-    return new Range(min < 0 ? -0x1p63 : min, max > 0 ? 0x1p63 : max, stride, control)
+  /** Of a sum of up to so many of its values. */
+  public Range summed(double terms) {
+    return new Range(
+            min < 0 ? Math.max(-0x1p63, min * terms) : min,
+            max > 0 ? Math.min(0x1p63, max * terms) : max,
+            stride,
+            control)
         .under(Control.FREE);
   }
 
@@ -112,14 +116,20 @@ public record Range(double min, double max, long stride, Control control) {
       case EQUAL, IS_NULL, FLOATING_LESS -> new Range(0, 1, 1, both);
       case COALESCE -> a.or(b);
       case IF -> (a.max == 0 ? c : a.min == 1 ? b : b.or(c)).under(a.control);
-      case TO_FLOATING,
-          FLOATING_ADD,
-          FLOATING_SUBTRACT,
-          FLOATING_MULTIPLY,
-          FLOATING_DIVIDE,
-          FLOATING_ROUND ->
-          any(Control.UNCERTAIN);
+      case TO_FLOATING, FLOATING_DIVIDE ->
+          b.min <= 0 && b.max >= 0
+              ? any(Control.UNCERTAIN)
+              : a.times(new Range(1 / b.max, 1 / b.min, 1, both)).inexact();
+      case FLOATING_ADD -> after(Op.ADD, a, b, c).inexact();
+      case FLOATING_SUBTRACT -> after(Op.SUBTRACT, a, b, c).inexact();
+      case FLOATING_MULTIPLY -> a.times(b).inexact();
+      case FLOATING_ROUND -> any(Control.UNCERTAIN);
     };
+  }
+
+  /** A double's bounds are those of its value, not of its bits, and prove nothing. */
+  private Range inexact() {
+    return new Range(min, max, 1, Control.UNCERTAIN);
   }
 
   private Range combined(Range other, double least, double greatest) {

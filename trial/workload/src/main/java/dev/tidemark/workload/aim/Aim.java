@@ -24,7 +24,7 @@ public final class Aim {
   private final Boundary boundary;
   private final String place;
   private final boolean sketched;
-  private final Range right;
+  final Range right;
 
   Aim(Boundary boundary, int step, String place, boolean sketched, Range left, Range right) {
     this.sketched = sketched;

@@ -3,16 +3,13 @@ package dev.tidemark.workload.aim;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.WindowBounds;
 import dev.tidemark.workload.draw.Dice;
-import dev.tidemark.workload.timeline.Lane;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** Aims one seed's events: it takes slices of the trial until each goal has its records. */
@@ -26,6 +23,12 @@ public final class Aimer {
     /** The steps gave no record to aim, or none whose formulas fit in 64 bits. */
     NO_RECORD
   }
+
+  /**
+   * @param results an aim that the ranges rule out has none
+   * @param unmetInModels the comparisons that fields bear on, and whose sides were never equal
+   */
+  public record Outcome(Map<Aim, Result> results, List<String> unmetInModels) {}
 
   private static final int MOST_SLICES = 24;
 
@@ -64,28 +67,19 @@ public final class Aimer {
               .toList();
       searches.add(new Search(goal, others, drafts, dice));
     }
-    List<Lane> lanes =
-        drafts.events.inputs().stream()
-            .flatMap(input -> input.lanes().stream())
-            .filter(lane -> lane.length() > 0 && lane.leadMillis() == 0)
-            .toList();
-    LongSummaryStatistics times =
-        lanes.stream()
-            .flatMapToLong(
-                lane -> LongStream.of(lane.nominalTime(0), lane.nominalTime(lane.length() - 1)))
-            .summaryStatistics();
-    firstTime = lanes.isEmpty() ? 0 : times.getMin();
-    lastTime = lanes.isEmpty() ? 0 : times.getMax();
-    long count = Math.max(1, lanes.stream().mapToLong(Lane::length).sum());
-    longest = longestBefore(aims, wanted.get(0));
-    lengthMillis = 1 + (lastTime - firstTime) * FEWEST_EVENTS / count;
+    Stretch trial = Stretch.of(drafts.events);
+    firstTime = trial.firstTime();
+    lastTime = trial.lastTime();
+    longest = longestBefore(aims, IntStream.of(wanted.get(0).step));
+    lengthMillis = trial.millisOf(FEWEST_EVENTS);
   }
 
-  /** Changes some events. An aim that the ranges rule out has no result. */
-  public static Map<Aim, Result> aim(Aims aims, List<Aim> wanted, Events events, Dice dice) {
+  /** Changes some events. {@code userCode} has the contract's models. */
+  public static Outcome aim(
+      Aims aims, List<Aim> wanted, Events events, ClassLoader userCode, Dice dice) {
     Map<Long, List<Aim>> byWindow = new TreeMap<>();
     for (Aim aim : wanted) {
-      long length = lengthOf(longestBefore(aims, aim));
+      long length = lengthOf(longestBefore(aims, IntStream.of(aim.step)));
       byWindow.computeIfAbsent(length, first -> new ArrayList<>()).add(aim);
     }
     Drafts drafts = new Drafts(events);
@@ -97,11 +91,18 @@ public final class Aimer {
         }
       }
     }
-    return results;
+    List<String> unmet = new ArrayList<>();
+    for (Modelled model : aims.models) {
+      List<KeyHistory> histories = KeyHistory.atTheStart(aims, model, drafts);
+      unmet.addAll(
+          new ModelSearch(new Rehearsal(model.type(), userCode, drafts), drafts, dice)
+              .aim(histories));
+    }
+    return new Outcome(results, unmet);
   }
 
-  private static Stage.@Nullable Window longestBefore(Aims aims, Aim aim) {
-    return aims.upstreamOf(IntStream.of(aim.step))
+  static Stage.@Nullable Window longestBefore(Aims aims, IntStream steps) {
+    return aims.upstreamOf(steps)
         .mapToObj(aims.steps::get)
         .filter(Step.Window.class::isInstance)
         .map(step -> ((Step.Window) step).shape())
@@ -167,7 +168,7 @@ public final class Aimer {
         to > lastTime ? to + beyond : to);
   }
 
-  private static long lengthOf(Stage.@Nullable Window window) {
+  static long lengthOf(Stage.@Nullable Window window) {
     return window == null
         ? 0
         : window.sizeMillis() * (window.shape() == Stage.Shape.SESSION ? GAPS : 1);

@@ -22,11 +22,13 @@ public final class Aims {
 
   final List<Step> steps;
 
+  final List<Modelled> models;
   private final List<FieldDraws> inputs;
+  private final double mostTerms;
   private final List<List<Range>> ranges = new ArrayList<>();
   private final List<Aim> all = new ArrayList<>();
 
-  private final int firstSketched;
+  private final Steps built;
   private final List<String> unseen = new ArrayList<>();
 
   /**
@@ -37,14 +39,24 @@ public final class Aims {
       Formulas formulas,
       Map<String, QuerySketch> sketches,
       List<FieldDraws> inputs) {
-    this.inputs = inputs;
-    Steps built = new Steps(contract, formulas, sketches);
-    steps = List.copyOf(built.all);
-    firstSketched = built.firstSketched;
+    this(new Steps(contract, formulas, sketches), inputs, Double.POSITIVE_INFINITY);
     sketches.forEach(
         (output, sketch) ->
             sketch.unseen().forEach(text -> unseen.add(text + " in the query of " + output)));
+  }
+
+  private Aims(Steps built, List<FieldDraws> inputs, double mostTerms) {
+    this.built = built;
+    this.inputs = inputs;
+    this.mostTerms = mostTerms;
+    steps = List.copyOf(built.all);
+    models = List.copyOf(built.models);
     steps.forEach(step -> ranges.add(rangesAfter(step)));
+  }
+
+  /** The same boundaries in the same order, with other fields, and sums of only so many terms. */
+  List<Aim> over(List<FieldDraws> others, int terms) {
+    return new Aims(built, others, terms).all;
   }
 
   /** The comparisons and roundings of queries that nothing is aimed at, each with its place. */
@@ -108,7 +120,7 @@ public final class Aims {
     for (Boundary boundary : step.program().boundaries()) {
       Range left = registers[boundary.left()];
       Range right = registers[boundary.right()];
-      boolean sketched = ranges.size() >= firstSketched;
+      boolean sketched = ranges.size() >= built.firstSketched;
       // Queries compare times and keys to join rows.
       if (!sketched || left.control() != Control.NONE || right.control() != Control.NONE) {
         all.add(new Aim(boundary, ranges.size(), step.place(), sketched, left, right));
@@ -120,7 +132,7 @@ public final class Aims {
         .toList();
   }
 
-  private static List<Range> folded(Step.Window window, List<Range> terms) {
+  private List<Range> folded(Step.Window window, List<Range> terms) {
     List<Range> made = new ArrayList<>();
     for (Range part : terms.subList(0, window.keyWidth())) {
       // An event with another key is in another window.
@@ -130,7 +142,7 @@ public final class Aims {
     int place = window.keyWidth();
     for (WindowProjection.Fold fold : window.folds()) {
       Range term = terms.get(place++);
-      made.add(fold.function().equals("sum") ? term.summed() : term);
+      made.add(fold.function().equals("sum") ? term.summed(mostTerms) : term);
     }
     made.add(TIME);
     return made;

@@ -4,7 +4,6 @@ import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.Lattice;
-import dev.tidemark.workload.timeline.Lane;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,16 +103,6 @@ final class Attempt {
     return !right.equals(wrong);
   }
 
-  /** Whether the changes make no formula overflow, and leave no right job in doubt. */
-  boolean isHarmless() {
-    return Node.offspring(drafts.changed()).stream()
-        .noneMatch(
-            node ->
-                node.fresh().values == null
-                    ? node.passes
-                    : node instanceof Computed computed && computed.isBlurred());
-  }
-
   void keep() {
     drafts.keep(record.lineage(Leaf.class));
     headcounts.forEach(Headcount::settle);
@@ -167,11 +156,8 @@ final class Attempt {
   private List<Knob> knobs() {
     List<Leaf> events = events();
     List<Knob> knobs = new ArrayList<>(fields(events));
-    for (Leaf leaf : events) {
-      boolean ordinary = !leaf.unsure && (leaf.lane().mark(leaf.offset) & Lane.UNUSUAL) == 0;
-      if (retimes && ordinary && drafts.mayChange(leaf) && leaf.input().disorderMillis() > 0) {
-        knobs.add(new Knob.OfTime(drafts, leaf));
-      }
+    if (retimes) {
+      events.forEach(leaf -> Knob.ofTime(leaf, drafts).ifPresent(knobs::add));
     }
     List<Knob> all = new ArrayList<>(headcounts);
     all.addAll(dice.shuffled(knobs));
@@ -185,23 +171,11 @@ final class Attempt {
   }
 
   private List<Knob.OfField> fields(List<Leaf> events) {
-    List<Knob.OfField> knobs = new ArrayList<>();
-    for (Leaf leaf : events) {
-      Draft draft = drafts.of(leaf);
-      for (int slot = 0; slot < leaf.input().rules().fields().size(); slot++) {
-        Lattice lattice = leaf.input().fields().latticeOf(draft.version, slot, draft.time);
-        if (lattice.count() > 1 && draft.values[slot] != Type.NULL && drafts.mayChange(leaf)) {
-          knobs.add(new Knob.OfField(drafts, leaf, slot, lattice));
-        }
-      }
-    }
-    return knobs;
+    return events.stream().flatMap(leaf -> Knob.ofFields(leaf, drafts).stream()).toList();
   }
 
   private List<Knob.OfField> doubles() {
-    return fields(record.lineage(Leaf.class)).stream()
-        .filter(knob -> isDouble(knob.leaf(), knob.slot()))
-        .toList();
+    return fields(record.lineage(Leaf.class)).stream().filter(Knob.OfField::isDouble).toList();
   }
 
   private static boolean hasExactDoubles(Leaf leaf) {

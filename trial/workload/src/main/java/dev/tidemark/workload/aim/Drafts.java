@@ -46,6 +46,16 @@ final class Drafts {
     return List.copyOf(changed.keySet());
   }
 
+  /** Whether the changes make no formula overflow, and leave no right job in doubt. */
+  boolean areHarmless() {
+    return Node.offspring(changed()).stream()
+        .noneMatch(
+            node ->
+                node.fresh().values == null
+                    ? node.passes
+                    : node instanceof Computed computed && computed.isBlurred());
+  }
+
   void undo(Leaf leaf) {
     if (changed.remove(leaf) != null) {
       show(leaf, events.draft(leaf.id));

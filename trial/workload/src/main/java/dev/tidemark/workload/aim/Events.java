@@ -1,6 +1,8 @@
 package dev.tidemark.workload.aim;
 
+import dev.tidemark.api.contract.Values;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.timeline.Lane;
 import java.util.List;
@@ -40,6 +42,11 @@ public interface Events {
 
   /** A draft's values after those, which have the last word; null if they throw. Valid briefly. */
   long @Nullable [] finish(Draft draft);
+
+  /** A record as a model sees it. If it is an event, {@code event} gives its opaque fields. */
+  Values view(Layout layout, long[] values, @Nullable Draft event);
+
+  String keyText(long key);
 
   /** From now on this is the event's draft. */
   void keep(Draft draft);

@@ -1,7 +1,12 @@
 package dev.tidemark.workload.aim;
 
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.Lattice;
+import dev.tidemark.workload.timeline.Lane;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 
 /** Something about the input that a search may set to any of some places, counted from 0. */
 interface Knob {
@@ -18,11 +23,34 @@ interface Knob {
   /** The same for the knobs of one field in different events. */
   int kind();
 
+  static List<OfField> ofFields(Leaf leaf, Drafts drafts) {
+    List<OfField> knobs = new ArrayList<>();
+    Draft draft = drafts.of(leaf);
+    for (int slot = 0; slot < leaf.input().rules().fields().size(); slot++) {
+      Lattice lattice = leaf.input().fields().latticeOf(draft.version, slot, draft.time);
+      if (lattice.count() > 1 && draft.values[slot] != Type.NULL && drafts.mayChange(leaf)) {
+        knobs.add(new OfField(drafts, leaf, slot, lattice));
+      }
+    }
+    return knobs;
+  }
+
+  static Optional<Knob> ofTime(Leaf leaf, Drafts drafts) {
+    boolean ordinary = !leaf.unsure && (leaf.lane().mark(leaf.offset) & Lane.UNUSUAL) == 0;
+    return ordinary && drafts.mayChange(leaf) && leaf.input().disorderMillis() > 0
+        ? Optional.of(new OfTime(drafts, leaf))
+        : Optional.empty();
+  }
+
   /** A field of an event. */
   record OfField(Drafts drafts, Leaf leaf, int slot, Lattice lattice) implements Knob {
     @Override
     public long places() {
       return lattice.count();
+    }
+
+    boolean isDouble() {
+      return leaf.input().rules().fields().get(slot).type().kind() == Type.Kind.FLOATING;
     }
 
     long value() {

@@ -109,7 +109,7 @@ final class Search {
       }
       boolean reached = attempt.reaches(goal);
       boolean counts = reached && (!choosy || attempt.matters(goal.boundary()));
-      boolean found = counts && attempt.isHarmless();
+      boolean found = counts && drafts.areHarmless();
       idle += reached && !counts ? 1 : 0;
       overflowed |= counts && !found;
       work += drafts.work - before;

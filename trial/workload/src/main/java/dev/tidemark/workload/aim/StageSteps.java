@@ -44,6 +44,7 @@ record StageSteps(
           case UNCHECKED -> steps.add(new Step.Unknown(0));
           case MODEL -> {
             steps.add(new Step.Sink(incoming));
+            steps.models.add(modelled(stage));
             yield steps.add(new Step.Unknown(Objects.requireNonNull(stage.model()).emits().size()));
           }
           case DEDUPLICATION -> {
@@ -65,6 +66,20 @@ record StageSteps(
                 Steps.NONE,
                 formulas.resultRegisters(),
                 compiled.filter()));
+  }
+
+  private Modelled modelled(Stage stage) {
+    List<Modelled.Feed> feeds = new ArrayList<>();
+    for (String from : stage.from()) {
+      var layout = code.layoutOf(from);
+      feeds.add(
+          new Modelled.Feed(
+              from,
+              steps.stream(from),
+              layout,
+              stage.key() == null ? null : layout.require(stage.key())));
+    }
+    return new Modelled(Objects.requireNonNull(stage.model()).type(), feeds);
   }
 
   private int incoming(StageCode compiled) {

@@ -20,6 +20,7 @@ final class Steps {
 
   final List<Step> all = new ArrayList<>();
 
+  final List<Modelled> models = new ArrayList<>();
   private final Map<String, Integer> streams = new HashMap<>();
 
   /** From this step on they are those of queries, which no formula of the oracle follows. */
@@ -52,6 +53,13 @@ final class Steps {
       new WindowSteps(this, contract, formulas).add();
     } else if (sketches.isEmpty()) {
       contract.inputs().keySet().forEach(name -> add(new Step.Sink(stream(name))));
+    }
+    if (contract.model() != null) {
+      List<Modelled.Feed> feeds = new ArrayList<>();
+      Formulas.layouts(contract)
+          .forEach(
+              (name, layout) -> feeds.add(new Modelled.Feed(name, stream(name), layout, null)));
+      models.add(new Modelled(contract.model(), feeds));
     }
     firstSketched = all.size();
     sketches.forEach(

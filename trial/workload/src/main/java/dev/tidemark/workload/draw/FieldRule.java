@@ -48,7 +48,15 @@ final class FieldRule {
 
   final long min;
   final long max;
+
+  /** Most values are the {@code usualCount} from this one on. */
+  final long usualFirst;
+
   final long usualCount;
+
+  /** What this version could hold, if the field grew as far as it may. */
+  final Room open;
+
   private final boolean whole;
 
   /** Sets its ids apart from those of the other fields with the same spelling. */
@@ -81,6 +89,9 @@ final class FieldRule {
             .count();
     long least = field.min();
     long greatest = field.max();
+    Field widest = field.grown(Long.SIZE, true);
+    long leastOpen = widest.min();
+    long greatestOpen = widest.max();
     boolean integers = false;
     boolean nullable = field.nulls();
     BigInteger common = BigInteger.ONE;
@@ -98,6 +109,9 @@ final class FieldRule {
         Room room = Room.of(field, mapping, column);
         least = Math.max(least, room.min());
         greatest = Math.min(greatest, room.max());
+        Room wider = Room.of(widest, mapping, column);
+        leastOpen = Math.max(leastOpen, wider.min());
+        greatestOpen = Math.min(greatestOpen, wider.max());
         integers |= room.whole();
         nullable &= column == null || column.nullable();
       }
@@ -107,6 +121,7 @@ final class FieldRule {
     min = least;
     max = greatest;
     whole = integers;
+    open = new Room(leastOpen, greatestOpen, whole);
     nulls = nullable && !presence.hidesNull(field);
     unset = presence.readAsNull(field, version, texts);
     enumerated = listed;
@@ -118,7 +133,11 @@ final class FieldRule {
     first = fallback != null ? literal(fallback, field.type(), texts) : base + leastSteps * step;
     count = lacking ? 1 : Math.floorDiv(max, step) - leastSteps + 1;
     Long usualMax = field.usualMax();
-    usualCount = usualMax == null ? count : Math.min(count, usualMax / step - leastSteps + 1);
+    usualFirst = usualMax == null || lacking ? first : Math.max(0, first);
+    usualCount =
+        usualMax == null || lacking
+            ? count
+            : Math.min(max, usualMax) / step - usualFirst / step + 1;
   }
 
   boolean even() {
@@ -126,17 +145,21 @@ final class FieldRule {
         || (field.draw() == Draw.RANGE
             && field.type().kind() != Kind.FLOATING
             && !field.nulls()
+            && symbols.length == 0
             && usualCount == count);
   }
 
   Range range() {
     if (field.type().kind() == Kind.FLOATING) {
-      return Range.any(Control.UNCERTAIN);
+      double unit = (double) Type.powerOfTen(field.scale());
+      return field.draw() == Draw.RANGE
+          ? new Range((double) min / unit, (double) max / unit, 1, Control.UNCERTAIN)
+          : Range.any(Control.UNCERTAIN);
     }
     if (lacking) {
       return Range.of(first);
     }
-    return switch (field.draw()) {
+    return switch (symbols.length > 0 ? Draw.CHOICE : field.draw()) {
       case RANGE ->
           new Range(
               (double) first,
@@ -180,10 +203,16 @@ final class FieldRule {
     }
     boolean wide = (bits >>> 4 & (WIDE_ODDS - 1)) == 0;
     return switch (field.draw()) {
-      case RANGE ->
-          field.type().kind() == Kind.FLOATING
-              ? floating(bits)
-              : first + step * Dice.below(wide ? count : usualCount, bits);
+      case RANGE -> {
+        if (field.type().kind() == Kind.FLOATING) {
+          yield floating(bits, wide);
+        } else if (symbols.length > 0 && (bits >>> 4 & 3) != 0) {
+          yield symbols[(int) Dice.below(symbols.length, bits)];
+        }
+        yield wide
+            ? first + step * Dice.below(count, bits)
+            : usualFirst + step * Dice.below(usualCount, bits);
+      }
       case CHOICE -> symbols[(int) Dice.below(symbols.length, bits)];
       case SERIAL, UUID -> first + step * (serial + shift);
       case TIME -> narrow(time + offset(bits));
@@ -238,8 +267,11 @@ final class FieldRule {
     return scaled >= (double) min && scaled <= (double) max ? value ^ Long.MIN_VALUE : value;
   }
 
-  private long floating(long bits) {
-    double unscaled = min + (max - min) * ((bits >>> 11) * 0x1p-53);
+  private long floating(long bits, boolean wide) {
+    Long usualMax = wide ? null : field.usualMax();
+    long least = usualMax == null ? min : 0;
+    long greatest = usualMax == null ? max : Math.min(max, usualMax);
+    double unscaled = least + (greatest - least) * ((bits >>> 11) * 0x1p-53);
     return narrow(Type.bits(unscaled / Type.powerOfTen(field.scale())));
   }
 

@@ -1,6 +1,8 @@
 package dev.tidemark.workload.draw;
 
+import dev.tidemark.spec.Field;
 import dev.tidemark.spec.expression.Type;
+import java.util.UUID;
 import java.util.stream.IntStream;
 
 /**
@@ -28,16 +30,11 @@ public final class Lattice {
   }
 
   static Lattice of(FieldRule rule, long time) {
-    return switch (rule.field.draw()) {
-      case RANGE -> {
-        if (rule.field.type().kind() != Type.Kind.FLOATING) {
-          yield new Lattice(rule, rule.first, rule.step, rule.count);
-        }
-        double unit = PARTS / (double) Type.powerOfTen(rule.field.scale());
-        long least = (long) Math.max(-0x1p50, Math.ceil((double) rule.min * unit));
-        long greatest = (long) Math.min(0x1p50, Math.floor((double) rule.max * unit));
-        yield new Lattice(rule, least, 1, greatest - least + 1);
-      }
+    return switch (rule.symbols.length > 0 ? Field.Draw.CHOICE : rule.field.draw()) {
+      case RANGE ->
+          rule.field.type().kind() == Type.Kind.FLOATING
+              ? between(rule, rule.min, rule.max)
+              : new Lattice(rule, rule.first, rule.step, rule.count);
       case CHOICE -> new Lattice(rule, 0, 1, rule.symbols.length);
       case TIME -> {
         long from = time < 0 ? time - REACH_MILLIS : Math.max(0, time - REACH_MILLIS);
@@ -45,6 +42,26 @@ public final class Lattice {
       }
       case SERIAL, UUID, LOGIC -> none(rule);
     };
+  }
+
+  private static Lattice between(FieldRule rule, long min, long max) {
+    if (rule.field.type().kind() != Type.Kind.FLOATING) {
+      long least = -Math.floorDiv(-min, rule.step);
+      return new Lattice(
+          rule, least * rule.step, rule.step, Math.floorDiv(max, rule.step) - least + 1);
+    }
+    double unit = PARTS / (double) Type.powerOfTen(rule.field.scale());
+    long least = (long) Math.max(-0x1p50, Math.ceil((double) min * unit));
+    long greatest = (long) Math.min(0x1p50, Math.floor((double) max * unit));
+    return new Lattice(rule, least, 1, greatest - least + 1);
+  }
+
+  /** That of the field as it would have {@linkplain Field#grown grown}. */
+  public Lattice grown(int doublings, boolean belowZero) {
+    Field wider = rule.field.grown(doublings, belowZero);
+    long least = Math.max(rule.open.min(), wider.min());
+    long greatest = Math.min(rule.open.max(), wider.max());
+    return wider.mayGrow() ? between(rule, least, greatest) : this;
   }
 
   static Lattice none(FieldRule rule) {
@@ -82,7 +99,8 @@ public final class Lattice {
 
   /** Of a value with few digits, such as 300 or 0.5, which leaves other fields fine steps. */
   public long roundPlace(Dice dice) {
-    long any = first + step * Dice.below(usual(), dice.nextLong());
+    long from = rule.field.usualMax() == null ? first : Math.max(0, first);
+    long any = from + step * Dice.below(usual(), dice.nextLong());
     if (rule.field.type().kind() == Type.Kind.TEXT) {
       return placeOfNumber(any);
     }
@@ -106,7 +124,10 @@ public final class Lattice {
   }
 
   private long usual() {
-    return rule.field.usualMax() == null || floating ? count : Math.max(1, rule.usualCount);
+    if (rule.field.usualMax() == null) {
+      return count;
+    }
+    return Math.max(1, floating ? rule.usualCount * (long) PARTS : rule.usualCount);
   }
 
   private long placeOfNumber(long number) {

@@ -1,0 +1,74 @@
+package dev.tidemark.workload.aim;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The first records of one key that a model is given, in the order in which they are sent. */
+record KeyHistory(String key, List<Given> records) {
+  /** Only at the start of a trial is a model's state known without running it on all before. */
+  private static final int EVENTS = 4_096;
+
+  private static final int MOST_OF_A_KEY = 256;
+
+  /**
+   * @param event the one that the record stands for, unless it is a total of several
+   */
+  record Given(Modelled.Feed feed, Node record, @Nullable Draft event) {
+    long sentAt() {
+      Leaf carrier = record.carrier();
+      return carrier == null ? record.time : carrier.nominalTime;
+    }
+  }
+
+  static List<KeyHistory> atTheStart(Aims aims, Modelled model, Drafts drafts) {
+    int[] steps = model.feeds().stream().mapToInt(Modelled.Feed::step).toArray();
+    Stretch trial = Stretch.of(drafts.events);
+    long window = Aimer.lengthOf(Aimer.longestBefore(aims, IntStream.of(steps)));
+    Slice slice =
+        new Slice(
+            aims,
+            aims.upstreamOf(IntStream.of(steps)).boxed().toList(),
+            drafts,
+            trial.firstTime() - 2 * window,
+            trial.firstTime() + window + trial.millisOf(EVENTS));
+    List<Given> all = new ArrayList<>();
+    for (Modelled.Feed feed : model.feeds()) {
+      slice.recordsOf(feed.step()).stream()
+          .filter(record -> record.fresh().passes && record.values != null)
+          .forEach(record -> all.add(new Given(feed, record, null)));
+    }
+    all.sort(Comparator.comparingLong(Given::sentAt));
+    Map<String, KeyHistory> byKey = new LinkedHashMap<>();
+    for (Given given : all.subList(0, Math.min(EVENTS, all.size()))) {
+      Leaf carrier = given.record.carrier();
+      Draft event = carrier == null ? null : drafts.of(carrier);
+      List<Given> records =
+          byKey.computeIfAbsent(
+                  keyOf(given, event, drafts.events), key -> new KeyHistory(key, new ArrayList<>()))
+              .records;
+      if (records.size() < MOST_OF_A_KEY) {
+        records.add(new Given(given.feed, given.record, event));
+      }
+    }
+    return List.copyOf(byKey.values());
+  }
+
+  private static String keyOf(Given given, @Nullable Draft event, Events events) {
+    int[] places = given.feed.key();
+    if (places == null) {
+      return event == null ? "" : events.keyText(event.key);
+    }
+    var layout = given.feed.layout();
+    var view = events.view(layout, Objects.requireNonNull(given.record.values), null);
+    return IntStream.of(places)
+        .mapToObj(place -> String.valueOf(view.get(layout.slots().get(place).name())))
+        .collect(Collectors.joining("|"));
+  }
+}
