@@ -17,6 +17,7 @@ import java.util.SplittableRandom;
 record Pipeline(String spec, Nature nature) {
   static final int USUAL_HEAP = 512;
   static final int LARGE_HEAP = 2_048;
+  static final String THE_JOB = "the job";
 
   /** What one seed in five does. The others pass. */
   enum Nature {
@@ -54,7 +55,7 @@ record Pipeline(String spec, Nature nature) {
       return Verdict.inconclusive(seed, new Ending(kind, nature + " in " + heapMebibytes + " MiB"));
     }
     if (nature == Nature.THROWS) {
-      return thrown(seed, "the job");
+      return thrown(seed, THE_JOB);
     }
     long variant = nature == Nature.ERRATIC ? random.nextLong() : 0;
     return concluded(seed, nature == Nature.FAILS || variant % 3 == 1, variant);

@@ -164,9 +164,9 @@ final class Promises {
         verdict);
     require(
         verdict.ending() != Ending.Kind.CRASH_LOOP
-            || pipeline.at(verdict.seed()) == Pipeline.Nature.THROWS,
+            || same(verdict, pipeline.thrown(verdict.seed(), Pipeline.THE_JOB)),
         Promise.NO_FALSE_PASS,
-        "A machine's exception failed a seed",
+        "A machine's exception became a verdict",
         verdict);
   }
 

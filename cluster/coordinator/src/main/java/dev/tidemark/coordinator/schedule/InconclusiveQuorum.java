@@ -94,7 +94,8 @@ final class InconclusiveQuorum {
    */
   boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
     Witnesses seen = witnesses.get(seed);
-    return (seen == null || !seen.hasPeerOf(agent)) && thrown.mayConfirmItself(agent, nowMillis);
+    return (seen == null || !seen.hasPeerOf(agent))
+        && thrown.mayConfirmItself(agent, seed, nowMillis);
   }
 
   /** A worker tries a seed a second time only if nobody else is left to. */

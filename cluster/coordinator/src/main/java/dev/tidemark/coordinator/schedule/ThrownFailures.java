@@ -104,7 +104,10 @@ final class ThrownFailures {
             && workers.values().stream()
                 .anyMatch(other -> !other.equals(agent) && !other.mayHaveBecome(agent));
     boolean inNewRunner =
-        before != null && before.process != process && agent.id.equals(askedForNewRunner.get(seed));
+        before != null
+            && before.process != process
+            && before.exception.equals(exception)
+            && agent.id.equals(askedForNewRunner.get(seed));
     if (inNewRunner || onAnotherMachine) {
       confirmed.add(exception);
     }
@@ -164,8 +167,11 @@ final class ThrownFailures {
    * A sick machine is sick in every runner. So any other is worth waiting for: one that is away,
    * has yet to start this harness, or was set aside over some other commit.
    */
-  boolean mayConfirmItself(WorkerState agent, long nowMillis) {
-    return !contradicted.contains(agent.id)
+  boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
+    Word word = openWord(agent, seed);
+    return word != null
+        && !isDisputed(seed, word)
+        && !contradicted.contains(agent.id)
         && fleet.allHeardSince(agent.joinedAtMillis)
         && fleet.everyMachineHas(harness)
         && fleet.all().stream().noneMatch(agent::isOtherLifeOf)
@@ -184,6 +190,15 @@ final class ThrownFailures {
   boolean isNextToRetry(WorkerState agent, long seed) {
     Word word = openWord(agent, seed);
     return word != null && seedsOf(word).stream().findFirst().orElse(seed) == seed;
+  }
+
+  /** Whether a worker that nobody has contradicted saw the seed throw something else. */
+  private boolean isDisputed(long seed, Word word) {
+    return wordsBySeed.getOrDefault(seed, Map.of()).entrySet().stream()
+        .anyMatch(
+            other ->
+                !contradicted.contains(other.getKey())
+                    && !other.getValue().exception.equals(word.exception));
   }
 
   /** Notes that the worker is to run the seed in a new runner, and returns its former one. */

@@ -112,6 +112,32 @@ class SickWorkersTest {
   }
 
   @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSickWorkerDoesNotConfirmItselfAgainstAPeerThatSawAnotherEnd(boolean peerThrows) {
+    fleet.add(1, 1, 50).get(0).verdict = DISK_ERROR;
+    fleet.add(1, 1, 5_000).get(0).verdict = peerThrows ? OWN_BUG : endsAs(Ending.Kind.STOPPED);
+
+    RunStatus ended = fleet.finish(fleet.submit("a", 1));
+
+    assertThat(ended.saved()).isZero();
+    assertThat(ended.reason()).contains("no worker that could confirm");
+  }
+
+  @Test
+  void aDeadProcessThatIsHeardLateIsNoSecondWitnessForItsMachine() {
+    Model sound = fleet.add(1, 1, 30_000).get(0);
+    for (int life = 0; life < 2; life++) {
+      var start = new WorkerInfo.Start(7, 1_000L * life);
+      Model sick =
+          new Model(new WorkerInfo("sick-" + life, sound.info.harness(), 2, 0, 0, life, start), 50);
+      sick.verdict = DISK_ERROR;
+      fleet.workers.add(sick);
+    }
+
+    assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {2, 4, 12})
   void aRunEndsIfALargeWorkerHandsItBackAndOnlySmallOnesAreLeft(int small) {
     fleet.addWithHeap(512);
