@@ -39,7 +39,9 @@ The true events still had pairs, so the bound counted as reached. The events are
 
 We first held an `INTERVAL` beside `LAG` to any two events of a key. A rule for dormant accounts with 60 days in the place of 30 passed, since no key was ever quiet. Such a query's intervals are now gaps too.
 
-## Why a seed does not yet draw its span
+## Why a seed did not yet draw its span
+
+[It does now](seeds-draw-spans.md). A model's lengths and a name alone [have changed too](bug-model-compares-with-a-month-passes.md).
 
 A contract's durations are known beforehand, but timers only once the job or the model has run, and a trial may learn nothing from another. We saw two ways.
 

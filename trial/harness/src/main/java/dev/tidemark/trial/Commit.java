@@ -6,7 +6,10 @@ import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.durations.Durations;
+import dev.tidemark.workload.durations.Stated;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** What all trials of one spec and its jars share. */
 record Commit(
@@ -22,19 +25,26 @@ record Commit(
     Queries queries = new Queries(written.contract());
     Spec spec = queries.settle(written);
     Scenarios scenarios = Scenarios.of(spec, queries.copied(), queries.sketches());
+    List<Stated> inModels =
+        Stated.models(spec.contract()).isEmpty()
+            ? List.of()
+            : sandbox.runTrial(0, () -> 0, code -> Stated.inModels(spec.contract(), code));
     return new Commit(
         spec,
         scenarios,
         queries,
         FineTimes.of(spec, scenarios, queries),
-        new Durations(spec, Intervals.in(spec.contract())),
+        new Durations(
+            spec,
+            Stream.concat(Intervals.in(spec.contract()).stream(), inModels.stream()).toList()),
         engines,
         sandbox);
   }
 
   Scenarios scenariosOf(Plan plan) {
-    return plan.spanFactor() == 1 && !plan.has(Plan.Twist.LATE_RESENDS)
+    Spec applied = plan.appliedTo(spec);
+    return applied.workload().equals(spec.workload())
         ? scenarios
-        : Scenarios.of(plan.appliedTo(spec), queries.copied(), Map.of());
+        : Scenarios.of(applied, queries.copied(), Map.of());
   }
 }

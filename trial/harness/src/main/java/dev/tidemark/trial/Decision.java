@@ -48,15 +48,16 @@ record Decision(Terms terms, History history) {
   record Terms(
       Spec spec,
       long seed,
+      Rehearsal rehearsal,
       TrustedSinks sinks,
       boolean copiesTimes,
       Predicate<Plan> hasEqualEvents) {}
 
   Step next() {
-    LongerSpans spans = new LongerSpans(terms.spec, history, this::withSinks);
+    LongerSpans spans = new LongerSpans(terms.spec, terms.rehearsal, history, this::withSinks);
     Step step;
     try {
-      step = spans.judge();
+      step = spans.judge(terms.seed);
     } catch (History.Exit exit) {
       step = exit.step;
     }

@@ -198,6 +198,7 @@ final class Execution {
         new Parts(
             spec,
             seed,
+            executor.commit.spec().workload().events(),
             scenario,
             simulation,
             engine,

@@ -29,8 +29,10 @@ import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One commit, loaded and ready for trials. A JVM runs one trial at a time. */
 public final class Harness implements AutoCloseable {
@@ -43,6 +45,7 @@ public final class Harness implements AutoCloseable {
   private final List<String> description;
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
+  private @Nullable Rehearsal rehearsal;
 
   private Harness(
       Spec spec,
@@ -180,6 +183,8 @@ public final class Harness implements AutoCloseable {
     Harness harness = new Harness(other, jars, commit.engines(), commit.sandbox(), description);
     harness.trusted = trusted;
     harness.lookBacks = lookBacks;
+    // A spec that is made from a failure already has the span that its seed drew.
+    harness.rehearsal = harness.spec().equals(spec()) ? rehearsal : Rehearsal.NONE;
     return harness;
   }
 
@@ -194,11 +199,26 @@ public final class Harness implements AutoCloseable {
 
   /** Runs one trial, and shows all of it to a recording. */
   public Verdict run(long seed, Progress progress, Recording recording) {
+    if (rehearsal == null && Rehearsal.suits(spec())) {
+      Observations seen =
+          new Executor(commit, 0, progress, lookBacks.millis(commit, 0, progress))
+              .of(Rehearsal.PLAN, Recording.NOTHING);
+      Verdict end = seen.verdict();
+      if (!end.ending().repeatable()) {
+        return Verdict.inconclusive(seed, new Ending(end.ending(), String.valueOf(end.reason())));
+      }
+      rehearsal = Rehearsal.of(spec(), seen);
+    }
     Executor executor =
         new Executor(commit, seed, progress, lookBacks.millis(commit, seed, progress));
     Decision.Terms terms =
         new Decision.Terms(
-            spec(), seed, trusted, copiesTimes, plan -> executor.oneOfEachKind(plan).isPresent());
+            spec(),
+            seed,
+            Objects.requireNonNullElse(rehearsal, Rehearsal.NONE),
+            trusted,
+            copiesTimes,
+            plan -> executor.oneOfEachKind(plan).isPresent());
     commit.sandbox().takeOpenedResources();
     Verdict verdict = unlessEventsVary(Trial.run(terms, executor, recording), progress);
     List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());

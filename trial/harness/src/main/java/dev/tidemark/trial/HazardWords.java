@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Expiry;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -43,9 +44,13 @@ public final class HazardWords {
     if (key.subject() == null) {
       return "true";
     }
+    List<String> added = alike.stream().map(Hazard::subject).filter(Objects::nonNull).toList();
+    // A name alone gives way to the same name with its length.
+    List<String> names = added.stream().map(subject -> Expiry.parse(subject).name()).toList();
     return Stream.concat(
-            assume.taken().getOrDefault(key.toString(), List.of()).stream(),
-            alike.stream().map(Hazard::subject).filter(Objects::nonNull))
+            assume.taken().getOrDefault(key.toString(), List.of()).stream()
+                .filter(old -> added.contains(old) || !names.contains(old)),
+            added.stream())
         .distinct()
         .collect(Collectors.joining(", ", "[", "]"));
   }

@@ -7,10 +7,9 @@ import static dev.tidemark.trial.Plan.Twist.LASTING_STATE;
 import static dev.tidemark.trial.Plan.Twist.LATE_RESENDS;
 import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
 import static dev.tidemark.trial.Plan.Twist.SHORT_WAITS;
+import static dev.tidemark.trial.Plan.Twist.SPARSE;
 
-import dev.tidemark.sim.spi.TimersLeft;
 import dev.tidemark.spec.Assumption;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.WorkloadSpec;
@@ -22,85 +21,98 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.SpanCells;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
-import dev.tidemark.workload.durations.Durations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Tests the job's timers and the contract's durations that a trial was too short for. A timer that
- * fires only as the input ends leaves a state that no record meets. So a trial that passes with
- * such a one is executed again, over a span that holds it.
+ * Picks a trial's span. A timer that fires only as the input ends leaves a state that no record
+ * meets, so some seeds draw a span that holds it: see {@link Rehearsal}.
  *
- * <p>If that execution does not pass, it takes the first's place. Otherwise the first stands, and
- * gains what the other has put to the test.
+ * <p>A trial that passes and leaves a duration that no seed draws for is executed again, over a
+ * longer span. If that execution does not pass, it takes the first's place. Otherwise the first
+ * stands, and gains what the other has put to the test.
  *
  * @param overOneSpan the rest of a {@link Decision}
  */
-record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) {
+record LongerSpans(
+    Spec spec, Rehearsal rehearsal, History history, Function<Plan, End> overOneSpan) {
   private static final int MOST_SPANS = 3;
 
-  /** A timer that waits for a quiet key needs sparser events, however short it is. */
-  private static final int LEAST_STEP = 8;
+  private static final String NO_OWN_SPAN =
+      "every trial drew a longer one, for a timer or a model. Run more trials";
 
-  /** So that timers which are set all through the first third fire with a third still to come. */
-  private static final int TIMERS_IN_A_SPAN = 3;
-
-  /** If a span of three would make events late. */
-  private static final double LEAST_TIMERS_IN_A_SPAN = 1.25;
+  private static final Map<Plan.Twist, String> CELLS =
+      Map.of(
+          SPARSE,
+          SpanCells.SPARSE,
+          SHORT_WAITS,
+          SpanCells.SHORT_WAITS,
+          LATE_RESENDS,
+          SpanCells.LATE_RESENDS);
 
   private static final String STARVED =
       "the rows differ over a span that holds the job's timers and the contract's durations, but its events were so few that an input went idle between them, which can make some late. Raise workload.events until there are three in each idleness timeout, shorten the timers for the test, or name their operator under assume.harmless-expiry";
 
   private static final String RESENT =
-      "The trial was executed again with records that are sent again later, but sooner than assume.harmless-expiry trusts the job to forget them. If a shorter time is meant, name it there, as in [seen after 30m].";
+      "The trial was executed again with records that are sent again later, but sooner than assume.harmless-expiry trusts the job to forget them. Check whether a time to live or a timer was shortened by mistake. Only if the shorter time is meant, name it there, as in [seen after 30m].";
 
-  /** How many timers may set another in one execution: so many, or so many for each event. */
-  private static final long REPEATS = 2_000_000;
-
-  private static final long REPEATS_PER_EVENT = 25;
-
-  End judge() {
-    End first = overOneSpan.apply(Plan.FIRST);
+  End judge(long seed) {
+    Plan drawn = rehearsal.planOf(seed);
+    End first = over(drawn);
+    if (drawn.has(SPARSE) && first.verdict().outcome() == Outcome.INCONCLUSIVE) {
+      first = over(Plan.FIRST);
+    }
     if (first.verdict().outcome() != Outcome.PASS || spec.workload().cutDown()) {
       return first;
     }
-    if ((history.of(first.source()).sightings().expiresTooSoon() || trustsADeduplication())
-        && !Stretching.withLateResends(spec).equals(spec)) {
-      End resent = overOneSpan.apply(Plan.FIRST.with(LATE_RESENDS));
+    Observations seen = history.of(first.source());
+    List<End> passed = new ArrayList<>(List.of(first));
+    Plan resending = resending(seen.sightings().tooShortMillis());
+    if (resending != null) {
+      End resent = over(resending);
       if (resent.verdict().outcome() != Outcome.PASS) {
         return resent;
       }
+      passed.add(resent);
     }
-    TimersLeft left = leftBy(first);
-    boolean daily = left.rowsAwaitATimeOfDay();
-    List<Target> targets = new ArrayList<>(first.verdict().targets());
-    long passed = 1;
-    for (int count = 0; count < MOST_SPANS && left.longestMillis() > 0; count++) {
-      long factor = factorAfter(passed, left);
-      if (factor == passed) {
+    long factor = first.source().spanFactor();
+    boolean leftToOthers =
+        first.source().has(SPARSE) || (factor == 1 && rehearsal.foresaw(spec, seen));
+    for (int count = factor > 1 ? 1 : 0;
+        !leftToOthers && count < MOST_SPANS && seen.leftMillis() > 0;
+        count++) {
+      long next =
+          factors().after(factor, seen.leftMillis(), seen.sightings().timersLeft().repeats());
+      if (next == factor) {
         break;
       }
-      End longer = over(factor);
+      End longer = over(Plan.FIRST.overSpanTimes(next));
       if (longer.verdict().outcome() != Outcome.PASS) {
-        return longer.with(unlessStarved(longer.verdict(), factor));
+        return longer;
       }
-      passed = factor;
-      left = leftBy(longer);
-      longer.verdict().targets().stream().filter(each -> counts(each, daily)).forEach(targets::add);
+      passed.add(longer);
+      factor = next;
+      seen = history.of(longer.source());
     }
-    long unstatedMillis = Durations.unstatedMillis(spec, first.verdict().seed());
-    if (unstatedMillis > passed * spec.workload().spanMillis()) {
-      // No target rests on this guess, so only a failure says anything.
-      long factor = factorAfter(passed, new TimersLeft(unstatedMillis, left.repeats(), false));
-      if (factor > passed && over(factor).verdict().outcome() == Outcome.FAIL) {
-        return over(factor);
-      }
-    }
-    Verdict gained = first.verdict().withTargets(Target.together(targets));
-    return first.with(passed == 1 ? gained : gained.withCells(List.of(SpanCells.cell(passed))));
+    Verdict gained = first.verdict().withTargets(targetsOf(passed));
+    return first.with(factor == 1 ? gained : gained.withCells(List.of(SpanCells.cell(factor))));
+  }
+
+  private SpanFactors factors() {
+    return new SpanFactors(spec);
+  }
+
+  /** The plan that tests a time which is shorter than the spec trusts, or null if none would. */
+  private @Nullable Plan resending(long millis) {
+    long factor = factors().holds(1, millis) ? 1 : factors().after(1, millis, 0);
+    boolean resends =
+        (millis > 0 || trustsADeduplication()) && !Stretching.withLateResends(spec).equals(spec);
+    return resends || factor > 1 ? Plan.FIRST.overSpanTimes(factor).with(LATE_RESENDS) : null;
   }
 
   /** The name of a stage says nothing of which state or timer is meant. */
@@ -113,59 +125,42 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
                     && spec.assume().has(Assumption.HARMLESS_EXPIRY, stage.name()));
   }
 
-  private TimersLeft leftBy(End end) {
-    Observations seen = history.of(end.source());
-    TimersLeft own = seen.sightings().timersLeft();
-    return new TimersLeft(
-        Math.max(own.longestMillis(), seen.durationLeftMillis()),
-        own.repeats(),
-        own.rowsAwaitATimeOfDay());
+  private List<Target> targetsOf(List<End> passed) {
+    Plan first = passed.get(0).source();
+    boolean daily =
+        rehearsal.timers().rowsAwaitATimeOfDay()
+            || history.of(first).sightings().timersLeft().rowsAwaitATimeOfDay();
+    List<Target> targets = new ArrayList<>();
+    for (End end : passed) {
+      end.verdict().targets().stream()
+          .filter(target -> counts(target, end.source(), first, daily))
+          .forEach(targets::add);
+    }
+    if (rehearsal.drawsSpans()) {
+      targets.add(new Target("workload.span", NO_OWN_SPAN, first.spanFactor() == 1));
+    }
+    return Target.together(targets);
   }
 
   /**
    * Rows that wait longer than the spec's span may do so by mistake, as with a time in the wrong
-   * unit. But some trial of any span could have crossed a time of day.
+   * unit. But some trial of any span could have crossed a time of day. A guess owes nothing.
    */
-  private static boolean counts(Target target, boolean daily) {
+  private static boolean counts(Target target, Plan source, Plan first, boolean daily) {
+    if (source.has(SPARSE) && !target.met()) {
+      return false;
+    }
     return switch (target.subject().kind()) {
       case EXPIRY -> true;
-      case OUTPUT -> daily && target.met();
-      default -> false;
+      case OUTPUT -> source.spanFactor() == 1 || (daily && target.met());
+      default -> source.equals(first);
     };
   }
 
-  /** A power of two, or the last factor if no span that holds the timers can be afforded. */
-  private long factorAfter(long last, TimersLeft timers) {
-    long spanMillis = spec.workload().spanMillis();
-    long mostRepeats = Math.max(REPEATS, REPEATS_PER_EVENT * spec.workload().events());
-    long factor = last;
-    while ((factor < LEAST_STEP * last
-            || factor * spanMillis / TIMERS_IN_A_SPAN < timers.longestMillis())
-        && 2 * factor * spanMillis <= WorkloadSpec.MAX_SPAN_IN_AN_INT_MILLIS
-        && timers.repeats() <= mostRepeats / (2 * factor / last)) {
-      factor *= 2;
-    }
-    for (long shorter = factor;
-        shorter > last && shorter * spanMillis > LEAST_TIMERS_IN_A_SPAN * timers.longestMillis();
-        shorter /= 2) {
-      if (!makesEventsLate(shorter)) {
-        return shorter;
-      }
-    }
-    return factor * spanMillis > timers.longestMillis() ? factor : last;
-  }
-
-  /**
-   * If an input goes idle between any two events, one task's watermark may overtake another's
-   * record. The other contracts follow that, but a comparison takes nothing to be late.
-   */
-  private boolean makesEventsLate(long factor) {
-    return spec.contract().basis() == Contract.Basis.FAULT_FREE
-        && Stretching.starvesAnInput(spec, factor);
-  }
-
   private Verdict unlessStarved(Verdict verdict, long factor) {
-    return verdict.ending().ranToEnd() && makesEventsLate(factor)
+    return verdict.outcome() != Outcome.PASS
+            && verdict.ending().ranToEnd()
+            && factors().makesEventsLate(factor)
         ? Verdict.inconclusive(verdict.seed(), new Ending(Ending.Kind.UNDECIDED, STARVED))
         : verdict;
   }
@@ -175,15 +170,18 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
    * to live that runs out because of that, nor for the age of the events that a restore replays or
    * that wait at a producer.
    */
-  private End over(long factor) {
-    Plan longer = Plan.FIRST.overSpanTimes(factor);
+  private End over(Plan longer) {
+    if (longer.spanFactor() == 1) {
+      return overOneSpan.apply(longer);
+    }
     Plan plan = fairToRestores(longer);
     if (needsItsClock(plan)) {
       plan = fairToRestores(longer.with(SHORT_WAITS));
     }
     End control = control(plan);
     // A case cannot make state last, so a failure must show without that too.
-    return control.verdict().outcome() == Outcome.FAIL ? overOneSpan.apply(plan) : control;
+    End end = control.verdict().outcome() == Outcome.FAIL ? overOneSpan.apply(plan) : control;
+    return end.with(unlessStarved(end.verdict(), longer.spanFactor()));
   }
 
   private Plan fairToRestores(Plan plan) {
@@ -215,22 +213,22 @@ record LongerSpans(Spec spec, History history, Function<Plan, End> overOneSpan) 
   /** The verdict, with the span that it was reached over if that is not the spec's. */
   Verdict marked(End end) {
     Verdict verdict = end.verdict();
-    long factor = end.source().spanFactor();
-    if (end.source().has(LATE_RESENDS) && !verdict.coverage().isEmpty()) {
-      return verdict.withSentence(RESENT).withCells(List.of(SpanCells.LATE_RESENDS));
-    }
-    if (factor == 1 || (verdict.findings().isEmpty() && !verdict.ending().repeatable())) {
+    Plan plan = end.source();
+    if (verdict.outcome() == Outcome.PASS
+        || (verdict.findings().isEmpty() && !verdict.ending().repeatable())) {
       return verdict;
     }
-    WorkloadSpec longer = Stretching.of(spec, factor).workload();
-    Verdict told =
-        verdict.withSentence(
-            "The trial was executed again with workload.span=%s and workload.events=%d, for its timers, windows and bounds to pass with records still to come."
-                .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
-    List<String> cells =
-        end.source().has(SHORT_WAITS)
-            ? List.of(SpanCells.cell(factor), SpanCells.SHORT_WAITS)
-            : List.of(SpanCells.cell(factor));
-    return told.coverage().isEmpty() ? told : told.withCells(cells);
+    List<String> cells = new ArrayList<>();
+    if (plan.spanFactor() > 1) {
+      WorkloadSpec longer = plan.appliedTo(spec).workload();
+      verdict =
+          verdict.withSentence(
+              "The trial ran with workload.span=%s and workload.events=%d, for its timers, windows and bounds to pass with records still to come."
+                  .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
+      cells.add(SpanCells.cell(plan.spanFactor()));
+    }
+    plan.twists().stream().filter(CELLS::containsKey).map(CELLS::get).forEach(cells::add);
+    verdict = plan.has(LATE_RESENDS) ? verdict.withSentence(RESENT) : verdict;
+    return verdict.coverage().isEmpty() || cells.isEmpty() ? verdict : verdict.withCells(cells);
   }
 }

@@ -45,6 +45,11 @@ record Observations(
         copies);
   }
 
+  /** The longest timer or duration that only a longer span could test, or 0. */
+  long leftMillis() {
+    return Math.max(sightings.timersLeft().longestMillis(), durationLeftMillis);
+  }
+
   boolean divergeFrom(Observations other) {
     return wholeTrace != null && other.wholeTrace != null && !wholeTrace.equals(other.wholeTrace);
   }

@@ -27,11 +27,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What exists while an execution runs. Its verdict is made of what they have seen so far.
  *
+ * @param eventsAsked those of the spec as written, which a longer span may have added to
  * @param byValues whether rows are judged by their values, and not by their lineage
  */
 record Parts(
     Spec spec,
     long seed,
+    long eventsAsked,
     Scenario scenario,
     Simulation simulation,
     Engine engine,
@@ -106,6 +108,7 @@ record Parts(
   private TrialScope.Seen seen() {
     List<String> names = List.copyOf(spec.contract().outputs().keySet());
     return new TrialScope.Seen(
+        eventsAsked,
         oracle.sawLateEvent(),
         names.stream()
             .filter(name -> outputs.gotRows(names.indexOf(name)))

@@ -34,6 +34,10 @@ record Plan(
     /** It is a control, so what it finds is not yet the trial's. */
     ASIDE,
     NO_FAULTS,
+    /** It has the few events and keys of a {@link Rehearsal}. */
+    SMALL,
+    /** Its longer span has no more events than the spec's. */
+    SPARSE,
     /** No aborted record upstream can be read. */
     NO_ABORTS,
     /** Of events that are equal in every field, it has one. */
@@ -94,7 +98,11 @@ record Plan(
 
   /** The spec with this plan's span, timing and faults. */
   Spec appliedTo(Spec own) {
-    Spec spec = spanFactor == 1 ? own : Stretching.of(own, spanFactor);
+    Spec spec = has(Twist.SMALL) ? Rehearsal.small(own) : own;
+    if (spanFactor > 1) {
+      spec =
+          has(Twist.SPARSE) ? Stretching.sparsely(own, spanFactor) : Stretching.of(own, spanFactor);
+    }
     spec = has(Twist.LATE_RESENDS) ? Stretching.withLateResends(spec) : spec;
     spec = has(Twist.SHORT_WAITS) ? Stretching.withShortWaits(spec, spanFactor) : spec;
     spec = has(Twist.CLOCK_SET_BACK) ? Stretching.withClockSetBack(spec) : spec;

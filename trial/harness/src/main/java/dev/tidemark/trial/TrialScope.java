@@ -48,6 +48,7 @@ final class TrialScope {
    * @param missed the pinned faults that never struck, by their place in the spec
    */
   record Seen(
+      long eventsAsked,
       boolean lateEvent,
       Set<String> written,
       boolean fault,
@@ -84,7 +85,7 @@ final class TrialScope {
               "workload.only keeps a few events of one seed; a gate needs it removed",
               true));
     }
-    long events = only == null ? spec.workload().events() : only.size();
+    long events = only == null ? seen.eventsAsked : only.size();
     return new Scope(
         assumed(spec, hazards),
         scope.gaps,

@@ -72,6 +72,7 @@ class DecisionTest {
           new Decision.Terms(
               SPEC,
               0,
+              Rehearsal.NONE,
               new TrustedSinks(List.of("a", "b").subList(0, random.nextInt(3))),
               random.nextBoolean(),
               plan -> equalEvents);
@@ -105,8 +106,8 @@ class DecisionTest {
               names(),
               new SumsSeen(oneIn(2), oneIn(2), oneIn(2)),
               null,
-              new TimersLeft(length(), 0, oneIn(2)),
-              oneIn(4),
+              new TimersLeft(length(), names(), 0, oneIn(2)),
+              length(),
               names());
       return new Observations(
           oneIn(2) ? verdict : withAFault(verdict),
@@ -237,7 +238,7 @@ class DecisionTest {
                       Sightings.NONE.sums(),
                       null,
                       TimersLeft.NONE,
-                      false,
+                      0,
                       Set.of());
               return new Observations(
                   lost, sightings, 0, lost.findings(), false, "", List.of(), List.of(), null);

@@ -10,11 +10,16 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.SpanCells;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -61,6 +66,34 @@ class LongerSpansTest {
         .isEqualTo(Outcome.FAIL);
   }
 
+  @Property(seed = "1", tries = 200)
+  void ofTwoSeedsOneHoldsARehearsedTimer_andNeitherIsExecutedTwice(
+      @ForAll long seed, @ForAll @IntRange(min = 2, max = 200) int hours) {
+    ScriptedJob job = job(Duration.ofHours(hours), "here", plan -> false);
+    Rehearsal rehearsal = Rehearsal.of(SPEC, job.of(Rehearsal.PLAN, Recording.NOTHING));
+
+    List<Verdict> pair = List.of(run(job, rehearsal, seed), run(job, rehearsal, seed ^ 1));
+
+    assertThat(job.executed).hasSize(3).filteredOn(plan -> plan.spanFactor() > 1).hasSize(1);
+    assertThat(pair)
+        .flatMap(Verdict::targets)
+        .map(Target::met)
+        .containsExactlyInAnyOrder(true, false);
+  }
+
+  @Test
+  void aTimerThatTheRehearsalDidNotSetIsTestedByTheSeedThatDoes() {
+    Duration day = Duration.ofDays(1);
+    Rehearsal rehearsal =
+        Rehearsal.of(SPEC, job(day, "here", plan -> false).of(Rehearsal.PLAN, Recording.NOTHING));
+    Predicate<Plan> onceItFires = plan -> plan.spanFactor() > 1;
+
+    assertThat(run(job(day, "elsewhere", onceItFires), rehearsal, 0).outcome())
+        .isEqualTo(Outcome.FAIL);
+    assertThat(run(job(day.multipliedBy(9), "here", onceItFires), rehearsal, 0).outcome())
+        .isEqualTo(Outcome.FAIL);
+  }
+
   private static Verdict withATimerOf(Duration timer) {
     return withATimerOf(
         timer,
@@ -71,15 +104,24 @@ class LongerSpansTest {
   }
 
   private static Verdict withATimerOf(Duration timer, Predicate<Plan> fails) {
-    ScriptedJob job =
-        new ScriptedJob(
-            plan ->
-                ScriptedJob.seen(
-                    ScriptedJob.verdict(
-                        fails.test(plan) ? FindingKind.LOST : null, Ending.Kind.FINISHED),
-                    plan.appliedTo(SPEC).workload().spanMillis() <= timer.toMillis()
-                        ? new TimersLeft(timer.toMillis(), 0, false)
-                        : TimersLeft.NONE));
-    return Trial.run(ScriptedJob.termsOf(SPEC, 0), job, Recording.NOTHING).verdict();
+    return run(job(timer, "here", fails), Rehearsal.NONE, 0);
+  }
+
+  private static Verdict run(ScriptedJob job, Rehearsal rehearsal, long seed) {
+    Decision.Terms terms =
+        new Decision.Terms(
+            SPEC, seed, rehearsal, new TrustedSinks(List.of()), false, plan -> false);
+    return Trial.run(terms, job, Recording.NOTHING).verdict();
+  }
+
+  private static ScriptedJob job(Duration timer, String place, Predicate<Plan> fails) {
+    return new ScriptedJob(
+        plan ->
+            ScriptedJob.seen(
+                ScriptedJob.verdict(
+                    fails.test(plan) ? FindingKind.LOST : null, Ending.Kind.FINISHED),
+                plan.appliedTo(SPEC).workload().spanMillis() <= timer.toMillis()
+                    ? new TimersLeft(timer.toMillis(), Set.of(place), 0, false)
+                    : TimersLeft.NONE));
   }
 }

@@ -42,7 +42,7 @@ class ResultGapsTest {
     return TrialScope.of(
         spec,
         new Hazards(),
-        new TrialScope.Seen(true, written, true, true, false, List.of(), late));
+        new TrialScope.Seen(1, true, written, true, true, false, List.of(), late));
   }
 
   @Test

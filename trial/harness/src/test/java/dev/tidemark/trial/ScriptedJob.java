@@ -42,7 +42,8 @@ final class ScriptedJob implements Trial.Executions {
   }
 
   static Decision.Terms termsOf(Spec spec, long seed) {
-    return new Decision.Terms(spec, seed, new TrustedSinks(List.of()), false, plan -> false);
+    return new Decision.Terms(
+        spec, seed, Rehearsal.NONE, new TrustedSinks(List.of()), false, plan -> false);
   }
 
   static Verdict verdict(@Nullable FindingKind found, Ending.Kind ending) {
@@ -68,7 +69,7 @@ final class ScriptedJob implements Trial.Executions {
 
   static Observations seen(Verdict verdict, TimersLeft left) {
     Sightings sightings =
-        new Sightings(null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, false, Set.of());
+        new Sightings(null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, 0, Set.of());
     return new Observations(
         verdict, sightings, 0, verdict.findings(), false, "", List.of(), List.of(), null);
   }

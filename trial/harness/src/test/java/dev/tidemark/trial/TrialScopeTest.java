@@ -35,11 +35,12 @@ class TrialScopeTest {
           late: {format: json}
       """;
   private static final Set<String> BOTH = Set.of("results", "late");
-  private static final Seen ALL = new Seen(true, BOTH, true, true, false, List.of(), Map.of());
+  private static final Seen ALL =
+      new Seen(200_000, true, BOTH, true, true, false, List.of(), Map.of());
   private static final Seen NOTHING_LATE =
-      new Seen(false, Set.of("results"), true, true, false, List.of(), Map.of());
+      new Seen(200_000, false, Set.of("results"), true, true, false, List.of(), Map.of());
   private static final Seen NO_FAULT =
-      new Seen(true, BOTH, false, false, false, List.of(), Map.of());
+      new Seen(200_000, true, BOTH, false, false, false, List.of(), Map.of());
 
   private static final Scope.Gap NO_REWIND =
       new Scope.Gap("a start from an older checkpoint", "the faults include no rewind", false);
@@ -104,7 +105,15 @@ class TrialScopeTest {
         TrialScope.of(
             checked,
             hazards,
-            new Seen(false, Set.of("results", "alerts"), true, true, false, List.of(), Map.of()));
+            new Seen(
+                200_000,
+                false,
+                Set.of("results", "alerts"),
+                true,
+                true,
+                false,
+                List.of(),
+                Map.of()));
 
     assertThat(run(empty, empty).shortfall()).contains("output alerts: it got no row");
     assertThat(run(empty, filled).shortfall()).isNull();

@@ -58,15 +58,32 @@ public record Assume(
   public boolean has(Assumption assumption, String subject) {
     List<String> subjects = taken.getOrDefault(assumption.toString(), List.of());
     return assumption == Assumption.HARMLESS_EXPIRY
-        ? subjects.stream().map(Expiry::parse).anyMatch(each -> each.covers(subject))
+        ? expiries().anyMatch(each -> each.covers(subject))
         : subjects.contains(subject);
+  }
+
+  /** Whether a state or an operator is trusted only with a longer time than it has. */
+  public boolean trustsOnlyLonger(String name, long millis) {
+    return expiries()
+            .filter(each -> each.name().equals(name))
+            .mapToLong(Expiry::trustedMillis)
+            .min()
+            .orElse(0)
+        > millis;
+  }
+
+  /** Whether {@code harmless-expiry} has this name with no length. */
+  public boolean namesNoLengthOf(String name) {
+    return expiries().anyMatch(new Expiry(name, OptionalLong.empty())::equals);
   }
 
   /** The shortest time to live that is trusted to do no harm, or 0 if none is. */
   long shortestTrustedExpiryMillis() {
+    return expiries().mapToLong(Expiry::trustedMillis).min().orElse(0);
+  }
+
+  private Stream<Expiry> expiries() {
     return taken.getOrDefault(Assumption.HARMLESS_EXPIRY.toString(), List.of()).stream()
-        .mapToLong(text -> Expiry.parse(text).trustedMillis())
-        .min()
-        .orElse(0);
+        .map(Expiry::parse);
   }
 }

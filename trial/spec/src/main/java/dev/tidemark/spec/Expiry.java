@@ -9,12 +9,12 @@ import java.util.OptionalLong;
  * name alone the timers of an operator or the durations of a part of the contract.
  */
 public record Expiry(String name, OptionalLong afterMillis) {
-  /** What a state's name alone trusts. */
+  /** A state's name alone trusts this length and no other, or a month could be cut to it. */
   private static final long USUAL_MILLIS = 86_400_000;
 
   private static final String AFTER = " after ";
 
-  static Expiry parse(String text) {
+  public static Expiry parse(String text) {
     int split = text.lastIndexOf(AFTER);
     try {
       return split < 0
@@ -34,7 +34,9 @@ public record Expiry(String name, OptionalLong afterMillis) {
 
   boolean covers(String subject) {
     Expiry hazard = parse(subject);
-    return name.equals(hazard.name) && hazard.afterMillis.orElse(Long.MAX_VALUE) >= trustedMillis();
+    long millis = hazard.afterMillis.orElse(trustedMillis());
+    return name.equals(hazard.name)
+        && (afterMillis.isEmpty() ? millis == USUAL_MILLIS : millis >= trustedMillis());
   }
 
   @Override

@@ -28,9 +28,16 @@ public final class Stretching {
     return spec.withWorkload(workload.withSpan(workload.spanMillis() * factor, events));
   }
 
-  /** Whether a trial cannot have the events that would keep its inputs from going idle. */
-  public static boolean starvesAnInput(Spec spec, long factor) {
-    return eventsNeeded(spec, factor) > of(spec, factor).workload().events();
+  /** With no event added, so that it costs no more. */
+  public static Spec sparsely(Spec spec, long factor) {
+    WorkloadSpec workload = spec.workload();
+    return spec.withWorkload(workload.withSpan(workload.spanMillis() * factor, workload.events()));
+  }
+
+  /** Whether a longer trial lacks the events that would keep its inputs from going idle. */
+  public static boolean starvesAnInput(Spec spec, Spec longer) {
+    long factor = longer.workload().spanMillis() / spec.workload().spanMillis();
+    return eventsNeeded(spec, factor) > longer.workload().events();
   }
 
   private static long eventsNeeded(Spec spec, long factor) {

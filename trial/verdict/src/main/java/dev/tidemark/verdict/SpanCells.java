@@ -2,13 +2,16 @@ package dev.tidemark.verdict;
 
 import java.util.Collection;
 
-/** The cells of a trial that was executed again over a longer span, for its timers to fire. */
+/** The cells of a trial that had a longer span than its spec, for its timers to fire. */
 public final class SpanCells {
   /** Its records waited at their producers only as long as over the spec's span. */
   public static final String SHORT_WAITS = "hosting/with-short-waits";
 
   /** Its records were sent again as late as a time to live is trusted to be. */
   public static final String LATE_RESENDS = "hosting/with-late-resends";
+
+  /** It had no more events than over the spec's span. */
+  public static final String SPARSE = "hosting/with-sparse-events";
 
   private static final String PREFIX = "hosting/with-span-times-";
 

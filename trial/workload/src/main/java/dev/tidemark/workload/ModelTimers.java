@@ -16,7 +16,7 @@ import java.util.TreeMap;
  */
 public final class ModelTimers {
   private static final String CURES =
-      "Longer spans were not enough. Raise workload.span, or workload.keys if they wait for a quiet key.";
+      "Run more trials, or raise workload.span, or workload.keys if they wait for a quiet key.";
 
   private final TimerLengths lengths = new TimerLengths();
 

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job has another duration than its contract, and the spec's span is too short to show it. */
@@ -37,24 +38,27 @@ class DurationsIT {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneThatAModelOnlyComparesWith_inAnyEightSeeds(boolean asAStage) throws Exception {
-    LengthsRun run =
-        new LengthsRun(folder, LengthsRun.underAModel(LengthsJob.OncePerDay.class, asAStage, true));
+  void oneThatAModelOnlyComparesWith(boolean asAStage) throws Exception {
+    String contract = LengthsRun.underAModel(LengthsJob.OncePerMonth.class, asAStage, true);
 
-    run.of(LongStream.range(3, 11), "step=rare", "length=P1D").assertPasses();
-    assertThat(run.of(LongStream.range(3, 11), "step=rare", "length=PT12H").verdicts())
-        .map(Verdict::outcome)
-        .containsOnlyOnce(Outcome.FAIL);
+    tellsApart(contract, "P30D", "P20D", "step=rare");
+    assertThat(
+            new LengthsRun(folder, contract)
+                .of(LongStream.of(0), "step=rare", "length=P20D")
+                .shortfall())
+        .contains("model has a duration that is 30d long");
   }
 
   @Test
-  void butAMonthIsNeverOutlasted() throws Exception {
+  void oneThatTheModelsCodeDoesNotSpell_inEightSeeds() throws Exception {
     LengthsRun run =
-        new LengthsRun(folder, LengthsRun.underAModel(LengthsJob.OncePerMonth.class, false, true));
+        new LengthsRun(
+            folder, LengthsRun.underAModel(LengthsJob.OncePerSetting.class, false, true));
 
-    assertThat(run.of(LongStream.range(3, 11), "step=rare", "length=P20D").verdicts())
-        .as("expected to fail: model-compares-with-a-month-passes")
-        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+    run.of(LongStream.range(0, 8), "step=rare", "length=P30D").assertPasses();
+    assertThat(run.of(LongStream.range(0, 8), "step=rare", "length=P20D").verdicts())
+        .map(Verdict::outcome)
+        .containsOnlyOnce(Outcome.FAIL);
   }
 
   @Test
@@ -67,7 +71,7 @@ class DurationsIT {
 
     run.with("step=window", "length=PT10M", "idleness=PT4H", silent).assertPasses();
     run.with("step=window", "length=PT10M", "idleness=PT1H", silent)
-        .assertFailsWith(FindingKind.BAD_WATERMARK, "again with workload.span=");
+        .assertFailsWith(FindingKind.BAD_WATERMARK, "ran with workload.span=");
   }
 
   @Test
@@ -137,10 +141,34 @@ class DurationsIT {
     LengthsRun run = new LengthsRun(folder, DEDUPLICATION);
 
     tellsApart(DEDUPLICATION, "PT24H", "PT24M", "step=first", assumed);
-    assertThat(run.with("step=first", "length=PT3H", assumed).verdicts())
-        .allSatisfy(each -> assertThat(each.reason()).contains("seen after 3h]"));
+
     run.with("step=first", "length=PT24M", "assume.harmless-expiry=[seen after 24m]")
         .assertPasses();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, seen", "first-by-timer, KeyedProcess"})
+  void aMonthThatIsCutToThreeDays(String step, String name) throws Exception {
+    tellsApart(
+        DEDUPLICATION,
+        "P30D",
+        "P3D",
+        "step=" + step,
+        "assume.harmless-expiry=[" + name + " after 30d]");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, 3})
+  void aStatesNameAloneTrustsOnlyADay(int days) throws Exception {
+    LengthsRun run = new LengthsRun(folder, DEDUPLICATION);
+
+    assertThat(
+            run.with("step=first", "length=P" + days + "D", "assume.harmless-expiry=[seen]")
+                .verdicts())
+        .allSatisfy(
+            each ->
+                assertThat(each.reason())
+                    .contains("exactly a day", "harmless-expiry: [seen after " + days + "d]"));
   }
 
   @ParameterizedTest

@@ -67,7 +67,7 @@ class LateRowsIT {
   private TimeRun digests(String kind, String span) throws Exception {
     String model = "contract.model.class=" + Digests.Model.class.getName();
     return TimeRun.of(
-        folder, Basis.MODEL, 1, "digest=" + kind, model, "workload.span=" + span, CALM, PLAIN);
+        folder, Basis.MODEL, 2, "digest=" + kind, model, "workload.span=" + span, CALM, PLAIN);
   }
 
   @Test
@@ -93,26 +93,26 @@ class LateRowsIT {
   @Test
   void aTimerThatIsAlwaysMovedBeforeItFiresNeedsALongerSpan() throws Exception {
     String job = "then=forget/PT1H";
-    TimeRun.of(folder, Basis.WINDOW, 1, job, CALM, PLAIN).assertPassesOverALongerSpan();
-    TimeRun.of(folder, Basis.WINDOW, 1, job, "workload.keys=500", CALM, PLAIN).assertPasses();
-    assertThat(TimeRun.of(folder, Basis.WINDOW, 1, "then=forget/P3000D", CALM, PLAIN).shortfall())
+    TimeRun.of(folder, Basis.WINDOW, 2, job, CALM, PLAIN).assertPassesOverALongerSpan();
+    TimeRun.of(folder, Basis.WINDOW, 2, job, "workload.keys=500", CALM, PLAIN).assertPasses();
+    assertThat(TimeRun.of(folder, Basis.WINDOW, 2, "then=forget/P3000D", CALM, PLAIN).shortfall())
         .contains(UNTESTED, "Forget.onTimer")
         .doesNotContain("Forget.processElement");
   }
 
   @Test
   void soDoesOneOfTheJobsOwnTrigger() throws Exception {
-    TimeRun.of(folder, Basis.COMPARE, 1, "purges=P1D", CALM, PLAIN).assertPassesOverALongerSpan();
-    assertThat(TimeRun.of(folder, Basis.COMPARE, 1, "purges=P3000D", CALM, PLAIN).shortfall())
+    TimeRun.of(folder, Basis.COMPARE, 2, "purges=P1D", CALM, PLAIN).assertPassesOverALongerSpan();
+    assertThat(TimeRun.of(folder, Basis.COMPARE, 2, "purges=P3000D", CALM, PLAIN).shortfall())
         .contains("hazard harmless-expiry", "Purges.onElement");
-    TimeRun.of(folder, Basis.COMPARE, 1, "purges=PT0S", CALM, PLAIN).assertPasses();
+    TimeRun.of(folder, Basis.COMPARE, 2, "purges=PT0S", CALM, PLAIN).assertPasses();
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"reminder", "heartbeat"})
   void aTimerForTheEndOfTheDayIsTestedWhetherOrNotATrialCrossesMidnight(String step)
       throws Exception {
-    daily(step, 1, "never").assertPassesOverALongerSpan();
+    daily(step, 2, "never").assertPassesOverALongerSpan();
     daily(step, 4, "always").assertPasses();
   }
 

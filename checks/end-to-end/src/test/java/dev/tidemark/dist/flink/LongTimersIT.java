@@ -31,14 +31,14 @@ class LongTimersIT {
     "MIDNIGHT_IN_KOLKATA, InKolkata"
   })
   void whatALongTimerLeavesBehindIsJudged(String due, String model) throws Exception {
-    digests("keeps", due, model).assertFailsWith(FindingKind.LOST, "again with workload.span=");
+    digests("keeps", due, model).assertFailsWith(FindingKind.LOST, "ran with workload.span=");
     digests("clears", due, model).assertPasses();
   }
 
   private TimeRun digests(String kind, String due, String model) throws Exception {
     String named = "contract.model.class=" + Digests.class.getName() + "$" + model;
     return TimeRun.of(
-        folder, Basis.MODEL, 1, "digest=" + kind, "due=" + due, named, SMALL, SHORT, NO_TURNS);
+        folder, Basis.MODEL, 2, "digest=" + kind, "due=" + due, named, SMALL, SHORT, NO_TURNS);
   }
 
   @Test
@@ -72,21 +72,21 @@ class LongTimersIT {
   @ParameterizedTest
   @ValueSource(strings = {"PT9H", "PT5H45M", "-PT3H30M"})
   void aJobThatWritesOnlyAtALocalMidnightPasses(String zone) throws Exception {
-    TimeRun.of(folder, Basis.COMPARE, 1, "then=midnight/" + zone, SMALL, SHORT, NO_TURNS)
+    TimeRun.of(folder, Basis.COMPARE, 4, "then=midnight/" + zone, SMALL, SHORT, NO_TURNS)
         .assertPasses();
   }
 
   /** Nothing in a comparison says that the wait is meant, so the spec's span must. */
   @Test
   void rowsThatAllWaitLongerThanTheSpanStillLeaveNoVerdict() throws Exception {
-    assertThat(TimeRun.of(folder, Basis.COMPARE, 1, "fires-after=PT16H", SMALL).shortfall())
+    assertThat(TimeRun.of(folder, Basis.COMPARE, 2, "fires-after=PT16H", SMALL).shortfall())
         .contains("output results");
   }
 
   @Test
   void aTimerThatNoSpanHoldsIsNamed() throws Exception {
     String job = "then=reminder/P36500D";
-    assertThat(TimeRun.of(folder, Basis.COMPARE, 1, job, SMALL).shortfall())
+    assertThat(TimeRun.of(folder, Basis.COMPARE, 2, job, SMALL).shortfall())
         .contains("hazard harmless-expiry KeyedProcess", "Reminder.processElement");
   }
 
@@ -103,7 +103,7 @@ class LongTimersIT {
       "workload.edges=never",
       SMALL
     };
-    TimeRun run = TimeRun.of(folder, Basis.MODEL, 1, job);
+    TimeRun run = TimeRun.of(folder, Basis.MODEL, 2, job);
     run.assertEachTrialPasses();
     assertThat(run.shortfall()).contains("Digests.processElement", "or more ahead");
   }
@@ -132,7 +132,7 @@ class LongTimersIT {
       NO_IDLENESS,
       SMALL
     };
-    TimeRun.of(folder, Basis.MODEL, 1, job).assertPasses();
+    TimeRun.of(folder, Basis.MODEL, 2, job).assertPasses();
   }
 
   @ParameterizedTest

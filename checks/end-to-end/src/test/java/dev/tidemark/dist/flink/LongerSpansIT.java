@@ -24,30 +24,30 @@ class LongerSpansIT {
   @Test
   void rowsThatAreMissingThereBarAPass() throws Exception {
     String keys = "workload.keys=200";
-    assertThat(daily(1, "dormant=sleeps", keys, CALM).verdicts())
-        .singleElement()
+    assertThat(daily(2, "dormant=sleeps", keys, CALM).verdicts())
+        .last()
         .satisfies(
             verdict -> {
               assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
-              assertThat(verdict.reason()).contains("rows are missing", "again with workload.span");
+              assertThat(verdict.reason()).contains("rows are missing", "ran with workload.span");
             });
-    daily(1, "dormant=wakes", keys, CALM).assertPassesOverALongerSpan();
+    daily(2, "dormant=wakes", keys, CALM).assertPassesOverALongerSpan();
   }
 
   @Test
   void aJobThatDropsStaleEventsIsNotBlamedForTheAgeOfReplayedOnes() throws Exception {
-    daily(3, "dormant=wakes", "stale-after=PT3H", "workload.events=6000")
+    daily(6, "dormant=wakes", "stale-after=PT3H", "workload.events=6000")
         .assertPassesOverALongerSpan();
   }
 
   @Test
   void norForTheAgeOfThoseThatWaitInAProducersBatch() throws Exception {
-    daily(1, "dormant=wakes", STALE, CALM).assertPassesOverALongerSpan();
+    daily(2, "dormant=wakes", STALE, CALM).assertPassesOverALongerSpan();
   }
 
   @Test
   void butWhatItsTimerLeavesBehindStillFails() throws Exception {
-    digests("keeps").assertFailsWith(FindingKind.LOST, "again with workload.span=");
+    digests("keeps").assertFailsWith(FindingKind.LOST, "ran with workload.span=");
     digests("clears").assertPassesOverALongerSpan();
   }
 
@@ -55,7 +55,7 @@ class LongerSpansIT {
     return TimeRun.of(
         folder,
         Basis.MODEL,
-        1,
+        2,
         "digest=" + kind,
         "contract.model.class=" + Digests.Model.class.getName(),
         STALE,

@@ -141,7 +141,7 @@ record TimeRun(List<Verdict> verdicts) {
 
   void assertPassesOverALongerSpan() {
     assertPasses();
-    assertThat(verdicts).allMatch(each -> SpanCells.factorIn(each.coverage()) > 1);
+    assertThat(verdicts).anyMatch(each -> SpanCells.factorIn(each.coverage()) > 1);
   }
 
   void assertFailsWith(FindingKind kind, String words) {

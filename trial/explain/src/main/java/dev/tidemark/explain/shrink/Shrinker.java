@@ -78,7 +78,10 @@ public final class Shrinker {
     // The case must have the span over which the trial failed, and the waits.
     List<String> cells = lab.run(best).coverage();
     long factor = SpanCells.factorIn(cells);
-    best = Stretching.of(best, factor);
+    best =
+        cells.contains(SpanCells.SPARSE)
+            ? Stretching.sparsely(best, factor)
+            : Stretching.of(best, factor);
     if (cells.contains(SpanCells.SHORT_WAITS)) {
       best = Stretching.withShortWaits(best, factor);
     }

@@ -1,12 +1,9 @@
 package dev.tidemark.workload.durations;
 
-import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.TimerLengths;
-import dev.tidemark.spec.stages.Graph;
-import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.workload.ModelTimers;
 import dev.tidemark.workload.Reach;
@@ -15,7 +12,6 @@ import dev.tidemark.workload.Workload;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.stream.Stream;
 
 /**
@@ -46,9 +42,6 @@ public final class Durations {
   /** Only a span that was cut to minutes is too short for these. */
   private static final long USUAL_IDLENESS_MILLIS = 300_000;
 
-  private static final long DAY_MILLIS = 86_400_000;
-  private static final int SEEDS_FOR_A_DAY = 8;
-
   private static final String BOUND_NEED =
       "It has a bound of %s. A run passes only if some trial has two events of one key that are %s far apart, and inputs that do not go idle between events. Raise workload.span or workload.events, or lower workload.keys.";
 
@@ -56,11 +49,14 @@ public final class Durations {
   private final Contract contract;
   private final List<Stated> stated;
 
-  public Durations(Spec spec, List<Stated> inQueries) {
+  /**
+   * @param inCode those of its queries and models
+   */
+  public Durations(Spec spec, List<Stated> inCode) {
     this.spec = spec;
     contract = spec.contract();
     stated =
-        Stream.concat(Stated.in(contract).stream(), inQueries.stream())
+        Stream.concat(Stated.in(contract).stream(), inCode.stream())
             .filter(each -> Math.abs(each.millis()) >= TimerLengths.SHORTEST_MILLIS)
             .filter(
                 each -> each.kind() != Stated.Kind.SILENCE || each.millis() > USUAL_IDLENESS_MILLIS)
@@ -86,32 +82,9 @@ public final class Durations {
     return reaches;
   }
 
-  /**
-   * A model may compare times by itself, as for one alert a day, and nothing shows how far apart.
-   * So a few seeds outlast a day.
-   *
-   * @return 0 for the other seeds, and if the contract has no model whose durations count
-   */
-  public static long unstatedMillis(Spec spec, long seed) {
-    Graph graph = spec.contract().graph();
-    Stream<String> models =
-        graph != null
-            ? graph.stages().values().stream().filter(each -> each.model() != null).map(Stage::name)
-            : Stream.ofNullable(spec.contract().model())
-                .map(any -> ownerOfTheModel(spec.contract()));
-    if (models.allMatch(owner -> spec.assume().has(Assumption.HARMLESS_EXPIRY, owner))) {
-      return 0;
-    }
-    return Math.floorMod(seed + 1, SEEDS_FOR_A_DAY) == 0 ? DAY_MILLIS : 0;
-  }
-
-  private static String ownerOfTheModel(Contract contract) {
-    return Objects.requireNonNullElse(contract.window().stage(), "model");
-  }
-
   private Map<String, ModelTimers> timersOf(Scenario scenario) {
     if (scenario.model() != null) {
-      return Map.of(ownerOfTheModel(contract), scenario.model().timers());
+      return Map.of(Stated.ownerOfTheModel(contract), scenario.model().timers());
     }
     return scenario.stages() == null ? Map.of() : scenario.stages().modelTimers;
   }
@@ -121,9 +94,13 @@ public final class Durations {
     long length = Math.abs(millis);
     if (spanFor(each) > 0) {
       String need =
-          "Its %s is %s long. A run passes only if some trial's span has room for that. Raise workload.span."
+          "Its %s is %s long. A run passes only if some trial's span has room for that. Run more trials, or raise workload.span."
               .formatted(
-                  each.kind() == Stated.Kind.WINDOW ? "window" : "idleness timeout",
+                  switch (each.kind()) {
+                    case SILENCE -> "idleness timeout";
+                    case IN_A_MODEL -> "model has a duration that";
+                    default -> "window";
+                  },
                   Quantities.spellDuration(length));
       boolean held = holds(used, each);
       return List.of(
@@ -158,8 +135,8 @@ public final class Durations {
    * them all as late. A query expects their pairs all the same.
    */
   private boolean mayBeAllLate(Spec used) {
-    long factor = used.workload().spanMillis() / spec.workload().spanMillis();
-    return contract.basis() != Contract.Basis.FAULT_FREE && Stretching.starvesAnInput(spec, factor);
+
+    return contract.basis() != Contract.Basis.FAULT_FREE && Stretching.starvesAnInput(spec, used);
   }
 
   private static List<Reach> sides(
@@ -185,7 +162,7 @@ public final class Durations {
   /** The span that reaches it, or 0 if that depends on the events. */
   private static long spanFor(Stated each) {
     return switch (each.kind()) {
-      case WINDOW -> each.millis() + each.millis() / NEAR;
+      case WINDOW, IN_A_MODEL -> each.millis() + each.millis() / NEAR;
       case SILENCE -> each.millis() * TIMEOUTS_IN_A_SPAN;
       case GAP, BOUND -> 0;
     };

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,8 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
   /** What it is the length of. */
   public enum Kind {
     WINDOW,
+    /** The longest that a model's code spells. */
+    IN_A_MODEL,
     /** An input's idleness timeout. */
     SILENCE,
     /** That which ends a session. */
@@ -38,6 +41,42 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
   public static Stated inQuery(Contract contract, String output, Kind kind, long millis) {
     Set<String> all = contract.inputs().keySet();
     return between(contract, output, kind, millis, all, null, all, null);
+  }
+
+  /** The class of each model, by the name under which a spec would trust its durations. */
+  public static Map<String, String> models(Contract contract) {
+    Map<String, String> models = new TreeMap<>();
+    Graph graph = contract.graph();
+    if (graph != null) {
+      for (Stage stage : graph.stages().values()) {
+        if (stage.model() != null) {
+          models.put(stage.name(), stage.model().type());
+        }
+      }
+    } else if (contract.model() != null) {
+      models.put(ownerOfTheModel(contract), contract.model());
+    }
+    return models;
+  }
+
+  static String ownerOfTheModel(Contract contract) {
+    return Objects.requireNonNullElse(contract.window().stage(), "model");
+  }
+
+  public static List<Stated> inModels(Contract contract, ClassLoader userCode) {
+    Side none = new Side(List.of(), Map.of());
+    List<Stated> all = new ArrayList<>();
+    models(contract)
+        .forEach(
+            (owner, model) ->
+                all.add(
+                    new Stated(
+                        owner,
+                        Kind.IN_A_MODEL,
+                        ModelDurations.longestMillis(model, userCode),
+                        none,
+                        none)));
+    return all;
   }
 
   static List<Stated> in(Contract contract) {

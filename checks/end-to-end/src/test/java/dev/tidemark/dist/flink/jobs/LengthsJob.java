@@ -177,8 +177,8 @@ public final class LengthsJob {
     }
   }
 
-  /** At most one event a day of each key, with no timer. */
-  public static class OncePerDay implements SequentialModel {
+  /** At most one event of each key in 30 days, with no timer, and no number that says so. */
+  public static class OncePerSetting implements SequentialModel {
     private final Map<String, Long> last = new HashMap<>();
 
     @Override
@@ -190,12 +190,12 @@ public final class LengthsJob {
     }
 
     long millis() {
-      return DAY_MILLIS;
+      return Duration.parse(String.join("", "P", "30", "D")).toMillis();
     }
   }
 
-  /** The same, for 30 days. */
-  public static final class OncePerMonth extends OncePerDay {
+  /** The same, with that number. */
+  public static final class OncePerMonth extends OncePerSetting {
     @Override
     long millis() {
       return 30 * DAY_MILLIS;

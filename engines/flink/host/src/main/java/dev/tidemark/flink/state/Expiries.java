@@ -8,6 +8,7 @@ import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Expiry;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.TimerLengths;
 import dev.tidemark.spec.text.Quantities;
 import java.util.HashSet;
@@ -18,9 +19,11 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.runtime.jobgraph.OperatorID;
+import org.apache.flink.runtime.state.ttl.TtlTimeProvider;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -89,6 +92,7 @@ public final class Expiries {
   }
 
   private final Assume assume;
+  private final boolean resendsLate;
   private final long spanMillis;
   private final long checkpointMillis;
   private final Set<String> tables = new TreeSet<>();
@@ -102,6 +106,7 @@ public final class Expiries {
 
   public Expiries(Spec spec) {
     assume = spec.assume();
+    resendsLate = !Stretching.withLateResends(spec).equals(spec);
     spanMillis = spec.workload().spanMillis();
     checkpointMillis = spanMillis / spec.faults().checkpoints();
   }
@@ -205,22 +210,30 @@ public final class Expiries {
     boolean daily = !emitting.isEmpty() && emitting.stream().allMatch(TimerLine::awaitsATimeOfDay);
     long longestMillis =
         lines.stream().mapToLong(line -> line.lengths.longestLeftMillis()).max().orElse(0);
-    return new TimersLeft(longestMillis, repeats, daily);
+    Set<String> places = lines.stream().map(line -> line.place).collect(Collectors.toSet());
+    return new TimersLeft(longestMillis, places, repeats, daily);
   }
 
-  /** As {@link dev.tidemark.sim.spi.Sightings#expiresTooSoon}. */
-  public boolean expiresTooSoon() {
-    return states.stream().anyMatch(state -> isTooSoon(state.state, state.millis))
-        || timersByOperator.values().stream()
-            .anyMatch(timers -> isTooSoon(timers.operator, timers.longestSetMillis))
-        || ownTimers.entrySet().stream()
-            .anyMatch(each -> isTooSoon(each.getKey().name, each.getValue().longestSetMillis()));
+  /** As {@link dev.tidemark.sim.spi.Sightings#tooShortMillis}. */
+  public long tooShortMillis() {
+    return Stream.of(
+            states.stream().filter(this::isTooShort).map(Lifetime::millis),
+            timersByOperator.values().stream()
+                .map(each -> ifTooShort(each.operator, each.longestSetMillis)),
+            ownTimers.entrySet().stream()
+                .map(each -> ifTooShort(each.getKey().name, each.getValue().longestSetMillis())))
+        .flatMap(lengths -> lengths)
+        .reduce(0L, Math::max);
   }
 
-  private boolean isTooSoon(String name, long millis) {
-    return millis > 0
-        && assume.has(HARMLESS_EXPIRY, name)
-        && !assume.has(HARMLESS_EXPIRY, new Expiry(name, OptionalLong.of(millis)).toString());
+  private boolean isTooShort(Lifetime state) {
+    return assume.trustsOnlyLonger(state.state, state.millis);
+  }
+
+  /** An operator's name alone trusts its timers of any length, except to forget repeats. */
+  private long ifTooShort(String operator, long millis) {
+    boolean matters = resendsLate || !assume.namesNoLengthOf(operator);
+    return matters && assume.trustsOnlyLonger(operator, millis) ? millis : 0;
   }
 
   /** As {@link dev.tidemark.sim.spi.Instructions#lastingState}. */
@@ -228,9 +241,13 @@ public final class Expiries {
     statesLastForEver = true;
   }
 
-  /** The time by which a state's age is measured. */
-  long ageClockMillis(long epochNowMillis) {
-    return statesLastForEver ? 0 : epochNowMillis;
+  /** The clock by which a state ages. One that is shorter than the spec trusts never lasts. */
+  TtlTimeProvider ageClock(String state, StateTtlConfig config, TtlTimeProvider epochNowMillis) {
+    boolean lasts =
+        statesLastForEver
+            && !(config.isEnabled()
+                && assume.trustsOnlyLonger(state, config.getTimeToLive().toMillis()));
+    return lasts ? () -> 0 : epochNowMillis;
   }
 
   public void report(Hazards hazards) {
@@ -250,11 +267,13 @@ public final class Expiries {
     String lives =
         "State \"%s\" of %s lives for %s"
             .formatted(state.state, inWords(state.owner), Quantities.spellDuration(state.millis));
-    String needsRead = lives + ". A run passes only if some trial reads it after that.";
-    String sooner =
-        isTooSoon(state.state, state.millis)
-            ? " The spec trusts only a longer time: check that the shorter one is meant."
-            : "";
+    String advice =
+        isTooShort(state)
+            ? " That is shorter than assume.harmless-expiry trusts, so first check whether it was shortened by mistake."
+            : assume.namesNoLengthOf(state.state)
+                ? " Under assume.harmless-expiry, its name alone trusts exactly a day."
+                : "";
+    String needsRead = lives + ". A run passes only if some trial reads it after that." + advice;
     if (!state.hidesExpired) {
       hazards.notModelled(
           HARMLESS_EXPIRY,
@@ -262,9 +281,9 @@ public final class Expiries {
           lives + ", and then until a clean-up that no trial makes.");
     } else if (readWhenExpired.contains(state)) {
       hazards.met(HARMLESS_EXPIRY, state.subject(), needsRead);
-    } else if (state.millis >= spanMillis) {
+    } else if (state.millis >= spanMillis && !isTooShort(state)) {
       hazards.notModelled(
-          HARMLESS_EXPIRY, state.subject(), lives + ", which no trial outlasts." + sooner);
+          HARMLESS_EXPIRY, state.subject(), lives + ", which no trial outlasts." + advice);
     } else {
       hazards.missed(HARMLESS_EXPIRY, state.subject(), needsRead);
     }

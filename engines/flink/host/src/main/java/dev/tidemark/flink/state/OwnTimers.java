@@ -66,7 +66,7 @@ final class OwnTimers {
     if (place.isEmpty()) {
       return;
     }
-    TimerLine line = lines.computeIfAbsent(place, first -> new TimerLine());
+    TimerLine line = lines.computeIfAbsent(place, TimerLine::new);
     if (firing != null) {
       line.oneIsSetByATimer(firing.contains(line), inTime);
     }

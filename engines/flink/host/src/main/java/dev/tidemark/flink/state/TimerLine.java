@@ -15,8 +15,9 @@ final class TimerLine {
   private static final long LONGEST_DAY_MILLIS = 25 * 60 * MINUTE_MILLIS;
 
   private static final String CURES =
-      "A trial that fires none is executed again over longer spans, but that was not enough. Raise workload.span, or workload.keys if they wait for a quiet key.";
+      "Run more trials, since only some have a longer span. Or raise workload.span, or workload.keys if they wait for a quiet key.";
 
+  final String place;
   final TimerLengths lengths = new TimerLengths();
   private long longestSetMillis = TimerLengths.NONE;
   private boolean setByATimerInTime;
@@ -26,6 +27,10 @@ final class TimerLine {
   private long firstLeftTime;
   private boolean leftAtOneTimeOfDay = true;
   private boolean leftOnQuarterHours = true;
+
+  TimerLine(String place) {
+    this.place = place;
+  }
 
   void oneIsSet(long lengthMillis) {
     longestSetMillis = Math.max(longestSetMillis, lengthMillis);

@@ -141,7 +141,8 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K> {
               namespaces,
               descriptor,
               this,
-              () -> site.expiries().ageClockMillis(site.epochNowMillis()));
+              site.expiries()
+                  .ageClock(descriptor.getName(), descriptor.getTtlConfig(), site::epochNowMillis));
       state = (InternalKvState<K, ?, ?>) created;
       states.put(descriptor.getName(), state);
     }

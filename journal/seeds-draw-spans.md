@@ -1,0 +1,30 @@
+# A seed draws its span
+
+**Problem.** A job with a timer of a day [ran every seed twice](longer-spans.md): over the spec's span, and over one that holds the timer. A timer's length is known only once the job has run, and a trial may learn nothing from another.
+
+**Decision.** Each commit has a `Rehearsal`: seed 0, with at most 2,000 events over 100 keys, and no faults. It is a function of the commit, so every runner repeats it and gets the same.
+If it leaves a duration untested, one of the seeds 2n and 2n + 1 begins on a span that holds it.
+
+| A seed | Is executed again if |
+|---|---|
+| On the spec's span | It leaves a timer from a line that the rehearsal did not, or a longer one than the drawn span holds |
+| On the drawn span | That span was not enough, as for a timer that waits for a quiet key |
+| On a guess, under a model | It is inconclusive. Then the spec's span takes its place |
+
+A run must have met each duration, as before, and now also the spec's own span. A long seed reports the spec's size, and its rows do not count as written in time unless they wait for a time of day.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Execute one seed in eight again | A bug that every longer span shows is caught once in about 11 executions, and was once in 4 (counted) |
+| Stop an execution when it sets a long timer, and begin again | No rehearsal. But a short timer that waits for a quiet key shows only at the end |
+| Draw from fixed spans for every job | Most jobs have no such timer, and would lose half their dense trials |
+| Long if the seed is odd | Other draws go by a seed's remainder too, and half of their cases would never meet the spec's span. So the parity flips with the bits above the fourth |
+| Add events on a guess, as for a timer | That made a month too dear before: 200,000 events in the place of 20,000. A guess adds none |
+
+## What it costs
+
+- A run of one seed cannot pass such a job. One of two may not either: a job that writes only at midnight needed four in its test.
+- A failure of a long seed needs the controls that sparse traffic needs, also when no timer caused it.
+- A case, a pinned fault and the shrinker's specs draw nothing, since each was made for one span.
