@@ -400,7 +400,7 @@
       </properties>
     </profile>
     <profile>
-      <!-- Its libraries are 300 MB, which a quick build does without. -->
+      <!-- Their libraries are 400 MB, which a quick build does without. -->
       <id>sinks</id>
       <activation>
         <property>
@@ -409,6 +409,7 @@
       </activation>
       <modules>
         <module>checks/sinks</module>
+        <module>checks/team-jobs</module>
       </modules>
     </profile>
   </profiles>

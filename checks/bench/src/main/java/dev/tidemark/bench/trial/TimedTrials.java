@@ -13,15 +13,22 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
 
 /**
  * Runs seeds from 1 in this JVM, and prints one line on what they cost. CPU time is the whole
  * process's, with its collector and compilers. A trial that does not pass ends the measurement.
+ * With the property {@code weigh}, the last seed then runs again for its live heap.
  */
 public final class TimedTrials implements Recording {
+  private static final int WEIGHINGS = 20;
+
   private long rowsCommitted;
+  private int executions;
+  private long mostLiveBytes;
 
   TimedTrials() {}
 
@@ -45,14 +52,20 @@ public final class TimedTrials implements Recording {
       System.out.print(
           String.format(
               Locale.ROOT,
-              "warm-up %.1f CPU-s; each %.4f CPU-s, %.4f s, %d rows, %.0f ns per event and row; %d MiB resident, %d MB written by each%n",
+              "warm-up %.1f CPU-s; each %.4f CPU-s, %.4f s, %.2f executions, %d rows, %.0f ns per event and row; %d MiB resident, %d MB written by each%n",
               warm - opened,
               cpu,
               (System.nanoTime() - warmNanos) / 1e9 / trials,
+              (double) measured.executions / trials,
               rows,
               cpu * 1e9 / (loaded.spec().workload().events() + rows),
               ownFigure("status", "VmHWM:") / 1024,
               (ownFigure("io", "wchar:") - warmWritten) / trials / 1_000_000));
+      if (Boolean.getBoolean("weigh")) {
+        measured.run(
+            harness, warmUps + trials, Duration.ofMillis((long) (cpu * 1_000 / WEIGHINGS)));
+        System.out.println((measured.mostLiveBytes >> 20) + " MiB live");
+      }
     }
   }
 
@@ -63,10 +76,19 @@ public final class TimedTrials implements Recording {
 
   void run(Harness harness, int firstSeed, int trials) {
     for (int seed = firstSeed; seed < firstSeed + trials; seed++) {
-      Verdict verdict = harness.run(seed, new Progress(), this);
+      run(harness, seed, ChronoUnit.CENTURIES.getDuration());
+    }
+  }
+
+  private void run(Harness harness, int seed, Duration betweenWeighings) {
+    Progress progress = new Progress();
+    try (Onlooker onlooker = new Onlooker(progress, betweenWeighings)) {
+      Verdict verdict = harness.run(seed, progress, this);
       if (verdict.outcome() != Outcome.PASS) {
         throw new IllegalStateException("A trial did not pass: " + verdict);
       }
+      executions += onlooker.executions();
+      mostLiveBytes = onlooker.mostLiveBytes();
     }
   }
 
