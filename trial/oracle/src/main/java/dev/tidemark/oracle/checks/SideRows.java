@@ -2,6 +2,7 @@ package dev.tidemark.oracle.checks;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Counts;
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.ledger.OpenRows;
@@ -47,7 +48,7 @@ final class SideRows implements Predictions {
     byValues = context.hindsight.byValues();
     event = context.scenario.workload().newEvent();
     facts.event = event;
-    open = new OpenRows(context.ledger.of(output), this, false, spill);
+    open = new OpenRows(context.ledger.of(output), this, false, new Entries(0, spill));
   }
 
   void expect(long id, Expected terms) {

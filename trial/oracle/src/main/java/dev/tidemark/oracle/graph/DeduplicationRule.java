@@ -3,43 +3,48 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
-import dev.tidemark.oracle.graph.HeldRecords.Held;
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.StageCode;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Objects;
 
 /** The first record with each id goes on, and every other goes to the stream of duplicates. */
 final class DeduplicationRule extends HoldingRule {
   private final int[] id;
-  private final LongOpenHashSet seen = new LongOpenHashSet();
+  private final KeyedRows seen;
   private final Readers duplicates;
 
   DeduplicationRule(StageCode code, Wiring wiring) {
     super(code, wiring);
     id = Objects.requireNonNull(code.key());
+    seen = new KeyedRows(1, 1, wiring.spill);
     duplicates = wiring.stream(name + Graph.DUPLICATES);
   }
 
   @Override
   Route arrived(Seen arrival) {
     TrueRecord record = inlet.take(arrival, any -> true);
-    if (!inlet.allowed()) {
-      held.add(record, arrivals++, arrival.watermark, inlet.objection(record));
-      return Route.FILTERED;
-    }
-    if (record.values() == null || seen.add(Keys.of(record.values(), id))) {
-      held.add(record, arrivals++, arrival.watermark, null);
-      return Route.TAKEN;
+    if (!inlet.allowed() || record.values() == null || isFirst(Keys.of(record.values(), id))) {
+      hold(record, arrival);
+      return inlet.allowed() ? Route.TAKEN : Route.FILTERED;
     }
     duplicates.offer(record, Need.OWED, name);
-    held.add(record, arrivals++, arrival.watermark, () -> reportRepeat(record));
+    drop(record, arrival);
     return Route.FILTERED;
   }
 
-  private void reportRepeat(TrueRecord record) {
+  private boolean isFirst(long key) {
+    boolean first = seen.find(key) == KeyedRows.NONE;
+    if (first) {
+      seen.insert(key);
+    }
+    return first;
+  }
+
+  @Override
+  void reportDropped(TrueRecord record) {
     reports.add(
         DUPLICATE,
         name,
@@ -59,7 +64,7 @@ final class DeduplicationRule extends HoldingRule {
   }
 
   @Override
-  boolean isMissed(Held record) {
-    return record.record.values() != null && outlet.wants(record.record);
+  boolean isMissed(TrueRecord record, long arrival) {
+    return record.values() != null && outlet.wants(record);
   }
 }

@@ -26,7 +26,7 @@ record FiredSession(Total total, long owner, boolean whole, boolean modelled) {
 
   /** Whether a later firing has held its events, within other bounds. */
   boolean isMerged() {
-    for (Total later = total.firing().next; later != null; later = later.firing().next) {
+    for (Total later = total.next(); later != null; later = later.next()) {
       if (later.start() != total.start() || later.end() != total.end()) {
         return true;
       }

@@ -78,60 +78,66 @@ final class Folds {
   }
 
   /** Folds in the totals of other records. Totals of no record are all 0. */
-  void merge(long[] into, long[] others) {
-    if (into[0] == 0) {
-      System.arraycopy(others, 0, into, 0, into.length);
+  void merge(long[] into, int at, long[] others, int from) {
+    if (into[at] == 0) {
+      System.arraycopy(others, from, into, at, ofOne.length);
       return;
     }
-    into[0] += others[0];
-    for (int i = 0; i < functions.length && others[0] > 0; i++) {
-      long own = into[i + 1];
-      long other = others[i + 1];
+    into[at] += others[from];
+    for (int i = 0; i < functions.length && others[from] > 0; i++) {
+      long own = into[at + i + 1];
+      long other = others[from + i + 1];
       if (other == NULL) {
         continue;
       }
       if (own != NULL && functions[i] == Function.SUM) {
-        into[i + 1] =
+        into[at + i + 1] =
             floating[i]
                 ? Type.bits(longBitsToDouble(own) + longBitsToDouble(other))
                 : sum(own, other);
-      } else if (own == NULL || beats(i, others, into)) {
-        into[i + 1] = other;
+      } else if (own == NULL || beats(i, others, from, into, at)) {
+        into[at + i + 1] = other;
         if (ordered) {
-          into[placeOf(i)] = others[placeOf(i)];
+          into[at + placeOf(i)] = others[from + placeOf(i)];
         }
       }
     }
   }
 
-  private boolean beats(int total, long[] one, long[] other) {
+  private boolean beats(int total, long[] one, int oneAt, long[] other, int otherAt) {
     Function function = functions[total];
     boolean byPlace = function == Function.FIRST || function == Function.LAST;
     int at = byPlace ? placeOf(total) : total + 1;
     int order =
         floating[total] && !byPlace
-            ? Double.compare(longBitsToDouble(one[at]), longBitsToDouble(other[at]))
-            : Long.compare(one[at], other[at]);
+            ? Double.compare(
+                longBitsToDouble(one[oneAt + at]), longBitsToDouble(other[otherAt + at]))
+            : Long.compare(one[oneAt + at], other[otherAt + at]);
     return function == Function.MIN || function == Function.FIRST ? order < 0 : order > 0;
   }
 
   /** Whether some total has had no term. */
   boolean anyNull(long[] totals) {
-    return Arrays.stream(totals, 1, placeOf(0)).anyMatch(total -> total == NULL);
+    for (int i = 1; i < placeOf(0); i++) {
+      if (totals[i] == NULL) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /**
    * Takes totals out again that were folded in, none of them null. False, and no change, unless all
    * are exact sums.
    */
-  boolean subtract(long[] from, long[] earlier) {
+  boolean subtract(long[] from, int at, long[] earlier, int earlierAt) {
     for (int i = 0; i < functions.length; i++) {
       if (functions[i] != Function.SUM || floating[i]) {
         return false;
       }
     }
-    for (int i = 0; i < from.length; i++) {
-      from[i] -= earlier[i];
+    for (int i = 0; i < ofOne.length; i++) {
+      from[at + i] -= earlier[earlierAt + i];
     }
     return true;
   }

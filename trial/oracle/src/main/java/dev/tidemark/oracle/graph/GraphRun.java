@@ -41,7 +41,13 @@ final class GraphRun implements StepListener {
     Contract contract = spec.contract();
     reports = new Reports(contract, scenario.workload(), inputs, findings);
     Ledger ledger = new Ledger(spec, scenario, reports::add, rowsHeld, spill);
-    wiring = new Wiring(Objects.requireNonNull(scenario.stages()), reports, ledger, spill);
+    wiring =
+        new Wiring(
+            Objects.requireNonNull(scenario.stages()),
+            reports,
+            ledger,
+            spill,
+            contract.outputs().keySet().stream().anyMatch(contract::upsertsSessions));
     rules = wiring.rules.toArray(Rule[]::new);
     chains = new String[rules.length];
     takesEvents = new boolean[rules.length];

@@ -11,7 +11,6 @@ import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.ledger.Recent;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Symptom;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.function.Predicate;
 
@@ -25,10 +24,9 @@ final class Inlet {
   private final StepInHand step;
   private final Deadline deadline;
   private final Entries entries;
-  private final Awaited awaited = new Awaited();
 
-  /** By entry, the place of its stream in a union. */
-  private final IntArrayList sources = new IntArrayList();
+  /** Each entry's note is the place of its stream in a union. */
+  final Awaited awaited;
 
   private final Recent taken = new Recent();
   private Need need = Need.OWED;
@@ -39,14 +37,15 @@ final class Inlet {
    * @param sender the stage to name for a record that no stage has made
    * @param takesAnything whether one of its streams is unchecked
    */
-  Inlet(Stage stage, String sender, boolean takesAnything, Wiring wiring) {
+  Inlet(Stage stage, String sender, boolean takesAnything, RecordColumns columns, Wiring wiring) {
     name = stage.name();
     tellsSources = stage.kind() == Stage.Kind.MODEL;
     this.sender = sender;
     this.takesAnything = takesAnything;
     reports = wiring.reports;
     step = wiring.step;
-    entries = new Entries(wiring.spill);
+    awaited = new Awaited(columns, wiring.spill);
+    entries = awaited.entries;
     deadline = wiring.ledger.deadlineAt(name, false);
     blamed = sender;
   }
@@ -55,9 +54,7 @@ final class Inlet {
   Reader readerOf(int place) {
     return (record, wanted, stage) -> {
       int entry = entries.add(record.lineage(), wanted, step.predict(record));
-      awaited.put(entry, record, stage);
-      sources.size(Math.max(sources.size(), entry + 1));
-      sources.set(entry, place);
+      awaited.put(entry, record, stage, place);
       deadline.expects(record.time());
     };
   }
@@ -70,21 +67,23 @@ final class Inlet {
    */
   TrueRecord take(Seen arrival, Predicate<TrueRecord> likely) {
     int first = entries.first(arrival.lineage);
-    if (entries.hasForgotten(arrival.lineage)
-        && (first == Entries.NONE || awaited.record(first).time() != arrival.time)) {
+    TrueRecord record = first == Entries.NONE ? null : awaited.record(first);
+    if ((record == null || record.time() != arrival.time)
+        && entries.hasForgotten(arrival.lineage)) {
       reports.forgotTooSoon();
     }
-    if (first == Entries.NONE) {
+    if (record == null) {
       return stranger(arrival);
     }
     int entry = entries.next(first) == Entries.NONE ? first : choose(first, arrival.time, likely);
     deadline.met(entries.terms(entry));
     need = entries.need(entry);
     blamed = awaited.stage(entry);
-    source = sources.getInt(entry);
+    source = awaited.note(entry);
+    record = entry == first ? record : awaited.record(entry);
     entries.remove(entry);
     taken.add(arrival.lineage);
-    return awaited.record(entry);
+    return record;
   }
 
   private int choose(int first, long time, Predicate<TrueRecord> likely) {
@@ -104,7 +103,7 @@ final class Inlet {
       } else if (score == bestScore) {
         tied |=
             !Arrays.equals(record.values(), awaited.record(best).values())
-                || (tellsSources && sources.getInt(entry) != sources.getInt(best));
+                || (tellsSources && awaited.note(entry) != awaited.note(best));
       }
     }
     if (tied) {
@@ -153,22 +152,25 @@ final class Inlet {
     return blamed;
   }
 
-  /** Says, when it is run, that the record which was taken last should not have counted. */
-  Runnable objection(TrueRecord record) {
-    String stage = blamed;
-    return need == Need.REPEATED
-        ? () ->
-            reports.add(
-                DUPLICATE,
-                stage,
-                () -> reports.about(record, "was read twice, and counted twice in " + name + "."))
-        : () ->
-            reports.add(
-                LINEAGE_MISMATCH,
-                stage,
-                () ->
-                    reports.about(
-                        record, "counted in " + name + ", though " + stage + " must drop it."));
+  /** Of the record that was taken last. */
+  Need need() {
+    return need;
+  }
+
+  /** Reports that a record has counted, which a stage had sent with a need that is not allowed. */
+  void object(TrueRecord record, Need sent, String stage) {
+    if (sent == Need.REPEATED) {
+      reports.add(
+          DUPLICATE,
+          stage,
+          () -> reports.about(record, "was read twice, and counted twice in " + name + "."));
+    } else {
+      reports.add(
+          LINEAGE_MISMATCH,
+          stage,
+          () ->
+              reports.about(record, "counted in " + name + ", though " + stage + " must drop it."));
+    }
   }
 
   void beginEpoch(int forgetBefore) {

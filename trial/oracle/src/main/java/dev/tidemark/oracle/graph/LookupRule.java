@@ -3,8 +3,6 @@ package dev.tidemark.oracle.graph;
 import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
-import dev.tidemark.oracle.graph.HeldRecords.Held;
-import dev.tidemark.oracle.graph.PartnerHistory.Partner;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
@@ -14,22 +12,21 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A join that gives each record at most one partner: the best of those that have arrived when the
  * operator emits it. An as-of join must wait for the watermark, or a better one may follow.
  */
 final class LookupRule extends HoldingRule {
-  /** A record that was joined before the watermark had reached it. */
-  private record Premature(TrueRecord record, @Nullable Partner partner) {}
+  /** A record that was joined before the watermark had reached it, and its partner's place. */
+  private record Premature(TrueRecord record, long partner) {}
 
   private final Stage.Join join;
   private final int[] key;
   private final Inlet partnerInlet;
   private final Readers unmatched;
   private final Pairs pairs;
-  private final Long2ObjectOpenHashMap<PartnerHistory> partners = new Long2ObjectOpenHashMap<>();
+  private final PartnerHistory partners;
   private final Long2ObjectOpenHashMap<List<Premature>> premature = new Long2ObjectOpenHashMap<>();
 
   /** Once a partner's values are unknown, so is every record's partner. */
@@ -40,6 +37,7 @@ final class LookupRule extends HoldingRule {
     join = Objects.requireNonNull(code.stage().join());
     key = Objects.requireNonNull(code.key());
     partnerInlet = wiring.partnerInletOf(code);
+    partners = new PartnerHistory(code, partnerInlet.awaited.columns, wiring.spill);
     unmatched = wiring.stream(name + Graph.UNMATCHED);
     pairs = new Pairs(code);
   }
@@ -47,8 +45,7 @@ final class LookupRule extends HoldingRule {
   @Override
   Route arrived(Seen arrival) {
     TrueRecord record = inlet.take(arrival, any -> true);
-    held.add(
-        record, arrivals++, arrival.watermark, inlet.allowed() ? null : inlet.objection(record));
+    hold(record, arrival);
     return inlet.allowed() ? Route.TAKEN : Route.FILTERED;
   }
 
@@ -63,24 +60,23 @@ final class LookupRule extends HoldingRule {
       blind = true;
     } else if (!(late && join.dropLatePartners())) {
       long owner = Keys.of(record.values(), code.partnerKey());
-      PartnerHistory history = partners.computeIfAbsent(owner, first -> new PartnerHistory(code));
-      history.add(new Partner(record, arrivals++, arrival.watermark));
-      recheck(owner, history, arrival.watermark);
+      partners.seek(owner);
+      partners.add(record, arrivals++, arrival.watermark);
+      recheck(owner, arrival.watermark);
     }
     return late && join.kind() == Stage.JoinKind.AS_OF ? Route.LATE_PARTNER : Route.PARTNER;
   }
 
-  private void recheck(long owner, PartnerHistory history, long watermark) {
+  private void recheck(long owner, long watermark) {
     List<Premature> early = premature.get(owner);
     if (early == null) {
       return;
     }
-    early.removeIf(joined -> joined.record.time() <= watermark || isOvertaken(joined, history));
+    early.removeIf(joined -> joined.record.time() <= watermark || isOvertaken(joined));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isOvertaken(Premature joined, PartnerHistory history) {
-    if (history.best(joined.record.time()) == joined.partner) {
+  private boolean isOvertaken(Premature joined) {
+    if (partners.place(partners.best(joined.record.time())) == joined.partner) {
       return false;
     }
     reports.add(
@@ -101,15 +97,15 @@ final class LookupRule extends HoldingRule {
       return;
     }
     long owner = Keys.of(record.values(), key);
-    PartnerHistory history = partners.get(owner);
-    Partner partner = history == null ? null : history.best(record.time());
+    partners.seek(owner);
+    int partner = partners.best(record.time());
     if (join.kind() == Stage.JoinKind.AS_OF && record.time() > emission.watermark) {
       premature
           .computeIfAbsent(owner, first -> new ArrayList<>())
-          .add(new Premature(record, partner));
+          .add(new Premature(record, partners.place(partner)));
     }
-    if (partner != null || goesOnAlone()) {
-      send(pairs.of(record, partner == null ? null : partner.record()));
+    if (partner != PartnerHistory.NONE || goesOnAlone()) {
+      send(pairs.of(record, partners.record(partner)));
     } else {
       unmatched.offer(record, Need.OWED, name);
       outlet.offer(record.with(null), Need.FILTERED, name);
@@ -122,14 +118,12 @@ final class LookupRule extends HoldingRule {
 
   /** When the operator dropped it is unknown, so it may have had any of several partners. */
   @Override
-  boolean isMissed(Held dropped) {
-    TrueRecord record = dropped.record;
+  boolean isMissed(TrueRecord record, long arrival) {
     if (record.values() == null || blind) {
       return false;
     }
-    PartnerHistory history =
-        partners.getOrDefault(Keys.of(record.values(), key), new PartnerHistory(code));
-    return history.possible(record.time(), dropped.place).stream()
+    partners.seek(Keys.of(record.values(), key));
+    return partners.possible(record.time(), arrival).stream()
         .allMatch(
             partner ->
                 partner.isPresent() || goesOnAlone()

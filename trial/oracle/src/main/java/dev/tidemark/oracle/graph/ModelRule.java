@@ -55,8 +55,9 @@ final class ModelRule extends Rule {
     this.wiring = wiring;
     deadline = wiring.ledger.deadlineAt(name, true);
     horizon = wiring.reports.horizon();
-    sessions = wiring.graph.holdsSessions(name) ? new GivenSessions() : null;
-    keyPairs = new KeyPairs(Objects.requireNonNull(code.key()));
+    sessions =
+        wiring.followsSessions && wiring.graph.holdsSessions(name) ? new GivenSessions() : null;
+    keyPairs = new KeyPairs(code.key(), wiring.spill);
     history = new ModelHistory(code.incoming().size(), wiring.spill);
     model = new StageModel(code, values, history, reports::gaveUp);
   }
@@ -68,7 +69,7 @@ final class ModelRule extends Rule {
     if (!inlet.allowed()) {
       return Route.FILTERED;
     }
-    if (fields != null && !keyPairs.bind(arrival.key, fields)) {
+    if (fields != null && !keyPairs.bind(keyPairs.numberOf(arrival.key), fields)) {
       reportOtherKey(record);
       blind = true;
     }

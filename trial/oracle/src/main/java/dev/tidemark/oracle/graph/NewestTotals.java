@@ -1,74 +1,142 @@
 package dev.tidemark.oracle.graph;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrays;
+import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.oracle.model.Spill;
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The totals of a window over earlier windows, in which each of those counts with its newest. To
+ * The totals of windows over earlier windows, in which each of those counts with its newest. To
  * {@code first} it is as old as its first total, and to {@code last} as new as its newest.
+ *
+ * <p>Each method is given the later window's {@link #width} cells, in a page that is pinned.
  */
 final class NewestTotals {
-  @SuppressWarnings("ArrayRecordComponent")
-  private record Part(long[] totals, int firing, long firstPlace) {}
+  /** The row of its first part plus one, or 0. */
+  private static final int HEAD = 0;
 
-  private final Folds folds;
-  private final Long2ObjectLinkedOpenHashMap<Part> byWindow = new Long2ObjectLinkedOpenHashMap<>();
-  private final long[] totals;
+  private static final int FLAGS = 1;
+  private static final int TOTALS = 2;
 
   /** A minimum, for one, cannot be taken out again, and must be found anew. */
-  private boolean stale;
+  private static final long STALE = 1;
 
   /** Nor does a sum show whether only nulls would be left of it. */
-  private boolean anyNull;
+  private static final long ANY_NULL = 2;
 
-  NewestTotals(Folds folds) {
+  // A part is found by the ids of the later window and its own. One that is taken out counts 0.
+  private static final int WINDOW = 1;
+  private static final int NEXT = 2;
+  private static final int UPDATE = 3;
+  private static final int FIRST_PLACE = 4;
+  private static final int OWN = 5;
+
+  final int width;
+  private final Folds folds;
+  private final KeyedRows parts;
+  private final long[] newer;
+
+  NewestTotals(Folds folds, Spill spill) {
     this.folds = folds;
-    totals = new long[folds.width()];
+    width = TOTALS + folds.width();
+    parts = new KeyedRows(2, OWN + folds.width(), spill);
+    newer = new long[folds.width()];
+  }
+
+  /** The row of an earlier window in the later one that has an id. */
+  int partOf(long[] cells, int at, long owner, long window) {
+    int part = parts.find(owner, window);
+    if (part == KeyedRows.NONE) {
+      part = parts.insert(owner, window);
+      parts.set(part, NEXT, cells[at + HEAD] - 1);
+      cells[at + HEAD] = part + 1L;
+    }
+    return part;
   }
 
   /**
-   * Of two totals of one window, that of the later firing counts, whichever came first.
-   *
-   * @param replaces the sessions that were merged into its window
+   * Takes out the sessions that were merged into another, and returns the first of their places.
    */
-  void put(long window, long[] replaces, long[] own, int firing, long place) {
-    long firstPlace = place;
-    for (long merged : replaces) {
-      firstPlace = Math.min(firstPlace, takeOut(byWindow.remove(merged)));
+  long takeOut(long[] cells, int at, long owner, long[] merged) {
+    long firstPlace = Long.MAX_VALUE;
+    for (long window : merged) {
+      firstPlace = Math.min(firstPlace, takeOut(cells, at, parts.find(owner, window)));
     }
-    Part before = byWindow.get(window);
-    Part newer = before != null && before.firing > firing ? before : new Part(own, firing, place);
-    firstPlace = Math.min(firstPlace, takeOut(before));
-    Part part = new Part(newer.totals.clone(), newer.firing, firstPlace);
-    folds.backdate(part.totals, firstPlace);
-    byWindow.putAndMoveToLast(window, part);
-    anyNull |= folds.anyNull(part.totals);
-    folds.merge(totals, part.totals);
+    return firstPlace;
   }
 
-  /** Returns its first place. */
-  private long takeOut(@Nullable Part part) {
-    if (part == null) {
+  private long takeOut(long[] cells, int at, int part) {
+    if (!counts(part)) {
       return Long.MAX_VALUE;
     }
-    stale |= anyNull || !folds.subtract(totals, part.totals);
-    return part.firstPlace;
-  }
-
-  void putAll(NewestTotals others) {
-    others.byWindow.forEach(
-        (window, part) ->
-            put(window, LongArrays.EMPTY_ARRAY, part.totals, part.firing, part.firstPlace));
-  }
-
-  long[] totals() {
-    if (stale) {
-      stale = false;
-      Arrays.fill(totals, 0);
-      byWindow.values().forEach(part -> folds.merge(totals, part.totals));
+    if ((cells[at + FLAGS] & ANY_NULL) != 0
+        || !folds.subtract(cells, at + TOTALS, parts.read(part), parts.start(part) + OWN)) {
+      cells[at + FLAGS] |= STALE;
     }
-    return totals;
+    parts.set(part, OWN, 0);
+    return parts.get(part, FIRST_PLACE);
+  }
+
+  /** Of two totals of one window, that of the later update counts, whichever came first. */
+  void put(long[] cells, int at, int part, long[] own, long update, long place) {
+    if (counts(part) && parts.get(part, UPDATE) > update) {
+      System.arraycopy(parts.read(part), parts.start(part) + OWN, newer, 0, newer.length);
+    } else {
+      System.arraycopy(own, 0, newer, 0, newer.length);
+      parts.set(part, UPDATE, update);
+    }
+    long firstPlace = Math.min(place, takeOut(cells, at, part));
+    folds.backdate(newer, firstPlace);
+    parts.set(part, FIRST_PLACE, firstPlace);
+    System.arraycopy(newer, 0, parts.edit(part), parts.start(part) + OWN, newer.length);
+    cells[at + FLAGS] |= folds.anyNull(newer) ? ANY_NULL : 0;
+    folds.merge(cells, at + TOTALS, newer, 0);
+  }
+
+  void putAll(long[] cells, int at, long owner, long[] others, int from) {
+    for (int part = first(others, from); part != KeyedRows.NONE; part = next(part)) {
+      if (counts(part)) {
+        int own = parts.start(part) + OWN;
+        put(
+            cells,
+            at,
+            partOf(cells, at, owner, parts.get(part, WINDOW)),
+            Arrays.copyOfRange(parts.read(part), own, own + newer.length),
+            parts.get(part, UPDATE),
+            parts.get(part, FIRST_PLACE));
+      }
+    }
+  }
+
+  /** Where its totals begin, which are up to date now. */
+  int totalsAt(long[] cells, int at) {
+    if ((cells[at + FLAGS] & STALE) != 0) {
+      cells[at + FLAGS] &= ~STALE;
+      Arrays.fill(cells, at + TOTALS, at + width, 0);
+      for (int part = first(cells, at); part != KeyedRows.NONE; part = next(part)) {
+        if (counts(part)) {
+          folds.merge(cells, at + TOTALS, parts.read(part), parts.start(part) + OWN);
+        }
+      }
+    }
+    return at + TOTALS;
+  }
+
+  void forget(long[] cells, int at) {
+    for (int part = first(cells, at), next; part != KeyedRows.NONE; part = next) {
+      next = next(part);
+      parts.delete(part);
+    }
+  }
+
+  private boolean counts(int part) {
+    return part != KeyedRows.NONE && parts.get(part, OWN) != 0;
+  }
+
+  private static int first(long[] cells, int at) {
+    return (int) cells[at + HEAD] - 1;
+  }
+
+  private int next(int part) {
+    return (int) parts.get(part, NEXT);
   }
 }

@@ -5,11 +5,11 @@ import static dev.tidemark.verdict.FindingKind.WRONG_JOIN;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
+import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.taps.Step;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,10 +25,13 @@ import org.jspecify.annotations.Nullable;
  */
 final class PairingRule extends Rule {
   /** One stream's records by key, each with the times of the other's that it matches. */
-  private record Side(
-      Inlet inlet, int[] key, long from, long to, Long2ObjectOpenHashMap<List<TrueRecord>> kept) {
-    long forgottenAt(TrueRecord record) {
-      return record.time() + Math.max(0, to);
+  private record Side(Inlet inlet, int[] key, long from, long to, RecordLists kept) {
+    Side(Inlet inlet, int[] key, long from, long to, Spill spill) {
+      this(inlet, key, from, to, new RecordLists(inlet.awaited.columns, spill));
+    }
+
+    long forgottenAt(long time) {
+      return time + Math.max(0, to);
     }
   }
 
@@ -44,20 +47,21 @@ final class PairingRule extends Rule {
   private final List<TrueRecord> owed = new ArrayList<>();
   private final LongArrayList unemitted = new LongArrayList();
   private int emitted;
+  private long arrivals;
 
   PairingRule(StageCode code, Wiring wiring) {
     super(code, wiring);
     Stage.Join join = Objects.requireNonNull(code.stage().join());
     interval = join.kind() == Stage.JoinKind.INTERVAL;
     int[] key = Objects.requireNonNull(code.key());
-    own = new Side(inlet, key, join.fromMillis(), join.toMillis(), new Long2ObjectOpenHashMap<>());
+    own = new Side(inlet, key, join.fromMillis(), join.toMillis(), wiring.spill);
     partners =
         new Side(
             wiring.partnerInletOf(code),
             code.partnerKey(),
             -join.toMillis(),
             -join.fromMillis(),
-            new Long2ObjectOpenHashMap<>());
+            wiring.spill);
     late = wiring.stream(name + Graph.LATE);
     pairs = new Pairs(code);
   }
@@ -98,12 +102,14 @@ final class PairingRule extends Rule {
       return Route.TAKEN;
     }
     long key = Keys.of(record.values(), side.key);
-    for (TrueRecord match : other.kept.getOrDefault(key, List.of())) {
-      long apart = match.time() - record.time();
+    other.kept.seek(key);
+    for (int index = 0; index < other.kept.size(); index++) {
+      long apart = other.kept.time(index) - record.time();
       if (!interval || (apart >= side.from && apart <= side.to)) {
+        TrueRecord match = other.kept.record(index);
         // A restore takes the watermark back, and with it the moment at which a record is
         // forgotten.
-        boolean sure = !interval || other.forgottenAt(match) > arrival.watermark;
+        boolean sure = !interval || other.forgottenAt(match.time()) > arrival.watermark;
         TrueRecord pair = isOwn ? pair(record, match, record) : pair(match, record, record);
         outlet.offer(pair, sure ? Need.OWED : Need.OPTIONAL, name);
         unemitted.add(pair.lineage());
@@ -112,7 +118,8 @@ final class PairingRule extends Rule {
         }
       }
     }
-    side.kept.computeIfAbsent(key, first -> new ArrayList<>()).add(record);
+    side.kept.seek(key);
+    side.kept.insert(side.kept.size(), record, arrivals++, arrival.watermark);
     return isOwn ? Route.TAKEN : Route.PARTNER;
   }
 
@@ -164,8 +171,7 @@ final class PairingRule extends Rule {
   void passed(long watermark) {
     settle();
     for (Side side : interval ? List.of(own, partners) : List.<Side>of()) {
-      side.kept.values().forEach(all -> all.removeIf(each -> side.forgottenAt(each) < watermark));
-      side.kept.values().removeIf(List::isEmpty);
+      side.kept.removeIf(time -> side.forgottenAt(time) < watermark);
     }
   }
 }

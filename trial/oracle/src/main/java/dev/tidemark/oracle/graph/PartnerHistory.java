@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
@@ -9,21 +10,22 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** One key's partners in a join that looks one up. They are kept from the worst to the best. */
+/**
+ * The partners of a join that looks one up. Each key's are kept from the worst to the best. It is a
+ * cursor, as its {@link #lists} are.
+ */
 final class PartnerHistory {
-  /**
-   * @param place among all records that the operator has taken
-   * @param met the watermark that it met
-   */
-  record Partner(TrueRecord record, long place, long met) {}
+  /** In place of a partner's index or place. */
+  static final int NONE = -1;
 
+  private final RecordLists lists;
   private final Stage.Join join;
   private final boolean asOf;
   private final int preferred;
   private final boolean floating;
-  private final List<Partner> partners = new ArrayList<>();
 
-  PartnerHistory(StageCode code) {
+  PartnerHistory(StageCode code, RecordColumns columns, Spill spill) {
+    lists = new RecordLists(columns, spill);
     join = Objects.requireNonNull(code.stage().join());
     asOf = join.kind() == Stage.JoinKind.AS_OF;
     preferred = join.prefer() == null ? -1 : code.partners().indexOf(join.prefer());
@@ -32,21 +34,26 @@ final class PartnerHistory {
             && code.partners().slots().get(preferred).type().kind() == Type.Kind.FLOATING;
   }
 
-  void add(Partner partner) {
-    int at = end(partner.record.time());
-    while (asOf && at > 0 && beats(partners.get(at - 1).record, partner.record)) {
-      at--;
-    }
-    partners.add(at, partner);
+  void seek(long key) {
+    lists.seek(key);
   }
 
-  private boolean beats(TrueRecord earlier, TrueRecord later) {
-    if (earlier.time() != later.time()) {
+  /** As {@link RecordLists#insert}. */
+  void add(TrueRecord partner, long place, long met) {
+    int at = best(partner.time()) + 1;
+    while (asOf && at > 0 && beats(at - 1, partner)) {
+      at--;
+    }
+    lists.insert(at, partner, place, met);
+  }
+
+  private boolean beats(int earlier, TrueRecord later) {
+    if (lists.time(earlier) != later.time()) {
       return false;
     }
     int order = 0;
     if (preferred >= 0) {
-      long one = Objects.requireNonNull(earlier.values())[preferred];
+      long one = lists.value(earlier, preferred);
       long other = Objects.requireNonNull(later.values())[preferred];
       order =
           one == Type.NULL || other == Type.NULL
@@ -58,33 +65,36 @@ final class PartnerHistory {
     return order == 0 ? join.firstWins() : order > 0;
   }
 
-  /** How many of them a record of this time may have. */
-  private int end(long time) {
-    int low = asOf ? 0 : partners.size();
-    int high = partners.size();
+  /** The index of the best that a record of this time may have. */
+  int best(long time) {
+    int high = lists.size();
+    int low = asOf && high > 0 && lists.time(high - 1) > time ? 0 : high;
     while (low < high) {
       int middle = (low + high) >>> 1;
-      if (partners.get(middle).record.time() <= time) {
+      if (lists.time(middle) <= time) {
         low = middle + 1;
       } else {
         high = middle;
       }
     }
-    return low;
+    return low - 1;
   }
 
-  @Nullable Partner best(long time) {
-    int end = end(time);
-    return end == 0 ? null : partners.get(end - 1);
+  @Nullable TrueRecord record(int index) {
+    return index == NONE ? null : lists.record(index);
+  }
+
+  /** Unlike its index, it never changes. */
+  long place(int index) {
+    return index == NONE ? NONE : lists.place(index);
   }
 
   /** Each partner, or none, that may have been the best when a record was due or since. */
   List<Optional<TrueRecord>> possible(long time, long place) {
     List<Optional<TrueRecord>> all = new ArrayList<>();
-    for (int at = end(time) - 1; at >= 0; at--) {
-      Partner partner = partners.get(at);
-      all.add(Optional.of(partner.record));
-      if (partner.place < place || (asOf && partner.met < time)) {
+    for (int at = best(time); at >= 0; at--) {
+      all.add(Optional.of(lists.record(at)));
+      if (lists.place(at) < place || (asOf && lists.met(at) < time)) {
         return all;
       }
     }

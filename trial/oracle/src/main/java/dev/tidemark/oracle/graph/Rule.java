@@ -15,6 +15,10 @@ import org.jspecify.annotations.Nullable;
 abstract class Rule {
   final StageCode code;
   final String name;
+
+  /** Among the {@link Wiring#rules}. */
+  final int place;
+
   final Reports reports;
   final Inlet inlet;
   final StageOutlet outlet;
@@ -23,6 +27,7 @@ abstract class Rule {
   Rule(StageCode code, Wiring wiring) {
     this.code = code;
     name = code.stage().name();
+    place = wiring.rules.size();
     reports = wiring.reports;
     inlet = wiring.inletOf(code);
     outlet = wiring.outletOf(code);

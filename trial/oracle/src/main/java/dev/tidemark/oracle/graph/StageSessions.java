@@ -70,7 +70,7 @@ final class StageSessions {
   }
 
   private static Offer later(Offer before, Offer next) {
-    boolean oneFiring = before.session.total().firing().equals(next.session.total().firing());
+    boolean oneFiring = before.session.total().firing() == next.session.total().firing();
     return oneFiring && before.owed ? before : next;
   }
 

@@ -9,9 +9,11 @@ import dev.tidemark.oracle.ledger.OpenRows;
 import dev.tidemark.oracle.ledger.Predictions;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.taps.Rows;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Predicts one output's rows from the records of its stream, for the ledger's {@link OpenRows}. */
@@ -22,7 +24,7 @@ final class StreamCheck implements Predictions, Reader {
   private final OutputRow row;
   private final OutputFindings findings;
   private final @Nullable UpsertRecords upserts;
-  private final Awaited awaited = new Awaited();
+  private final Awaited awaited;
 
   /** Whether a window may have several totals, and a row shows which it is. */
   private final boolean hasUpdates;
@@ -39,8 +41,15 @@ final class StreamCheck implements Predictions, Reader {
     step = wiring.step;
     this.row = row;
     this.findings = findings;
+    Layout layout = stream == null ? Layout.EMPTY : wiring.values.code().layoutOf(stream);
+    awaited =
+        new Awaited(
+            new RecordColumns(
+                layout, Stream.ofNullable(stream).toList(), wiring.graph, wiring.rules),
+            wiring.spill);
     open =
-        new OpenRows(account, this, stream != null && wiring.graph.unchecked(stream), wiring.spill);
+        new OpenRows(
+            account, this, stream != null && wiring.graph.unchecked(stream), awaited.entries);
     hasUpdates =
         stream != null
             && output.holds() == Contract.Holds.RESULTS
@@ -63,7 +72,7 @@ final class StreamCheck implements Predictions, Reader {
   @Override
   public void offer(TrueRecord record, Need need, String stage) {
     int entry = open.expect(row.addressOf(record), need, step.predict(record));
-    awaited.put(entry, record, stage);
+    awaited.put(entry, record, stage, 0);
     if (upserts != null) {
       upserts.offered(entry, record, need);
     }
@@ -121,10 +130,10 @@ final class StreamCheck implements Predictions, Reader {
   public void matched(int entry, Expected terms, Rows rows, int index) {
     TrueRecord record = awaited.record(entry);
     TrueRecord.Total total = record.total();
-    if (hasUpdates && total != null && total.firing().records == 1) {
+    if (hasUpdates && total != null && total.window().firings.hasOneRecord(total.firing())) {
       // A session that has grown is another window.
       terms.window = Keys.mix(Keys.mix(total.id(), total.start()), total.end());
-      terms.update = total.firing().number;
+      terms.update = total.update();
     }
     if (upserts != null) {
       upserts.matched(rows, index, entry, open.entries.serial(entry), record);

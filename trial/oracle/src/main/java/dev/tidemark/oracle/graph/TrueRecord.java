@@ -5,7 +5,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One record of a stream, as the contract has it. Nobody changes its arrays.
+ * One record of a stream, as the contract has it. Nobody changes its arrays. It lives for one step,
+ * and whoever keeps it for longer does so in {@link RecordColumns}.
  *
  * @param values null once a stage has been found wrong about it, or is unchecked. No later stage is
  *     blamed for its values then.
@@ -37,6 +38,8 @@ record TrueRecord(
    *
    * @param id the same for each firing of one window
    * @param replaces the ids of the sessions that were merged into it
+   * @param firing its place among all of its stage's {@link Firings}
+   * @param update how often its window had fired before
    * @param key the values of its key's fields
    * @param withUpdatesAdded its values if each earlier window had counted with all of its totals,
    *     where those differ
@@ -46,7 +49,8 @@ record TrueRecord(
       long id,
       long[] replaces,
       WindowRule window,
-      Firing firing,
+      int firing,
+      int update,
       long start,
       long end,
       long[] key,
@@ -54,29 +58,18 @@ record TrueRecord(
 
     /** Whether a later firing has held its records. */
     boolean isReplaced() {
-      return firing.next != null;
+      return next() != null;
+    }
+
+    /** The next firing that holds its records, of its window or of a session that merged that. */
+    @Nullable Total next() {
+      return window.firings.after(firing);
     }
 
     /** For one of several records that stem from it, none of which replaces another. */
     Total beside(long branch) {
       long[] others = Arrays.stream(replaces).map(other -> Keys.mix(other, branch)).toArray();
-      return new Total(Keys.mix(id, branch), others, window, firing, start, end, key, null);
-    }
-  }
-
-  /** What all records of one firing share. */
-  static final class Firing {
-    /** How often its window had fired before. */
-    final int number;
-
-    /** How many records the job has emitted for it. */
-    int records;
-
-    /** The next firing that holds its records, of its window or of a session that merged that. */
-    @Nullable Total next;
-
-    Firing(int number) {
-      this.number = number;
+      return new Total(Keys.mix(id, branch), others, window, firing, update, start, end, key, null);
     }
   }
 

@@ -1,106 +1,213 @@
 package dev.tidemark.oracle.graph;
 
-import dev.tidemark.oracle.graph.TrueRecord.Firing;
-import dev.tidemark.oracle.graph.TrueRecord.Suspect;
+import dev.tidemark.oracle.graph.TrueRecord.Total;
+import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.spec.stages.StageCode;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import java.util.Arrays;
-import java.util.List;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.stream.LongStream;
 
-/** What one window of one key holds. */
+/** What the windows of one stage hold, each in a row that spills. It is a cursor on one of them. */
 final class WindowContents {
-  long id;
-  long start;
-  long end;
+  /** It has changed since it last fired. */
+  static final long OWED = 1;
 
-  /** The sum over every record that was added, as the job's window has it. */
-  long lineage;
+  /** A record came before it was due, so that it must fire when it is. */
+  static final long TIMED = 2;
 
-  /** With each record counted, also one that an update has replaced. */
-  long[] added;
+  /** A record came after it was purged. */
+  static final long MISSED_ONE = 4;
 
-  long[] replaces = LongArrays.EMPTY_ARRAY;
-  @Nullable Suspect suspect;
+  /** A firing has emptied it, or a session that it has merged. */
+  static final long EMPTIED = 8;
 
-  /** Whether it has changed since it last fired. */
-  boolean owed;
+  static final int JOB_KEY = 0;
+  static final int END = 1;
+  static final int START = 2;
 
-  /** Whether a record came before it was due, so that it must fire when it is. */
-  boolean timed;
+  /** For whoever finds the rows. */
+  static final int LINK = 3;
 
-  /** Whether a record came after it was purged. */
-  boolean missedOne;
-
-  /** Whether the values of some record are unknown. */
-  boolean unknown;
-
-  /** Null unless its records can be updated. */
-  @Nullable NewestTotals newest;
-
-  /** What came since it last fired. Null unless a firing may empty it. */
-  @Nullable WindowContents unfired;
-
-  int firings;
-
-  /** Its last firing, or those of the sessions that it has merged since, unless they emptied it. */
-  List<Firing> lastFirings = List.of();
-
-  /** Whether a firing has emptied it, or a session that it has merged. */
-  boolean emptied;
+  /** How often it has fired, above the flags. */
+  private static final int STATE = 4;
 
   /** Its lineage when it last fired. */
-  long firedWith;
+  private static final int FIRED_WITH = 5;
 
-  WindowContents(long id, long start, long end, int width, @Nullable NewestTotals newest) {
-    this.newest = newest;
-    this.id = id;
-    this.start = start;
-    this.end = end;
-    added = new long[width];
+  /** If a firing may empty it, the tally of what came since the last one follows its own. */
+  private static final int TALLY = 6;
+
+  final KeyedRows rows;
+  final Tallies tallies;
+  private final int unfiredAt;
+  private final boolean purges;
+
+  /** By row, the ids of the sessions that had fired when it merged them. */
+  private final Int2ObjectOpenHashMap<long[]> replaces = new Int2ObjectOpenHashMap<>();
+
+  /** By row, its last firing or those of the sessions that it has merged since, if followed. */
+  private final Int2ObjectOpenHashMap<long[]> lastFirings = new Int2ObjectOpenHashMap<>();
+
+  int row;
+  long[] cells = LongArrays.EMPTY_ARRAY;
+  private int at;
+
+  WindowContents(StageCode code, Wiring wiring) {
+    tallies = new Tallies(code, wiring);
+    purges = Objects.requireNonNull(code.stage().window()).purges();
+    unfiredAt = TALLY + tallies.width;
+    rows = new KeyedRows(2, unfiredAt + (purges ? tallies.width : 0), wiring.spill);
+    replaces.defaultReturnValue(LongArrays.EMPTY_ARRAY);
+    lastFirings.defaultReturnValue(LongArrays.EMPTY_ARRAY);
+  }
+
+  void moveTo(int window) {
+    row = window;
+    cells = rows.pin(window);
+    at = rows.start(window);
+  }
+
+  /** Moves to a new row, and makes it an empty window. */
+  void open(int window, long jobKey, long start, long end) {
+    moveTo(window);
+    cells[at + JOB_KEY] = jobKey;
+    cells[at + START] = start;
+    cells[at + END] = end;
+    tallies.begin(cells, tally());
+    if (purges) {
+      tallies.begin(cells, at + unfiredAt);
+    }
+  }
+
+  long jobKey() {
+    return cells[at + JOB_KEY];
+  }
+
+  long start() {
+    return cells[at + START];
+  }
+
+  long end() {
+    return cells[at + END];
   }
 
   long stamp() {
-    return end - 1;
+    return end() - 1;
   }
 
-  /** Takes in a session that a record has joined to this one. */
-  void absorb(WindowContents other, Folds folds) {
-    start = Math.min(start, other.start);
-    end = Math.max(end, other.end);
-    lineage += other.lineage;
-    folds.merge(added, other.added);
-    unknown |= other.unknown;
-    emptied |= other.emptied;
-    if (!other.lastFirings.isEmpty()) {
-      lastFirings = Stream.concat(lastFirings.stream(), other.lastFirings.stream()).toList();
+  /** Where its tally begins in the {@link #cells}. */
+  int tally() {
+    return at + TALLY;
+  }
+
+  long lineage() {
+    return cells[tally() + Tallies.LINEAGE];
+  }
+
+  long firedWith() {
+    return cells[at + FIRED_WITH];
+  }
+
+  int firings() {
+    return (int) (cells[at + STATE] >> Integer.SIZE);
+  }
+
+  long[] replaces() {
+    return replaces.get(row);
+  }
+
+  boolean is(long flag) {
+    return (cells[at + STATE] & flag) != 0;
+  }
+
+  void mark(long flags, boolean on) {
+    cells[at + STATE] = on ? cells[at + STATE] | flags : cells[at + STATE] & ~flags;
+  }
+
+  void add(TrueRecord record) {
+    if (purges) {
+      tallies.add(cells, at + unfiredAt, record);
     }
-    suspect = suspect == null ? other.suspect : suspect;
-    int before = replaces.length;
-    replaces =
-        Arrays.copyOf(replaces, before + other.replaces.length + (other.firings > 0 ? 1 : 0));
-    System.arraycopy(other.replaces, 0, replaces, before, other.replaces.length);
-    if (other.firings > 0) {
-      replaces[replaces.length - 1] = other.id;
-    }
-    if (newest != null && other.newest != null) {
-      newest.putAll(other.newest);
-    }
-    if (unfired != null && other.unfired != null) {
-      unfired.absorb(other.unfired, folds);
+    tallies.add(cells, tally(), record);
+    mark(OWED, true);
+  }
+
+  /** A session grows. One that ends later has another timer. */
+  void cover(long start, long end) {
+    cells[at + START] = Math.min(start(), start);
+    if (end > end()) {
+      cells[at + END] = end;
+      mark(TIMED, false);
     }
   }
 
-  /** Its last firing has emptied it, so the next total replaces none before it. */
-  void keepOnly(WindowContents rest) {
-    id = rest.id;
-    lineage = rest.lineage;
-    added = rest.added;
-    newest = rest.newest;
-    unknown = rest.unknown;
-    suspect = rest.suspect;
-    lastFirings = List.of();
-    emptied = true;
-    replaces = LongArrays.EMPTY_ARRAY;
+  /** Takes in a later session that a record has joined to this one, and removes its row. */
+  void absorb(int later) {
+    long[] others = rows.read(later);
+    int from = rows.start(later);
+    long state = others[from + STATE];
+    cover(others[from + START], others[from + END]);
+    mark(TIMED, (state & TIMED) != 0);
+    mark(state & EMPTIED, true);
+    append(lastFirings, lastFirings.remove(later));
+    append(replaces, replaces.remove(later));
+    if (state >> Integer.SIZE > 0) {
+      append(replaces, others[from + TALLY + Tallies.ID]);
+    }
+    tallies.absorb(cells, tally(), others, from + TALLY);
+    if (purges) {
+      tallies.absorb(cells, at + unfiredAt, others, from + unfiredAt);
+    }
+    rows.remove(later);
+  }
+
+  private void append(Int2ObjectOpenHashMap<long[]> byRow, long... more) {
+    if (more.length > 0) {
+      byRow.put(
+          row, LongStream.concat(LongStream.of(byRow.get(row)), LongStream.of(more)).toArray());
+    }
+  }
+
+  /** If it fires with what came since its last firing, that emptied it, and is not replaced. */
+  void emptyIfFiredWith(long lineage) {
+    if (purges && lineage != lineage() && lineage == cells[at + unfiredAt + Tallies.LINEAGE]) {
+      forgetFired();
+      System.arraycopy(cells, at + unfiredAt, cells, tally(), tallies.width);
+      tallies.begin(cells, at + unfiredAt);
+      mark(EMPTIED, true);
+    }
+  }
+
+  /** Tells the firings whose records it holds that this one replaces them. */
+  void succeed(Total total) {
+    for (long earlier : lastFirings.put(row, new long[] {total.firing()})) {
+      total.window().firings.replace((int) earlier, total);
+    }
+  }
+
+  /** What is added from now on is for its next firing. */
+  void fired() {
+    mark(OWED | TIMED, false);
+    cells[at + STATE] += 1L << Integer.SIZE;
+    cells[at + FIRED_WITH] = lineage();
+    if (purges) {
+      tallies.forget(cells, at + unfiredAt);
+      tallies.begin(cells, at + unfiredAt);
+    }
+  }
+
+  /** Forgets all that is kept of it beside its row. */
+  void forget() {
+    forgetFired();
+    if (purges) {
+      tallies.forget(cells, at + unfiredAt);
+    }
+  }
+
+  private void forgetFired() {
+    tallies.forget(cells, tally());
+    replaces.remove(row);
+    lastFirings.remove(row);
   }
 }

@@ -31,9 +31,16 @@ import org.jspecify.annotations.Nullable;
  * {@code repeats} and {@code purges} each loosen one of those.
  */
 final class WindowRule extends Rule {
+  final Firings firings = new Firings();
+
+  /** How many fields its stated key has. */
+  final int keyWidth;
+
   private final Stage.Window window;
   private final WindowBounds bounds;
-  private final KeyedWindows keys;
+  private final KeyPairs keys;
+  private final WindowContents contents;
+  private final KeyedWindows windows;
   private final WindowTotals totals;
   private final Readers late;
   private final StepInHand step;
@@ -50,19 +57,25 @@ final class WindowRule extends Rule {
     super(code, wiring);
     window = Objects.requireNonNull(code.stage().window());
     bounds = new WindowBounds(window);
-    keys = new KeyedWindows(code.key());
-    totals = new WindowTotals(this, wiring);
+    keyWidth = code.key() == null ? 0 : code.key().length;
+    keys = new KeyPairs(code.key(), wiring.spill);
+    contents = new WindowContents(code, wiring);
+    windows =
+        window.shape() == Stage.Shape.SESSION
+            ? new SessionsByKey(contents, keys)
+            : new WindowsByEnd(contents, keys);
+    totals = new WindowTotals(this, contents, keys, wiring);
     late = wiring.stream(name + Graph.LATE);
     step = wiring.step;
-    extremes = Extremes.of(code);
+    extremes = Extremes.of(code, wiring.spill);
   }
 
   @Override
   Route arrived(Seen arrival) {
     settle();
     long jobKey = arrival.key;
-    TrueRecord record = inlet.take(arrival, any -> keys.fits(jobKey, any));
-    WindowsOfKey key = keys.of(jobKey);
+    TrueRecord record = inlet.take(arrival, any -> keys.fits(jobKey, any.values()));
+    int key = keys.numberOf(jobKey);
     record = admitted(record, arrival, key);
     if (extremes != null) {
       extremes.arrived(record);
@@ -73,14 +86,14 @@ final class WindowRule extends Rule {
     boolean skipped = false;
     boolean update = false;
     for (boolean more = bounds.first(time); more; more = bounds.next()) {
-      WindowContents contents =
-          window.shape() == Stage.Shape.SESSION ? session(key, watermark) : fixed(key, watermark);
-      if (contents == null) {
+      if (!windows.enter(jobKey, key, bounds, purgedBy(watermark))) {
         skipped = true;
         anyMissed = true;
       } else {
-        totals.add(contents, record);
-        contents.timed |= watermark < contents.stamp();
+        contents.add(record);
+        if (watermark < contents.stamp()) {
+          contents.mark(WindowContents.TIMED, true);
+        }
         update |= watermark >= contents.stamp();
         added = true;
       }
@@ -96,10 +109,10 @@ final class WindowRule extends Rule {
   }
 
   /** The record, without its values if it has come wrongly. */
-  private TrueRecord admitted(TrueRecord record, Seen arrival, WindowsOfKey key) {
+  private TrueRecord admitted(TrueRecord record, Seen arrival, int key) {
     long stamped = arrival.time;
     if (!inlet.allowed()) {
-      inlet.objection(record).run();
+      inlet.object(record, inlet.need(), inlet.blamed());
     } else if (stamped != record.time() && !inSameWindows(stamped, record.time())) {
       reports.add(
           WRONG_TOTAL,
@@ -109,7 +122,7 @@ final class WindowRule extends Rule {
                   .about(record, "reached " + name + " with a timestamp that is not its time.")
                   .expected(Words.time(record.time()))
                   .actual(Words.time(stamped)));
-    } else if (record.values() != null && !keys.bind(key, arrival.key, record.values())) {
+    } else if (record.values() != null && !keys.bind(key, record.values())) {
       reportOtherKey(record);
     } else {
       return record;
@@ -132,130 +145,84 @@ final class WindowRule extends Rule {
     return start;
   }
 
-  private boolean purged(long stamp, long watermark) {
-    return stamp + window.latenessMillis() <= watermark;
-  }
-
-  private @Nullable WindowContents fixed(WindowsOfKey key, long watermark) {
-    WindowContents contents = key.endingAt(bounds.end);
-    if (purged(bounds.end - 1, watermark)) {
-      if (contents != null) {
-        contents.missedOne = true;
-      }
-      return null;
-    }
-    if (contents == null) {
-      contents = totals.open(bounds.start, bounds.end);
-      key.add(contents);
-    }
-    return contents;
-  }
-
-  /** Sessions merge first, also where they only touch, and are tested for lateness afterwards. */
-  private @Nullable WindowContents session(WindowsOfKey key, long watermark) {
-    WindowContents merged = null;
-    for (int at = key.size() - 1; at >= 0 && key.get(at).end >= bounds.start; at--) {
-      WindowContents other = key.get(at);
-      if (other.start <= bounds.end && !purged(other.stamp(), watermark)) {
-        key.remove(at);
-        merged = merged == null ? other : totals.merge(other, merged);
-      }
-    }
-    if (merged == null && purged(bounds.end - 1, watermark)) {
-      return null;
-    }
-    merged = merged == null ? totals.open(bounds.start, bounds.end) : merged;
-    merged.start = Math.min(merged.start, bounds.start);
-    if (bounds.end > merged.end) {
-      merged.end = bounds.end;
-      merged.timed = false;
-    }
-    key.add(merged);
-    return merged;
+  /** The latest end of a window that a watermark purges. */
+  private long purgedBy(long watermark) {
+    long lateness = window.latenessMillis();
+    // The first and the last of all watermarks must not wrap around.
+    return Math.min(Math.max(watermark, Long.MIN_VALUE + lateness) - lateness, Long.MAX_VALUE - 1)
+        + 1;
   }
 
   @Override
   void fired(Seen firing) {
     settle();
-    WindowsOfKey key = keys.of(firing.key);
-    WindowContents contents = key.endingAt(firing.time + 1);
-    if (contents != null
-        && contents.unfired != null
-        && contents.lineage != firing.lineage
-        && contents.unfired.lineage == firing.lineage) {
-      contents.keepOnly(contents.unfired);
+    boolean open = windows.moveTo(firing.key, firing.time + 1);
+    if (open) {
+      contents.emptyIfFiredWith(firing.lineage);
     }
-    if (contents == null || contents.lineage != firing.lineage) {
+    if (!open || contents.lineage() != firing.lineage) {
       fired = TrueRecord.unknown(firing.lineage, firing.time);
-      reportStrange(firing, key, contents);
+      reportStrange(firing, open);
     } else {
-      fired = totals.record(key, firing.key, contents);
-      checkTiming(firing, key, contents);
+      fired = totals.record();
+      checkTiming(firing);
     }
     emitted = 0;
     emittedAside = false;
-    if (contents != null) {
-      contents.owed = false;
-      contents.firings++;
-      contents.timed = false;
-      contents.firedWith = contents.lineage;
-      totals.beginFiring(contents);
+    if (open) {
+      contents.fired();
     }
   }
 
-  private void checkTiming(Seen firing, WindowsOfKey key, WindowContents contents) {
+  private void checkTiming(Seen firing) {
     if (window.early()) {
       // One watermark may fire several of its timers. Only after that is a repeat no partial total.
-      if (!contents.owed && firing.time <= firing.passed) {
-        repeated(key, contents);
+      if (!contents.is(WindowContents.OWED) && firing.time <= firing.passed) {
+        repeated();
       }
     } else if (firing.time > firing.watermark) {
-      report(EARLY_RESULT, key, contents, "A window fired before any watermark had reached it.");
-    } else if (!contents.owed) {
-      repeated(key, contents);
-    } else if (contents.timed && firing.time <= firing.passed) {
-      report(STALLED_RESULT, key, contents, "A window fired only after its watermark had gone on.");
+      report(EARLY_RESULT, "A window fired before any watermark had reached it.");
+    } else if (!contents.is(WindowContents.OWED)) {
+      repeated();
+    } else if (contents.is(WindowContents.TIMED) && firing.time <= firing.passed) {
+      report(STALLED_RESULT, "A window fired only after its watermark had gone on.");
     }
   }
 
-  private void repeated(WindowsOfKey key, WindowContents contents) {
+  private void repeated() {
     if (!window.repeats()) {
       report(
           DUPLICATE,
-          key,
-          contents,
           "A window fired twice with the same events."
               + (window.early() ? " If that is meant, say 'repeats: true'." : ""));
     }
   }
 
-  private void reportStrange(Seen firing, WindowsOfKey key, @Nullable WindowContents contents) {
+  private void reportStrange(Seen firing, boolean open) {
     long stamp = firing.time;
     String held = Reports.events(firing.lineage);
-    if (contents != null && !contents.missedOne) {
-      String right = Reports.events(contents.lineage);
+    if (open && !contents.is(WindowContents.MISSED_ONE)) {
+      String right = Reports.events(contents.lineage());
       String message =
-          contents.firings > 0 && contents.lineage - contents.firedWith == firing.lineage
+          contents.firings() > 0 && contents.lineage() - contents.firedWith() == firing.lineage
               ? "A window fired without the events of its last firing. If its trigger is meant to empty it, say 'purges: true'."
               : "A window fired with other events than belong in it.";
-      reports.add(
-          LINEAGE_MISMATCH,
-          name,
-          () -> totals.about(key, contents, message).expected(right).actual(held));
+      reports.add(LINEAGE_MISMATCH, name, () -> totals.about(message).expected(right).actual(held));
       return;
     }
     bounds.first(stamp);
     boolean exists = window.shape() != Stage.Shape.TUMBLING || bounds.end == stamp + 1;
     long start =
         window.shape() == Stage.Shape.CALENDAR ? bounds.start : stamp + 1 - window.sizeMillis();
-    boolean reopened = contents != null || (exists && anyMissed && purged(stamp, firing.watermark));
+    boolean reopened = open || (exists && anyMissed && stamp < purgedBy(firing.watermark));
+    long[] key = keys.fieldsOf(firing.key);
     reports.add(
         reopened ? WINDOW_REOPENED : WRONG_TOTAL,
         name,
         () ->
             (reopened
                     ? totals.about(
-                        key.fields,
+                        key,
                         start,
                         stamp + 1,
                         "A window that had been purged fired again, with "
@@ -263,7 +230,7 @@ final class WindowRule extends Rule {
                             + " that came too late for it.")
                     : totals
                         .about(
-                            key.fields,
+                            key,
                             start,
                             stamp + 1,
                             "A window fired that holds no event of this key.")
@@ -280,7 +247,7 @@ final class WindowRule extends Rule {
       return;
     }
     if (record.total() != null) {
-      record.total().firing().records++;
+      firings.emitted(record.total().firing(), emitted + 1);
     }
     if (emitted++ > 0 && window.rows() == Stage.Rows.ONE) {
       reports.add(
@@ -312,7 +279,7 @@ final class WindowRule extends Rule {
   void passed(long watermark) {
     settle();
     if (watermark != Long.MIN_VALUE && watermark != Long.MAX_VALUE) {
-      keys.forget(watermark - window.latenessMillis() + 1);
+      windows.forget(purgedBy(watermark));
     }
   }
 
@@ -323,18 +290,17 @@ final class WindowRule extends Rule {
 
   @Override
   void finish() {
-    for (WindowsOfKey key : keys.all()) {
-      for (int at = 0; at < key.size(); at++) {
-        WindowContents contents = key.get(at);
-        if (contents.owed) {
-          report(LOST, key, contents, "A window never fired with all that it holds.");
-        }
-      }
-    }
+    contents.rows.forEach(
+        row -> {
+          contents.moveTo(row);
+          if (contents.is(WindowContents.OWED)) {
+            report(LOST, "A window never fired with all that it holds.");
+          }
+        });
   }
 
-  private void report(FindingKind kind, WindowsOfKey key, WindowContents contents, String message) {
-    reports.add(kind, name, () -> totals.about(key, contents, message));
+  private void report(FindingKind kind, String message) {
+    reports.add(kind, name, () -> totals.about(message));
   }
 
   /** Of several records for one firing, it is unknown which replaces which. */

@@ -6,6 +6,7 @@ import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.spec.stages.WindowProjection;
@@ -30,6 +31,9 @@ final class Wiring {
   final Ledger ledger;
   final StepInHand step;
 
+  /** Whether an upsert must remove merged sessions, so that records say which they stand for. */
+  final boolean followsSessions;
+
   /** In the order of {@link Graph#tapped}, which is the graph's. */
   final List<Rule> rules = new ArrayList<>();
 
@@ -40,7 +44,8 @@ final class Wiring {
   private long lastId;
   JobTimers timers = JobTimers.NONE;
 
-  Wiring(StageValues values, Reports reports, Ledger ledger, Spill spill) {
+  Wiring(StageValues values, Reports reports, Ledger ledger, Spill spill, boolean followsSessions) {
+    this.followsSessions = followsSessions;
     this.ledger = ledger;
     step = new StepInHand(ledger.timeline);
     this.spill = spill;
@@ -78,21 +83,26 @@ final class Wiring {
   }
 
   Inlet inletOf(StageCode code) {
-    Inlet inlet = newInlet(code.stage(), code.stage().from());
+    Inlet inlet = newInlet(code.stage(), code.stage().from(), code.incoming());
     connect(code, inlet::readerOf);
     return inlet;
   }
 
   Inlet partnerInletOf(StageCode code) {
     String with = Objects.requireNonNull(code.stage().join()).with();
-    Inlet inlet = newInlet(code.stage(), List.of(with));
+    Inlet inlet = newInlet(code.stage(), List.of(with), code.partners());
     stream(with).add(inlet.readerOf(0));
     return inlet;
   }
 
-  private Inlet newInlet(Stage stage, List<String> from) {
+  private Inlet newInlet(Stage stage, List<String> from, Layout layout) {
     Inlet inlet =
-        new Inlet(stage, senderOf(from.get(0)), from.stream().anyMatch(graph::unchecked), this);
+        new Inlet(
+            stage,
+            senderOf(from.get(0)),
+            from.stream().anyMatch(graph::unchecked),
+            new RecordColumns(layout, from, graph, rules),
+            this);
     inlets.computeIfAbsent(stage.name(), first -> new ArrayList<>()).add(inlet);
     return inlet;
   }

@@ -1,125 +1,158 @@
 package dev.tidemark.oracle.ledger;
 
-import dev.tidemark.oracle.model.PagedRows;
+import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
  * The predicted rows that have yet to come, in flat columns that spill. Each waits at an
- * <em>address</em>: its lineage, or a hash of its values. An entry is a small number, under which a
- * contract keeps the row's values. It is given out again once the row is removed.
+ * <em>address</em>: its lineage, or a hash of its values. An entry is a small number, which is
+ * given out again once the row is removed. A contract may keep the row's values in further columns.
  */
 public final class Entries {
-  public static final int NONE = -1;
+  public static final int NONE = KeyedRows.NONE;
 
   private static final int ADDRESS = 0;
   private static final int SERIAL = 1;
-  private static final int NEED = 2;
-  private static final int EPOCH = 3;
+
+  /** The epoch, above a bit for {@link #hasTwin} and two for the need. */
+  private static final int STATE = 2;
+
+  /**
+   * Those at one address are linked in the order in which they were made. This is the last of them
+   * above the next. Only the first's last is kept up.
+   */
+  private static final int LINKS = 3;
+
   private static final int TIME = 4;
   private static final int DUE = 5;
   private static final int LANE = 6;
   private static final int RANK = 7;
-  private static final int HAS_TWIN = 8;
+  private static final int VALUES = 8;
 
-  /** Those at one address are linked in the order in which they were made. */
-  private static final int NEXT = 9;
-
-  /** Only the first's is kept up. */
-  private static final int LAST = 10;
-
+  private static final long NEED_MASK = 3;
+  private static final long TWIN = 4;
   private static final long REMOVED = -1;
   private static final Need[] NEEDS = Need.values();
 
-  private final PagedRows rows;
-  private final Long2IntOpenHashMap firstByAddress = new Long2IntOpenHashMap(1024, 0.5f);
-  private final IntArrayList free = new IntArrayList();
+  private final KeyedRows rows;
   private final Expected cursor = new Expected();
 
   /** The next serial at each complete checkpoint. */
   private final LongArrayList serialByEpoch = new LongArrayList();
 
-  private final LongOpenHashSet forgotten = new LongOpenHashSet();
+  private final Forgotten forgotten;
   private long serials;
+  private int owed;
 
-  public Entries(Spill spill) {
-    rows = new PagedRows(LAST + 1, spill);
-    firstByAddress.defaultReturnValue(NONE);
+  /**
+   * @param valueColumns how many the contract wants
+   */
+  public Entries(int valueColumns, Spill spill) {
+    rows = new KeyedRows(1, VALUES + valueColumns, spill);
+    forgotten = new Forgotten(spill);
   }
 
   public int add(long address, Need need, Expected terms) {
-    int entry = free.isEmpty() ? rows.add() : free.popInt();
-    rows.set(entry, ADDRESS, address);
-    rows.set(entry, SERIAL, serials++);
-    rows.set(entry, NEED, need.ordinal());
-    rows.set(entry, EPOCH, terms.epoch);
-    rows.set(entry, TIME, terms.time);
-    rows.set(entry, DUE, terms.due);
-    rows.set(entry, LANE, terms.lane);
-    rows.set(entry, RANK, terms.rank);
-    rows.set(entry, HAS_TWIN, 0);
-    rows.set(entry, NEXT, NONE);
-    int first = firstByAddress.putIfAbsent(address, entry);
+    int first = first(address);
+    int entry = first == NONE ? rows.insert(address) : rows.add();
+    long[] page = rows.edit(entry);
+    int at = rows.start(entry);
+    page[at + ADDRESS] = address;
+    page[at + SERIAL] = serials++;
+    page[at + STATE] = (long) terms.epoch << Integer.SIZE | need.ordinal();
+    page[at + LINKS] = links(entry, NONE);
+    page[at + TIME] = terms.time;
+    page[at + DUE] = terms.due;
+    page[at + LANE] = terms.lane;
+    page[at + RANK] = terms.rank;
     if (first != NONE) {
-      rows.set((int) rows.get(first, LAST), NEXT, entry);
+      rows.set(last(first), LINKS, links(entry, entry));
+      rows.set(first, LINKS, links(entry, next(first)));
     }
-    rows.set(first == NONE ? entry : first, LAST, entry);
+    owed += need == Need.OWED ? 1 : 0;
     return entry;
   }
 
+  private static long links(int last, int next) {
+    return (long) last << Integer.SIZE | Integer.toUnsignedLong(next);
+  }
+
+  /** The page that holds the contract's columns, as {@link KeyedRows#read}. */
+  public long[] read(int entry) {
+    return rows.read(entry);
+  }
+
+  /** The same, as {@link KeyedRows#edit}. */
+  public long[] edit(int entry) {
+    return rows.edit(entry);
+  }
+
+  /** Where they begin in it. */
+  public int valuesAt(int entry) {
+    return rows.start(entry) + VALUES;
+  }
+
   public int first(long address) {
-    return firstByAddress.get(address);
+    return rows.find(address);
   }
 
   public int next(int entry) {
-    return (int) rows.get(entry, NEXT);
+    return (int) rows.get(entry, LINKS);
+  }
+
+  private int last(int first) {
+    return (int) (rows.get(first, LINKS) >> Integer.SIZE);
   }
 
   public long address(int entry) {
     return rows.get(entry, ADDRESS);
   }
 
-  /** Its place among all that were ever added. */
+  /** Its place among all that were ever added, or -1 once it is removed. */
   public long serial(int entry) {
-    return rows.get(entry, SERIAL);
+    return rows.has(entry) ? rows.get(entry, SERIAL) : REMOVED;
   }
 
   public Need need(int entry) {
-    return NEEDS[(int) rows.get(entry, NEED)];
+    return NEEDS[(int) (rows.get(entry, STATE) & NEED_MASK)];
   }
 
   /** It need not come after all. */
   void excuse(int entry) {
-    rows.set(entry, NEED, Need.OPTIONAL.ordinal());
+    owed -= need(entry) == Need.OWED ? 1 : 0;
+    rows.set(entry, STATE, (rows.get(entry, STATE) & ~NEED_MASK) | Need.OPTIONAL.ordinal());
   }
 
   /** Valid until the next call. Only a row that is owed is ever due. */
   public Expected terms(int entry) {
-    long due = need(entry) == Need.OWED ? rows.get(entry, DUE) : Expected.NEVER_DUE;
-    cursor.of(rows.get(entry, TIME), due, (int) rows.get(entry, EPOCH));
-    cursor.lane = rows.get(entry, LANE);
-    cursor.rank = rows.get(entry, RANK);
+    long[] page = rows.read(entry);
+    int at = rows.start(entry);
+    long state = page[at + STATE];
+    long due = (state & NEED_MASK) == Need.OWED.ordinal() ? page[at + DUE] : Expected.NEVER_DUE;
+    cursor.of(page[at + TIME], due, (int) (state >> Integer.SIZE));
+    cursor.lane = page[at + LANE];
+    cursor.rank = page[at + RANK];
     return cursor;
   }
 
   /** A row has fitted another entry as well, so that it is unknown which is its own. */
   void markTwin(int entry) {
-    rows.set(entry, HAS_TWIN, 1);
+    rows.set(entry, STATE, rows.get(entry, STATE) | TWIN);
   }
 
   boolean hasTwin(int entry) {
-    return rows.get(entry, HAS_TWIN) != 0;
+    return (rows.get(entry, STATE) & TWIN) != 0;
   }
 
   public void remove(int entry) {
-    Invariant.check(serial(entry) != REMOVED, "an entry is removed once", entry);
+    Invariant.check(rows.has(entry), "an entry is removed once", "a free entry");
+    owed -= need(entry) == Need.OWED ? 1 : 0;
     int first = first(address(entry));
     int next = next(entry);
     if (entry != first) {
@@ -127,22 +160,22 @@ public final class Entries {
       while (next(before) != entry) {
         before = next(before);
       }
-      rows.set(before, NEXT, next);
-      rows.set(first, LAST, next == NONE ? before : rows.get(first, LAST));
+      int last = next == NONE ? before : last(first);
+      rows.set(before, LINKS, links(last, next));
+      rows.set(first, LINKS, links(last, next(first)));
+      rows.remove(entry);
     } else if (next == NONE) {
-      firstByAddress.remove(address(entry));
+      rows.delete(entry);
     } else {
-      rows.set(next, LAST, rows.get(first, LAST));
-      firstByAddress.put(address(entry), next);
+      rows.set(next, LINKS, links(last(first), next(next)));
+      rows.replace(entry, next);
     }
-    rows.set(entry, SERIAL, REMOVED);
-    free.add(entry);
   }
 
   /** A checkpoint is complete. Forgets what is not owed, and was made before so many of them. */
   public void beginEpoch(int forgetBefore) {
     serialByEpoch.add(serials);
-    if (forgetBefore >= 0) {
+    if (forgetBefore >= 0 && owed < rows.size()) {
       long bound = serialByEpoch.getLong(Math.min(forgetBefore, serialByEpoch.size() - 1));
       for (int entry : select(each -> need(each) != Need.OWED && serial(each) < bound)) {
         forgotten.add(address(entry));
@@ -157,17 +190,23 @@ public final class Entries {
 
   /** In the order in which they were made. */
   public int[] owed() {
-    return select(entry -> need(entry) == Need.OWED);
+    int[] found = select(entry -> need(entry) == Need.OWED);
+    Invariant.check(
+        found.length == owed, "what was owed is paid, excused or owed still", found.length - owed);
+    return found;
   }
 
   private int[] select(IntPredicate test) {
-    int[] live = IntStream.range(0, rows.size()).filter(each -> serial(each) != REMOVED).toArray();
-    Invariant.check(
-        live.length + free.size() == rows.size(), "an entry is live or free", live.length);
-    int[] selected = IntStream.of(live).filter(test).toArray();
-    long[] order = IntStream.of(selected).mapToLong(this::serial).toArray();
-    int[] places = IntStream.range(0, selected.length).toArray();
+    IntArrayList selected = new IntArrayList();
+    rows.forEach(
+        entry -> {
+          if (test.test(entry)) {
+            selected.add(entry);
+          }
+        });
+    long[] order = selected.intStream().mapToLong(this::serial).toArray();
+    int[] places = IntStream.range(0, order.length).toArray();
     LongArrays.radixSortIndirect(places, order, false);
-    return IntStream.of(places).map(place -> selected[place]).toArray();
+    return IntStream.of(places).map(selected::getInt).toArray();
   }
 }

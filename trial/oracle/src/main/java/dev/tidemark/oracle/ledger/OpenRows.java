@@ -1,7 +1,6 @@
 package dev.tidemark.oracle.ledger;
 
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
@@ -27,12 +26,13 @@ public final class OpenRows implements RowCheck {
   /**
    * @param takesAnything whether rows may come that the contract does not predict
    */
-  public OpenRows(Account account, Predictions predictions, boolean takesAnything, Spill spill) {
+  public OpenRows(
+      Account account, Predictions predictions, boolean takesAnything, Entries entries) {
     this.account = account;
     this.predictions = predictions;
     this.takesAnything = takesAnything;
     counts = account.counts;
-    entries = new Entries(spill);
+    this.entries = entries;
   }
 
   /** Returns the row's entry. */

@@ -30,7 +30,7 @@ public final class Pages {
     Arrays.fill(resident, blank);
   }
 
-  long[] read(int number) {
+  public long[] read(int number) {
     long[] page = resident[number];
     return page != null ? page : recall(number);
   }
@@ -41,7 +41,7 @@ public final class Pages {
     return page != null ? page : blank;
   }
 
-  long[] edit(int number) {
+  public long[] edit(int number) {
     long[] page = read(number);
     forgetCopy(number);
     return page;
@@ -55,20 +55,37 @@ public final class Pages {
 
   /** Replaces a page, or adds one. */
   public void put(int number, long[] page) {
+    makeBlank(number);
+    pool.admit(page);
+    resident[number] = page;
+  }
+
+  /** The same, with a copy that is only on disk. */
+  void putAway(int number, long[] page) {
+    makeBlank(number);
+    places = LongArrays.ensureCapacity(places, count());
+    places[number] = pool.file.store(page);
+    resident[number] = null;
+  }
+
+  private void makeBlank(int number) {
     if (number >= count()) {
       int before = count();
       resident = Arrays.copyOf(resident, 2 * number + 1);
       Arrays.fill(resident, before, resident.length, blank);
     }
     clear(number);
-    pool.admit(page);
-    resident[number] = page;
+  }
+
+  /** A page to read once. If it is on disk, it stays there. */
+  long[] glance(int number) {
+    long[] page = resident[number];
+    return page != null ? page : pool.file.load(places[number]);
   }
 
   /** Returns a page that is now the caller's own, and leaves it blank here. */
   public long[] take(int number) {
-    long[] page = resident[number];
-    long[] taken = page != null ? page : pool.file.load(places[number]);
+    long[] taken = glance(number);
     clear(number);
     return taken;
   }

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.graph.NaiveStage.Item;
 import dev.tidemark.oracle.graph.NaiveWindow.Mistake;
+import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Symptom;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import net.jqwik.api.Assume;
@@ -120,6 +123,23 @@ class GraphAgreesWithNaiveJobTest {
           .as("%s%s", graph.yaml, found)
           .isEqualTo(Symptom.UPDATE_COUNTED_TWICE);
     }
+  }
+
+  /**
+   * The budget follows the heap, so a finding that showed it would not replay on another machine.
+   */
+  @Property(tries = 200, seed = "6")
+  void findingsAreTheSameWordForWordUnderAnyBudget(@ForAll long seed, @ForAll Doctor doctor) {
+    Set<List<Finding>> found = new HashSet<>();
+    for (int budget : new int[] {0, 400, Spill.DEFAULT_BUDGET_TOTALS}) {
+      Random random = new Random(seed);
+      NaiveJob job = new NaiveJob(graph(seed), seed, budget);
+      job.doctor =
+          (where, item) -> random.nextInt(50) == 0 ? doctor.treat.apply(item) : List.of(item);
+      found.add(job.run());
+    }
+
+    assertThat(found).hasSize(1);
   }
 
   /** Treats one item that a stage or an output makes, which a first run has counted. */

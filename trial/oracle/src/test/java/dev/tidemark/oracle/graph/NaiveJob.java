@@ -65,11 +65,15 @@ final class NaiveJob {
   private long sequence;
 
   NaiveJob(RandomGraph graph, long seed) {
+    this(graph, seed, seed % 2 == 0 ? 400 : Spill.DEFAULT_BUDGET_TOTALS);
+  }
+
+  NaiveJob(RandomGraph graph, long seed, int budget) {
     this.graph = graph;
     random = new Random(seed);
     Spec spec = graph.spec();
     scenario = Scenarios.of(spec).create(seed, getClass().getClassLoader());
-    Spill spill = new Spill(new MemoryScratch(), seed % 2 == 0 ? 400 : Spill.DEFAULT_BUDGET_TOTALS);
+    Spill spill = new Spill(new MemoryScratch(), budget);
     oracle = new GraphJudge(spec, scenario, findings, spill, RouteListener.NOBODY, Hindsight.NONE);
     graph.stages.stream()
         .filter(stage -> stage.function() == null)

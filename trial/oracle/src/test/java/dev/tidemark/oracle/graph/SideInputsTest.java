@@ -2,13 +2,13 @@ package dev.tidemark.oracle.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.oracle.MemoryScratch;
 import dev.tidemark.oracle.ScriptedJob;
-import dev.tidemark.oracle.graph.PartnerHistory.Partner;
+import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.StageCode;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -42,15 +42,21 @@ class SideInputsTest {
     String stage = "best: {key: k, join: {with: side, prefer: rank}}";
     Spec spec = ScriptedJob.parse(SPEC.formatted("corrupt: 0%", stage, "n: partner.n"));
     StageCode code = Objects.requireNonNull(Formulas.of(spec.contract()).graph()).stages().get(0);
-    PartnerHistory history = new PartnerHistory(code);
-    List<Partner> partners = new ArrayList<>();
+    RecordColumns columns =
+        new RecordColumns(
+            code.partners(),
+            List.of("side"),
+            Objects.requireNonNull(spec.contract().graph()),
+            List.of());
+    PartnerHistory history = new PartnerHistory(code, columns, new Spill(new MemoryScratch(), 0));
+    history.seek(0);
+    long place = 0;
     for (long rank : new long[] {Type.NULL, Type.bits(-1), Type.NULL}) {
       long[] values = new long[code.partners().size()];
       values[code.partners().indexOf("rank")] = rank;
-      partners.add(new Partner(new TrueRecord(1, 5, values, null, null), partners.size(), 0));
+      history.add(new TrueRecord(1, 5, values, null, null), place++, 0);
     }
-    partners.forEach(history::add);
 
-    assertThat(history.best(5)).isSameAs(partners.get(1));
+    assertThat(history.place(history.best(5))).isEqualTo(1);
   }
 }
