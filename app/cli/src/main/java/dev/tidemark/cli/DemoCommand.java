@@ -6,6 +6,7 @@ import dev.tidemark.cli.run.Runs;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.support.Installation;
+import dev.tidemark.cli.support.PortOption;
 import dev.tidemark.cli.support.RunnerOptions;
 import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.cli.trial.Replay;
@@ -33,6 +34,7 @@ import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.BinaryOperator;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 
 /** The main job from end to end. Its exit code is 0 only if each step gave the answer it should. */
 @Command(
@@ -46,6 +48,8 @@ final class DemoCommand implements Callable<Integer> {
   private static final int TRIALS_PER_RUNNER = 2;
   private static final int MAX_BROKEN_TRIALS = 100;
   private static final String BUG = "pipeline.options.bug=gap-duplicate";
+
+  @Mixin PortOption first = new PortOption();
 
   private final Path spec = Installation.example("reference");
 
@@ -83,12 +87,12 @@ final class DemoCommand implements Callable<Integer> {
     }
   }
 
-  private static ClusterClient startCluster(Scratch scratch, int runnersEach)
+  private ClusterClient startCluster(Scratch scratch, int runnersEach)
       throws IOException, InterruptedException {
     Path folder = Files.createDirectory(scratch.resolve("cluster"));
     FolderCluster cluster = new FolderCluster(folder, true);
     scratch.own(() -> cluster.down(0));
-    ClusterSetup.create(folder, ClusterSetup.loopbackMembers(COORDINATORS));
+    ClusterSetup.create(folder, ClusterSetup.loopbackMembers(COORDINATORS, first.port));
     cluster.plan(WORKERS, List.of("--runners=" + runnersEach, "--no-warm-up"));
     cluster.up();
     return cluster.connect(Duration.ofMinutes(1));

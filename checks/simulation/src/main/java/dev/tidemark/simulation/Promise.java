@@ -9,6 +9,8 @@ public enum Promise {
   PROGRESS_NEVER_FALLS,
   /** Once the faults stop, every run ends. */
   RUNS_END,
+  /** Only the team that owns a pipeline submits to it, and cancels its runs. */
+  OWNERSHIP,
   /** Nothing throws that should not, and replicas are equal. */
   NO_BUG
 }

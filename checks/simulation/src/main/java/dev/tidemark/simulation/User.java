@@ -1,6 +1,5 @@
 package dev.tidemark.simulation;
 
-import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -29,6 +28,7 @@ final class User {
   private final Promises promises;
   private final EventLoop process;
   private final Caller caller;
+  private final Ownership ownership;
   private final String label;
   private final Pipeline pipeline;
   private int trials;
@@ -42,6 +42,7 @@ final class User {
     this.trials = trials;
     events = cluster.events;
     promises = cluster.promises;
+    ownership = new Ownership(cluster);
     host = new Host(name, events);
     process = host.start();
     caller = new Caller(cluster, host, process, events.oneOf(List.of(2_000, 300_000)));
@@ -64,11 +65,10 @@ final class User {
             RunOptions.of(trials, 0L, RECHECK),
             0);
     call(
-        node ->
-            node.runs()
-                .submit(new Command.Submit(submission, node.queries().counters().epoch(), 0)),
+        node -> Ownership.submit(node, Ownership.OWNER, submission),
         (run, askedAtMillis) -> {
           promises.accepted(submission, pipeline, run);
+          ownership.contest(submission, run);
           shown(run, askedAtMillis);
         });
   }
@@ -90,7 +90,7 @@ final class User {
     } else if (events.chance(0.1)) {
       readVerdicts(run, () -> follow(run));
     } else if (!cluster.isCalm() && events.chance(0.005)) {
-      call(node -> node.runs().cancel(run.run()), this::shown);
+      call(node -> node.runs().cancel(run.run(), Ownership.tokenOf(Ownership.OWNER)), this::shown);
     } else {
       follow(run);
     }

@@ -24,6 +24,7 @@ class HistoryTest {
     assertThat(counts)
         .containsKeys(
             "relayed requests",
+            "rivals refused",
             "departures of busy workers",
             "wrong exceptions",
             "wrong findings",

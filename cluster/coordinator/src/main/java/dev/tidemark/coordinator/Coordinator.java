@@ -18,12 +18,14 @@ import dev.tidemark.coordinator.http.LeaderRelay;
 import dev.tidemark.coordinator.http.Metrics;
 import dev.tidemark.coordinator.http.Route;
 import dev.tidemark.coordinator.schedule.NodeClock;
+import dev.tidemark.coordinator.service.AccessService;
 import dev.tidemark.coordinator.service.BackupService;
 import dev.tidemark.coordinator.service.Handover;
 import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.service.InquestQueue;
 import dev.tidemark.coordinator.service.InquestService;
 import dev.tidemark.coordinator.service.JarIntake;
+import dev.tidemark.coordinator.service.Keyring;
 import dev.tidemark.coordinator.service.Leadership;
 import dev.tidemark.coordinator.service.Members;
 import dev.tidemark.coordinator.service.NodeService;
@@ -44,6 +46,7 @@ import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.DiskRoom;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.Tls;
 import dev.tidemark.verdict.BadInputException;
@@ -78,6 +81,7 @@ public final class Coordinator implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Coordinator.class);
 
   private final CoordinatorConfig config;
+  private final Keyring keyring;
   private final Path data;
   private final LongSupplier freeBytes;
   private final Supplier<Position> landmark;
@@ -102,6 +106,7 @@ public final class Coordinator implements AutoCloseable {
     this.landmark = landmark;
     this.release = release;
     this.config = config;
+    keyring = new Keyring(config);
     this.data = data;
   }
 
@@ -147,7 +152,7 @@ public final class Coordinator implements AutoCloseable {
     config.members().forEach(ClusterSetup::check);
     own(DataFolder.lock(data));
     DataFolder.requireWhole(data);
-    if (logConfig(config, data).isAlone()) {
+    if (logConfig(config, keyring, data).isAlone()) {
       DataFolder.requireLog(data);
     }
     DataFolder.deleteLeftovers(data);
@@ -158,7 +163,7 @@ public final class Coordinator implements AutoCloseable {
     DiskRoom room = new DiskRoom(freeBytes, data.toFile().getTotalSpace());
     // Jetty, RocksDB and Ratis each take long to load, so they load side by side.
     Future<ApiServer> starting =
-        executor.submit(() -> new ApiServer(config, data, room::takesJars, this::fail));
+        executor.submit(() -> new ApiServer(config, keyring, data, room::takesJars, this::fail));
     Service service;
     try {
       service = assemble(executor, room);
@@ -173,7 +178,9 @@ public final class Coordinator implements AutoCloseable {
     await(starting)
         .serve(
             routes,
-            own(new LeaderRelay(config, api.node()::otherLeader)),
+            own(
+                new LeaderRelay(
+                    config, keyring.trust(Issuer.Nodes.COORDINATORS), api.node()::otherLeader)),
             service.handover()::called);
     service.handover().start();
   }
@@ -183,7 +190,7 @@ public final class Coordinator implements AutoCloseable {
   private Service assemble(Executor executor, DiskRoom room) throws IOException {
     Database database = own(new Database(data.resolve("state"), executor));
     Queries queries = new Queries(database);
-    Peers peers = own(new Peers(config));
+    Peers peers = own(new Peers(config, keyring.trust(Issuer.Nodes.COORDINATORS)));
     LocalChunks localChunks =
         new LocalChunks(data.resolve("chunks"), room, queries, peers, this::fail);
     ChunkRepair repair = own(new ChunkRepair(localChunks, queries));
@@ -197,11 +204,17 @@ public final class Coordinator implements AutoCloseable {
     Watchers watchers = new Watchers();
     InquestQueue queue = new InquestQueue(Leadership::monotonicMillis);
     Ledger ledger =
-        new Ledger(database, List.of(repair, leadership, queue, watchers), repair::whole);
+        new Ledger(
+            database,
+            List.of(repair, leadership, queue, watchers, keyring.following(queries)),
+            repair::whole);
 
     ReplicatedLog log =
-        own(LogNodes.start(logConfig(config, data).withLandmark(landmark), ledger, this::fail));
+        own(
+            LogNodes.start(
+                logConfig(config, keyring, data).withLandmark(landmark), ledger, this::fail));
     peers.follow(() -> Members.of(log));
+    keyring.start(queries, () -> log.leader().isPresent() && isCurrent(log.status()));
     Proposer proposer = new Proposer(log, queries, executor);
     Future<?> unused =
         leaderThread.scheduleWithFixedDelay(
@@ -244,6 +257,7 @@ public final class Coordinator implements AutoCloseable {
             new StopService(proposer, queries, node, versions),
             replicator,
             new BackupService(log, localChunks, queries, DataFolder.scratch(data, "backup")),
+            new AccessService(proposer, queries, keyring, node, versions),
             new Metrics(node, work, leadership, database));
     return new Service(api, own(new Handover(log, peers, localChunks::hasRoom)));
   }
@@ -262,7 +276,7 @@ public final class Coordinator implements AutoCloseable {
         && status.appliedIndex() >= status.committedIndex();
   }
 
-  private static LogConfig logConfig(CoordinatorConfig config, Path data) {
+  private static LogConfig logConfig(CoordinatorConfig config, Keyring keyring, Path data) {
     return LogConfig.of(
             config.cluster(),
             config.self().id(),
@@ -272,7 +286,7 @@ public final class Coordinator implements AutoCloseable {
         .withTls(
             new PeerTls(
                 Tls.keyManager(config.identity()),
-                Tls.trustManager(List.of(config.authority())),
+                keyring.trust(Issuer.Nodes.COORDINATORS),
                 ClusterSetup.COORDINATOR_UNIT))
         .withDialAddresses(
             config.detours().stream().collect(Collectors.toMap(Member::id, Members::raftAddress)));
@@ -280,7 +294,7 @@ public final class Coordinator implements AutoCloseable {
 
   /** Seeds the empty data folder of a founder of a newly set-up cluster. Do so on every founder. */
   public static void restore(Path backup, CoordinatorConfig config, Path data) throws IOException {
-    DataFolder.restore(backup, logConfig(config, data), data);
+    DataFolder.restore(backup, logConfig(config, new Keyring(config), data), data);
   }
 
   /** Completes, with a message for operators, once the node has taken itself out. Then exit. */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.artifact.LocalChunks;
-import dev.tidemark.coordinator.artifact.Peers;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.DiskRoom;
@@ -162,7 +161,7 @@ class DamageTest {
               chunk.getParent(),
               new DiskRoom(() -> 1L << 40, 1L << 40),
               new Queries(cluster.database(id)),
-              cluster.own(new Peers(cluster.config(id))),
+              cluster.own(TestCluster.peers(cluster.config(id))),
               failure -> {});
       assertThat(chunks.pinIfSound(sha256, 0)).isTrue();
 

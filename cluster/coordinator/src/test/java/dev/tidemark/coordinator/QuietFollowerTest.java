@@ -52,7 +52,7 @@ class QuietFollowerTest {
   /** A call gets through each time just as the asking begins, as the sound follower's would. */
   @Test
   void anIdleLeaderStays() throws Exception {
-    Peers peers = cluster.own(new Peers(cluster.config(cluster.leader())));
+    Peers peers = cluster.own(TestCluster.peers(cluster.config(cluster.leader())));
     firewalls.get(followers.get(0)).dropping = true;
     Set<String> callsToLog = ConcurrentHashMap.newKeySet();
     InvocationHandler leads =

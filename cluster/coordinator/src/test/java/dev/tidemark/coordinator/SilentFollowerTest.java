@@ -43,7 +43,7 @@ class SilentFollowerTest {
       Member detour = new Member(last.id(), last.host(), silent.getLocalPort(), last.raftPort());
       CoordinatorConfig config =
           cluster.config(cluster.members.get(0).id()).withNetwork(null, List.of(detour));
-      try (Peers peers = new Peers(config);
+      try (Peers peers = TestCluster.peers(config);
           Replicator replicator = replicator(cluster, config.self(), peers)) {
         for (int submit = 0; submit < 300; submit++) {
           replicator.secure(List.of(), 0, () -> {});
@@ -71,7 +71,7 @@ class SilentFollowerTest {
           cluster.members,
           each -> cluster.start(cluster.config(each.id()).withNetwork(null, detour)));
       cluster.members.forEach(member -> cluster.awaitReady(member.id()));
-      try (Peers peers = new Peers(cluster.config(leader.id()));
+      try (Peers peers = TestCluster.peers(cluster.config(leader.id()));
           Replicator replicator = replicator(cluster, leader, peers)) {
         byte[] chunk = {1, 2, 3};
         replicator.upload(Digests.of(chunk), chunk, 0);

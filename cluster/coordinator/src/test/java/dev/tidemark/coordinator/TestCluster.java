@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import dev.tidemark.coordinator.artifact.Peers;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
@@ -10,6 +11,7 @@ import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.protocol.security.Tls;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
@@ -71,6 +73,10 @@ public final class TestCluster implements AutoCloseable {
   private static boolean isTaken(int port, List<Member> members) {
     return members.stream()
         .anyMatch(member -> member.apiPort() == port || member.raftPort() == port);
+  }
+
+  static Peers peers(CoordinatorConfig config) {
+    return new Peers(config, Tls.trustManager(List.of(config.authority())));
   }
 
   void restart(String id) {

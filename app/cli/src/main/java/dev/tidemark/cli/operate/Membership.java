@@ -189,13 +189,8 @@ final class Membership {
 
   private void publish(List<Member> members) {
     List<String> urls = members.stream().map(Member::url).toList();
-    for (String name :
-        List.of(
-            ClusterSetup.CLIENT, ClusterSetup.READER, ClusterSetup.ADMIN, ClusterSetup.WORKER)) {
-      Path file = folder.resolve(name);
-      if (Files.exists(file)) {
-        ClusterFile.read(file).withCoordinators(urls).write(file);
-      }
+    for (Path file : ClusterSetup.callersFiles(folder)) {
+      ClusterFile.read(file).withCoordinators(urls).write(file);
     }
     Console.OUT.println(
         "The coordinators are now %s. The files in %s name them; an older copy works while one of"

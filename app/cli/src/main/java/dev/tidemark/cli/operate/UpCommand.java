@@ -5,11 +5,13 @@ import dev.tidemark.cli.local.Node;
 import dev.tidemark.cli.support.Bounds;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
+import dev.tidemark.cli.support.PortOption;
 import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
@@ -65,6 +67,8 @@ final class UpCommand implements Callable<Integer> {
       description = "Begins a new cluster with the content of this backup.")
   @Nullable Path backup;
 
+  @Mixin PortOption first;
+
   @Mixin WorkerOptions options;
 
   @Override
@@ -104,7 +108,7 @@ final class UpCommand implements Callable<Integer> {
       throw new NoSuchFileException(backup.toString());
     }
     int count = Objects.requireNonNullElse(coordinators, COORDINATORS);
-    List<Member> members = ClusterSetup.loopbackMembers(count);
+    List<Member> members = ClusterSetup.loopbackMembers(count, first.port);
     ClusterSetup.create(folder, members);
     if (backup != null) {
       LandmarkFiles.raise(folder, members, LandmarkFiles.ANY_BACKUP);
@@ -119,6 +123,12 @@ final class UpCommand implements Callable<Integer> {
   private void requireSameCluster(FolderCluster cluster) throws IOException {
     if (backup != null) {
       throw new BadInputException(folder + " already holds a cluster. Restore into a new folder.");
+    }
+    if (first.port != null
+        && ClusterFile.read(folder.resolve(ClusterSetup.WORKER)).coordinators().stream()
+            .noneMatch(url -> url.endsWith(":" + first.port))) {
+      throw new BadInputException(
+          "The cluster in " + folder + " keeps the ports that it was made with. Leave out --port.");
     }
     int present = cluster.coordinators().size();
     if (coordinators != null && coordinators != present) {

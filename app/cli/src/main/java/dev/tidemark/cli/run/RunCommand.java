@@ -77,6 +77,11 @@ public final class RunCommand implements Callable<Integer> {
   @Option(names = "--fail-fast", description = "Stops once a failure is saved and rechecked.")
   boolean failFast;
 
+  @Option(
+      names = "--background",
+      description = "Takes only the cores that no other run wants, as suits a soak.")
+  boolean background;
+
   @Mixin ReportOptions reports;
 
   @Mixin ClusterOptions cluster;
@@ -266,7 +271,8 @@ public final class RunCommand implements Callable<Integer> {
     int count = trials == null ? loaded.run().trials() : trials;
     return new RunOptions(
             count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
-        .withSets(changes.sets());
+        .withSets(changes.sets())
+        .inBackground(background);
   }
 
   private static void refuseIf(boolean wrong, String message) {

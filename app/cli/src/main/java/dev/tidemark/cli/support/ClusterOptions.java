@@ -52,7 +52,7 @@ public final class ClusterOptions {
     return (name, seed) -> commandLine(name, run) + " --seed " + seed;
   }
 
-  private Path file() {
+  public Path file() {
     if (file == null) {
       throw new BadInputException("--cluster FILE is needed, such as DIR/client.yaml.");
     }

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 
 /** Calls to the other coordinators, over mutual TLS. */
 public final class Peers implements AutoCloseable {
@@ -27,11 +28,10 @@ public final class Peers implements AutoCloseable {
   private final Transport transport;
   private volatile Supplier<List<Member>> voters;
 
-  public Peers(CoordinatorConfig config) {
+  public Peers(CoordinatorConfig config, X509TrustManager trust) {
     this.config = config;
     voters = config::members;
-    transport =
-        new Transport(Tls.context(config.identity(), List.of(config.authority())), null, url -> {});
+    transport = new Transport(Tls.context(config.identity(), trust), null, url -> {});
   }
 
   /** From now on the members are those of the log, not those of the file. */

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.http;
 
 import dev.tidemark.coordinator.artifact.Replicator;
+import dev.tidemark.coordinator.service.AccessService;
 import dev.tidemark.coordinator.service.BackupService;
 import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.service.InquestService;
@@ -52,6 +53,7 @@ public record Api(
     StopService stops,
     Replicator replicator,
     BackupService backups,
+    AccessService access,
     Metrics metrics) {
 
   private static final int RUNS_PER_PAGE = 500;
@@ -63,6 +65,7 @@ public record Api(
             forSubmitters(),
             forOperators(),
             forCoordinators(),
+            AccessRoutes.of(access),
             new Dashboard(this).routes())
         .flatMap(List::stream)
         .toList();
@@ -75,7 +78,7 @@ public record Api(
         Route.of("GET /v1/runs/*/verdicts/*", this::verdict, Right.READ),
         Route.of("GET /v1/runs/*/problems", call -> inquests.problems(first(call)), Right.READ),
         Route.of("GET /v1/runs", this::listRuns, Right.READ),
-        Route.of("GET /v1/pipelines", call -> proposer.read(queries::pipelines), Right.READ),
+        Route.of("GET /v1/pipelines", call -> runs.pipelines(), Right.READ),
         Route.of(
             "GET /v1/commits",
             call -> proposer.read(queries::recentCommits),
@@ -109,11 +112,11 @@ public record Api(
         Route.of("POST /v1/runs", this::submit, Right.SUBMIT).blocking(),
         Route.of(
             "POST /v1/deployments",
-            call -> runs.deploy(call.json(Deployment.Request.class)),
+            call -> runs.deploy(call.json(Deployment.Request.class), call.caller()),
             Right.SUBMIT),
         Route.of(
             "POST /v1/runs/*/cancel",
-            call -> runs.cancel(first(call)),
+            call -> runs.cancel(first(call), call.caller()),
             Right.SUBMIT,
             Right.ADMINISTER));
   }
@@ -161,7 +164,7 @@ public record Api(
             .blocking(),
         Route.of(
                 "POST /v1/members/*/gone",
-                call -> node.declareGone(first(call), call.caller()),
+                call -> node.declareGone(first(call), call.caller().name()),
                 Right.ADMINISTER)
             .blocking(),
         Route.of(
@@ -208,7 +211,9 @@ public record Api(
   private Object listRuns(Exchange call) {
     int limit = call.number("limit", 50, 1, RUNS_PER_PAGE);
     return proposer.read(
-        () -> queries.runs(call.query().get("pipeline"), call.query().get("before"), limit));
+        () ->
+            runs.placed(
+                queries.runs(call.query().get("pipeline"), call.query().get("before"), limit)));
   }
 
   private Object chunk(Exchange call, boolean localOnly) {
@@ -220,13 +225,13 @@ public record Api(
     Submission submission = call.json(Submission.class);
     Command.Submit admitted = intake.admit(submission);
     try {
-      return Threads.await(runs.submit(admitted));
+      return Threads.await(runs.submit(admitted, call.caller()));
     } catch (ApiException refusal) {
       if (refusal.code() != ApiError.Code.CONFLICT) {
         throw refusal;
       }
       // A rival took the label meanwhile. These jars may be a rebuild of its own.
-      return Threads.await(runs.submit(intake.admit(submission)));
+      return Threads.await(runs.submit(intake.admit(submission), call.caller()));
     }
   }
 

@@ -1,8 +1,10 @@
 package dev.tidemark.coordinator.http;
 
+import dev.tidemark.coordinator.service.Keyring;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.store.Descriptors;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.Tls;
 import java.io.IOException;
@@ -46,6 +48,7 @@ public final class ApiServer implements AutoCloseable {
    */
   public ApiServer(
       CoordinatorConfig config,
+      Keyring keyring,
       Path spool,
       BooleanSupplier diskHasRoom,
       Consumer<IOException> onDiskFailure)
@@ -56,12 +59,11 @@ public final class ApiServer implements AutoCloseable {
     quick.setStopTimeout(0);
     server = new Server(quick, new ScheduledExecutorScheduler("api-timer", true), null);
     Bodies bodies = new Bodies(Runtime.getRuntime().maxMemory(), spool, diskHasRoom, quick);
-    dispatcher = new Dispatcher(config, quick, slow, bodies, onDiskFailure);
+    dispatcher = new Dispatcher(config, keyring, quick, slow, bodies, onDiskFailure);
     server.setHandler(dispatcher);
 
     SslContextFactory.Server tls = new SslContextFactory.Server();
-    tls.setSslContext(
-        Tls.context(config.identity(), List.of(config.authority(), config.workerAuthority())));
+    tls.setSslContext(Tls.context(config.identity(), keyring.trust(Issuer.Nodes.values())));
     tls.setIncludeProtocols(Tls.PROTOCOL);
     tls.setWantClientAuth(true);
     HttpConfiguration http = new HttpConfiguration();

@@ -45,18 +45,19 @@ record Dashboard(Api api) {
     String pipeline = call.query().get("pipeline");
     String before = call.query().get("before");
     return api.proposer()
-        .read(() -> api.queries().runs(pipeline, before, RUNS_PER_PAGE))
+        .read(() -> api.runs().placed(api.queries().runs(pipeline, before, RUNS_PER_PAGE)))
         .thenApply(page -> pages().runs(page, pipeline));
   }
 
   private CompletableFuture<String> pipelines() {
-    return api.proposer().read(api.queries()::pipelines).thenApply(all -> pages().pipelines(all));
+    return api.runs().pipelines().thenApply(all -> pages().pipelines(all));
   }
 
   private CompletableFuture<String> run(String id) {
     return api.runs()
         .status(id, -1, 0)
-        .thenApply(run -> pages().run(run, api.inquests().problems(run), history(run)));
+        .thenApply(
+            run -> pages().run(run, api.inquests().problems(run), api.runs().placed(history(run))));
   }
 
   /** The pipeline's newest runs, or if this one is not among them, it and those before it. */

@@ -2,6 +2,8 @@ package dev.tidemark.coordinator.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.service.Keyring;
+import dev.tidemark.coordinator.setup.Caller;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.store.Descriptors;
 import dev.tidemark.coordinator.store.Documents;
@@ -55,12 +57,13 @@ final class Dispatcher extends Handler.Abstract {
 
   Dispatcher(
       CoordinatorConfig config,
+      Keyring keyring,
       Executor quick,
       Executor slow,
       Bodies bodies,
       Consumer<IOException> onDiskFailure) {
     this.bodies = bodies;
-    authenticator = new Authenticator(config);
+    authenticator = new Authenticator(keyring);
     ownUrl = config.self().url();
     this.quick = quick;
     this.slow = slow;
@@ -105,7 +108,7 @@ final class Dispatcher extends Handler.Abstract {
     for (Route route : routes) {
       List<String> parts = route.match(request.getMethod(), path);
       if (parts != null) {
-        String caller = route.anyOf().isEmpty() ? "nobody" : admit(request, route).name();
+        Caller caller = route.anyOf().isEmpty() ? Caller.NOBODY : admit(request, route);
         Map<String, String> query = query(request);
         // A long action is not an idle connection; a stalled read or write still times out.
         request.addIdleTimeoutListener(timeout -> false);
@@ -137,8 +140,8 @@ final class Dispatcher extends Handler.Abstract {
         .exceptionallyCompose(failure -> requireNonNull(relay).retry(request, exchange, failure));
   }
 
-  private Authenticator.Caller admit(Request request, Route route) {
-    Authenticator.Caller caller =
+  private Caller admit(Request request, Route route) {
+    Caller caller =
         authenticator.admit(
             request.getHeaders().get(HttpHeader.AUTHORIZATION),
             chain(request),

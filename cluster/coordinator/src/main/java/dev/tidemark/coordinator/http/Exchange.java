@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.http;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.exc.InvalidFormatException;
+import dev.tidemark.coordinator.setup.Caller;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Report;
@@ -21,7 +22,7 @@ import java.util.Map;
  * @param address the address that the caller calls from
  */
 public record Exchange(
-    List<String> parts, Map<String, String> query, byte[] body, String caller, String address) {
+    List<String> parts, Map<String, String> query, byte[] body, Caller caller, String address) {
 
   public <T> T json(Class<T> type) {
     try {

@@ -23,6 +23,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.X509TrustManager;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
 
@@ -52,12 +53,11 @@ public final class LeaderRelay implements AutoCloseable {
   /**
    * @param leader the other member that this node believes to lead
    */
-  public LeaderRelay(CoordinatorConfig config, Supplier<Optional<Member>> leader) {
+  public LeaderRelay(
+      CoordinatorConfig config, X509TrustManager trust, Supplier<Optional<Member>> leader) {
     this.config = config;
     this.leader = leader;
-    transport =
-        new Transport(
-            Tls.context(config.identity(), List.of(config.authority())), null, this::overdue);
+    transport = new Transport(Tls.context(config.identity(), trust), null, this::overdue);
   }
 
   private void overdue(String url) {

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.verdict.Ending;
@@ -391,6 +392,23 @@ public final class Scheduler {
     active.oldestFirst().stream()
         .filter(queue -> queue.plan.id().equals(stop.run()))
         .forEach(queue -> queue.stopping = false);
+  }
+
+  /** Empty once the run has ended. */
+  public synchronized Optional<Standing> standing(long run) {
+    return Optional.ofNullable(active.get(run))
+        .map(
+            queue -> {
+              Standing standing =
+                  new Standing(
+                      active.shortestFirst().indexOf(queue) + 1,
+                      false,
+                      queue.heldTrials(),
+                      null,
+                      false,
+                      null);
+              return obstacle(queue.run).map(standing::blockedBy).orElse(standing);
+            });
   }
 
   public synchronized Optional<String> obstacle(Run run) {

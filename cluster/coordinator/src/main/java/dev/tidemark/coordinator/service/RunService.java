@@ -2,14 +2,24 @@ package dev.tidemark.coordinator.service;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.setup.Caller;
+import dev.tidemark.coordinator.setup.Right;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Pipelines;
+import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Team;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching and cancelling runs, and marking their commits as deployed. */
 public final class RunService {
@@ -36,25 +46,48 @@ public final class RunService {
   }
 
   /** Takes what {@link JarIntake} has admitted. */
-  public CompletableFuture<RunStatus> submit(Command.Submit admitted) {
-    return change(new Command.Accept(admitted, Command.SLICE_BYTES));
-  }
-
-  public CompletableFuture<RunStatus> cancel(String run) {
-    SubmissionRules.checkName("The run's id", run);
+  public CompletableFuture<RunStatus> submit(Command.Submit admitted, Caller caller) {
+    if (admitted.submission().options().background() && !proposer.allows(Command.OnAccess.SINCE)) {
+      throw Command.OnAccess.SINCE.awaited("not every coordinator knows background runs");
+    }
     return change(
-        new Command.Stop(
-            run, RunStatus.State.CANCELLED, "Cancelled", leadership.clock().epochMillis()));
+        as(
+            caller,
+            admitted.submission().pipeline(),
+            new Command.Accept(admitted, Command.SLICE_BYTES)));
   }
 
-  public CompletableFuture<Deployment> deploy(Deployment.Request request) {
+  public CompletableFuture<RunStatus> cancel(String run, Caller caller) {
+    SubmissionRules.checkName("The run's id", run);
+    boolean administers = caller.rights().contains(Right.ADMINISTER);
+    String reason =
+        "Cancelled by %s, with token '%s'"
+            .formatted(
+                administers ? "an administrator" : "team '" + caller.team() + "'", caller.name());
+    Command stop =
+        new Command.Stop(run, RunStatus.State.CANCELLED, reason, leadership.clock().epochMillis());
+    return change(administers ? stop : as(caller, null, stop));
+  }
+
+  /** Until every coordinator knows teams, all tokens and pipelines are the default team's. */
+  private Command as(Caller caller, @Nullable String pipeline, Command command) {
+    return caller.team().equals(Team.DEFAULT) && !proposer.allows(Command.OnAccess.SINCE)
+        ? command
+        : new Command.OfTeam(caller.team(), pipeline, command);
+  }
+
+  public CompletableFuture<Deployment> deploy(Deployment.Request request, Caller caller) {
     SubmissionRules.checkName("The pipeline's name", request.pipeline());
     SubmissionRules.checkName("The commit's label", request.commit());
     if (request.id() != null) {
       SubmissionRules.checkName("The request's id", request.id());
     }
     return proposer
-        .propose(new Command.Deploy(request, leadership.clock().epochMillis()))
+        .propose(
+            as(
+                caller,
+                request.pipeline(),
+                new Command.Deploy(request, leadership.clock().epochMillis())))
         .thenApply(reply -> queries.deployment(request.pipeline()));
   }
 
@@ -85,7 +118,31 @@ public final class RunService {
   }
 
   private RunStatus local(String id) {
-    return queries.status(
-        id, run -> leadership.scheduler().flatMap(scheduler -> scheduler.obstacle(run)));
+    return queries.status(id, run -> standing(run.plan().id()));
+  }
+
+  public CompletableFuture<Pipelines> pipelines() {
+    return proposer
+        .read(queries::pipelines)
+        .thenApply(all -> new Pipelines(placed(all.latest()), all.deployed()));
+  }
+
+  public RunPage placed(RunPage page) {
+    return new RunPage(placed(page.runs()), page.next());
+  }
+
+  /** Adds where each unfinished run stands in the queue. */
+  public List<RunPage.Summary> placed(List<RunPage.Summary> runs) {
+    return runs.stream()
+        .map(
+            run ->
+                run.state() == RunStatus.State.RUNNING
+                    ? standing(run.run()).map(run::at).orElse(run)
+                    : run)
+        .toList();
+  }
+
+  private Optional<Standing> standing(String run) {
+    return leadership.scheduler().flatMap(scheduler -> scheduler.standing(Plan.numberOf(run)));
   }
 }

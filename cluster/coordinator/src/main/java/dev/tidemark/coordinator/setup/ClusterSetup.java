@@ -6,6 +6,7 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Identity;
 import dev.tidemark.protocol.security.SecretFiles;
+import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -17,6 +18,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes all that a cluster needs to be secure, as files in one folder.
@@ -35,7 +37,7 @@ public final class ClusterSetup {
   public static final String WORKER = "worker.yaml";
   public static final String COORDINATOR = "coordinator.yaml";
   public static final String AUTHORITY = "authority.yaml";
-  private static final String CERTIFICATE = "ca.pem";
+  static final String CERTIFICATE = "ca.pem";
   private static final String UNFINISHED = ".unfinished";
 
   /** The organisational unit in a coordinator's certificate. */
@@ -43,7 +45,19 @@ public final class ClusterSetup {
 
   /** The content of {@code authority.yaml}. */
   record Keys(
-      int version, String cluster, Identity coordinators, Identity workers, List<Grant> grants) {}
+      int version, String cluster, Identity coordinators, Identity workers, List<Grant> grants) {
+    Identity identityOf(Member member) {
+      return Authority.issue(
+          coordinators,
+          member.id(),
+          COORDINATOR_UNIT,
+          List.of(member.host(), "localhost", "127.0.0.1"));
+    }
+
+    Identity workersIdentity() {
+      return Authority.issue(workers, "worker", "worker", List.of());
+    }
+  }
 
   private ClusterSetup() {}
 
@@ -68,6 +82,38 @@ public final class ClusterSetup {
         socket.close();
       }
     }
+  }
+
+  /**
+   * As above, if the port is null. Otherwise they serve on that port and the next ones, and their
+   * logs take as many after those.
+   */
+  public static List<Member> loopbackMembers(int count, @Nullable Integer port) throws IOException {
+    if (port == null) {
+      return loopbackMembers(count);
+    }
+    int most = 65_536 - 2 * count;
+    SubmissionRules.require(port >= 1 && port <= most, "--port must be from 1 to " + most);
+    InetAddress loopback = InetAddress.getLoopbackAddress();
+    for (int each = port; each < port + 2 * count; each++) {
+      try {
+        new ServerSocket(each, 1, loopback).close();
+      } catch (IOException e) {
+        throw new BadInputException(
+            "The coordinators need ports %d to %d, and cannot have %d: %s"
+                .formatted(port, port + 2 * count - 1, each, e.getMessage()),
+            e);
+      }
+    }
+    return IntStream.range(0, count)
+        .mapToObj(
+            i ->
+                new Member(
+                    "coordinator-" + (i + 1),
+                    loopback.getHostAddress(),
+                    port + i,
+                    port + count + i))
+        .toList();
   }
 
   private static int hold(ServerSocket socket, List<ServerSocket> held) {
@@ -106,7 +152,7 @@ public final class ClusterSetup {
     grant(folder.resolve(CLIENT), keys, urls, Right.READ, Right.SUBMIT);
     grant(folder.resolve(READER), keys, urls, Right.READ);
     grant(folder.resolve(ADMIN), keys, urls, Right.READ, Right.ADMINISTER);
-    Identity worker = Authority.issue(keys.workers(), "worker", "worker", List.of());
+    Identity worker = keys.workersIdentity();
     new ClusterFile(
             SecretFiles.VERSION,
             urls,
@@ -138,6 +184,14 @@ public final class ClusterSetup {
         folder, SecretFiles.read(folder.resolve(AUTHORITY), Keys.class), joiner, voters, policy);
   }
 
+  /** The files of clients and workers that {@link #create} wrote, and that are still there. */
+  public static List<Path> callersFiles(Path folder) {
+    return Stream.of(CLIENT, READER, ADMIN, WORKER)
+        .map(folder::resolve)
+        .filter(Files::exists)
+        .toList();
+  }
+
   public static Path coordinatorFile(Path folder, String id) {
     return folder.resolve(id).resolve(COORDINATOR);
   }
@@ -162,7 +216,12 @@ public final class ClusterSetup {
   private static Path configure(
       Path folder, Keys keys, Member self, List<Member> members, Policy policy) {
     Path file = coordinatorFile(folder, self.id());
-    List<String> hosts = List.of(self.host(), "localhost", "127.0.0.1");
+    // While the authority is being replaced, this file has the old one too.
+    Path admin = folder.resolve(ADMIN);
+    String trusted =
+        Files.exists(admin)
+            ? ClusterFile.read(admin).authority()
+            : keys.coordinators().certificate();
     new CoordinatorConfig(
             SecretFiles.VERSION,
             keys.cluster(),
@@ -173,8 +232,8 @@ public final class ClusterSetup {
             policy.retentionDays(),
             members.contains(self) ? null : LandmarkFiles.highest(folder, members),
             policy.grants(),
-            Authority.issue(keys.coordinators(), self.id(), COORDINATOR_UNIT, hosts),
-            keys.coordinators().certificate(),
+            keys.identityOf(self),
+            trusted,
             keys.workers().certificate())
         .write(file);
     return file;
@@ -188,7 +247,7 @@ public final class ClusterSetup {
         .write(file);
   }
 
-  private static String secret() {
+  public static String secret() {
     byte[] bytes = new byte[32];
     new SecureRandom().nextBytes(bytes);
     return HexFormat.of().formatHex(bytes);

@@ -115,6 +115,22 @@ public record CoordinatorConfig(
         workerAuthority);
   }
 
+  CoordinatorConfig withKeys(Identity own, String ofCoordinators, String ofWorkers) {
+    return new CoordinatorConfig(
+        version,
+        cluster,
+        self,
+        members,
+        listen,
+        dial,
+        retentionDays,
+        landmark,
+        grants,
+        own,
+        ofCoordinators,
+        ofWorkers);
+  }
+
   public Position landmarkOrNone() {
     return landmark == null ? Position.NONE : Position.parse(landmark);
   }

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Token;
 import java.util.List;
 
 /** A token's rights. Coordinators keep only its digest. */
@@ -12,6 +14,15 @@ public record Grant(String name, String tokenSha256, List<Right> rights) {
   public Grant {
     SubmissionRules.checkDigest(tokenSha256);
     SubmissionRules.require(rights != null, "The grant '" + name + "' has no 'rights'");
+  }
+
+  public Token token() {
+    return new Token(
+        String.valueOf(name),
+        Team.DEFAULT,
+        rights.stream().map(Right::toString).toList(),
+        tokenSha256,
+        false);
   }
 
   public static String digest(String token) {

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.message.Team;
 import dev.tidemark.verdict.Account;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
   @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
   @JsonSubTypes.Type(value = Command.Raise.class, name = "version-1"),
+  @JsonSubTypes.Type(value = Command.OfTeam.class, name = "of-team-1"),
+  @JsonSubTypes.Type(value = Command.SetTeam.class, name = "team-1"),
+  @JsonSubTypes.Type(value = Command.SetCredentials.class, name = "credentials-1"),
   @JsonSubTypes.Type(value = Command.Deploy.class, name = "deploy-1")
 })
 public sealed interface Command {
@@ -133,6 +137,29 @@ public sealed interface Command {
       return new ClusterVersion(0, 7);
     }
   }
+
+  /** The commands that know of teams. */
+  sealed interface OnAccess extends Command {
+    ClusterVersion SINCE = new ClusterVersion(0, 7);
+
+    @Override
+    default ClusterVersion needs() {
+      return SINCE;
+    }
+  }
+
+  /**
+   * Applies a command unless another team owns the pipeline. A new pipeline becomes this team's.
+   *
+   * @param pipeline null for a {@link Stop}, whose run names it
+   */
+  record OfTeam(String team, @Nullable String pipeline, Command inner) implements OnAccess {}
+
+  /** Makes or changes a team. */
+  record SetTeam(Team.Request request) implements OnAccess {}
+
+  /** Replaces a cluster's tokens and authorities, unless they have changed since they were read. */
+  record SetCredentials(String cluster, Credentials credentials) implements OnAccess {}
 
   /** In older logs only: every member knew these words. */
   record Agree(List<String> words) implements Command {}

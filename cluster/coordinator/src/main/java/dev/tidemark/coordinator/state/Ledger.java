@@ -144,6 +144,18 @@ public final class Ledger implements ReplicatedState {
       Deployments.mark(change, deploy);
       return Command.Reply.ofRun(null);
     }
+    if (command instanceof Command.OfTeam ofTeam) {
+      Teams.requireOwner(change, ofTeam);
+      return execute(ofTeam.inner(), change, effects);
+    }
+    if (command instanceof Command.SetTeam set) {
+      Teams.set(change, set.request());
+      return Command.Reply.ofRun(null);
+    }
+    if (command instanceof Command.SetCredentials set) {
+      set.credentials().store(change, set.cluster());
+      return Command.Reply.ofRun(null);
+    }
     if (command instanceof Command.Raise raise) {
       Versions.raise(change, raise.version());
       return Command.Reply.ofRun(null);

@@ -25,7 +25,7 @@ public record Plan(
   }
 
   /** Returns -1 for what is not a run's id. */
-  static long numberOf(String id) {
+  public static long numberOf(String id) {
     Matcher matcher = ID.matcher(id);
     return matcher.matches() ? Long.parseLong(matcher.group(1)) : -1;
   }

@@ -12,6 +12,7 @@ import dev.tidemark.protocol.message.RecentCommits;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SavedVerdict;
+import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
@@ -66,6 +67,14 @@ public final class Queries {
     return StopPermits.load(rows);
   }
 
+  public Teams teams() {
+    return new Teams(rows);
+  }
+
+  public Credentials credentials(String cluster) {
+    return Credentials.load(rows, cluster);
+  }
+
   public Counters counters() {
     return Counters.load(rows);
   }
@@ -86,10 +95,10 @@ public final class Queries {
     return Run.find(rows, id);
   }
 
-  public RunStatus status(String id, Function<Run, Optional<String>> waitingFor) {
+  public RunStatus status(String id, Function<Run, Optional<Standing>> standings) {
     Run run = run(id);
     return new RunView(rows, run, book(run), new KnownFailures(rows))
-        .status(waitingFor.apply(run).orElse(null));
+        .status(standings.apply(run).orElse(null));
   }
 
   /** Read after the rows that refer to its cells, so that it has them all. */

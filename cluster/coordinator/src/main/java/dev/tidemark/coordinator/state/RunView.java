@@ -5,6 +5,7 @@ import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -64,10 +65,12 @@ final class RunView {
         scope.notChecked(),
         scope.size(),
         plan.options().sets(),
-        Deployments.isDeployed(rows, plan.pipeline(), plan.commit()));
+        Deployments.isDeployed(rows, plan.pipeline(), plan.commit()),
+        new Teams(rows).ownerOf(plan.pipeline()),
+        null);
   }
 
-  RunStatus status(@Nullable String waitingFor) {
+  RunStatus status(@Nullable Standing standing) {
     Map<FindingKind, Tally.Group> sideFindings = new LinkedHashMap<>(tally.findings);
     sideFindings.keySet().removeAll(tally.failures.keySet());
     List<RunStatus.InconclusiveGroup> inconclusives =
@@ -90,7 +93,7 @@ final class RunView {
         run.state,
         outcome(),
         reason(),
-        waitingFor,
+        standing != null && standing.blocked() ? standing.waitsFor() : null,
         plan.seeds().first(),
         text(plan.seeds().extras()),
         plan.seeds().size(),
@@ -113,7 +116,9 @@ final class RunView {
         scope.assumed(),
         scope.notChecked(),
         scope.size(),
-        plan.options().sets());
+        plan.options().sets(),
+        new Teams(rows).ownerOf(plan.pipeline()),
+        standing);
   }
 
   private List<RunStatus.FailureGroup> groups(Map<FindingKind, Tally.Group> byKind) {

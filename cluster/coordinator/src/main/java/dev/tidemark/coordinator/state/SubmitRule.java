@@ -177,8 +177,10 @@ final class SubmitRule {
     // Otherwise the next commit of one branch would cancel the gate of another.
     boolean sharable =
         accept == null || !run.running() || Objects.equals(had.supersedes(), asked.supersedes());
+    boolean soonEnough = !run.running() || !had.background() || asked.background();
     return stands
         && sharable
+        && soonEnough
         && run.plan.seeds().first() == firstSeed
         && had.trials() == asked.trials()
         && had.failedSeedsFirst() == asked.failedSeedsFirst()

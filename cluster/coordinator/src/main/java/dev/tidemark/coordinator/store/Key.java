@@ -82,6 +82,29 @@ public final class Key {
     return text('d', pipeline);
   }
 
+  /** To the tokens and authorities of the cluster with that name. */
+  public static byte[] credentials(String cluster) {
+    return text('A', cluster);
+  }
+
+  public static byte[] teams() {
+    return new byte[] {'T'};
+  }
+
+  /** To the team's weight. */
+  public static byte[] team(String name) {
+    return text('T', name);
+  }
+
+  /** To the name of the team that owns the pipeline. */
+  public static byte[] owner(String pipeline) {
+    return text('O', pipeline);
+  }
+
+  public static byte[] owners() {
+    return new byte[] {'O'};
+  }
+
   public static byte[] expiries() {
     return new byte[] {'e'};
   }

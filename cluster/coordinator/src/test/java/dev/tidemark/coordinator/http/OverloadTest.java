@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.TestCluster;
+import dev.tidemark.coordinator.service.Keyring;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.protocol.http.Answer;
 import dev.tidemark.protocol.http.Call;
@@ -63,7 +64,8 @@ class OverloadTest {
         };
     bodies = new Bodies(16 * BODY_BYTES, folder, room, Runnable::run);
     Dispatcher dispatcher =
-        new Dispatcher(config, Runnable::run, Runnable::run, bodies, diskFailures::add);
+        new Dispatcher(
+            config, new Keyring(config), Runnable::run, Runnable::run, bodies, diskFailures::add);
     List<Route> routes =
         List.of(
             Route.of("PUT /echo", call -> new Route.Raw(Call.BYTES, call.body())),
@@ -72,7 +74,8 @@ class OverloadTest {
                 call -> {
                   throw new UncheckedIOException(new IOException("chunks/ab: Too many open files"));
                 }));
-    LeaderRelay relay = new LeaderRelay(config, Optional::empty);
+    LeaderRelay relay =
+        new LeaderRelay(config, Tls.trustManager(List.of(config.authority())), Optional::empty);
     opened.push(relay);
     dispatcher.serve(routes, relay, () -> {});
     SslContextFactory.Server tls = new SslContextFactory.Server();

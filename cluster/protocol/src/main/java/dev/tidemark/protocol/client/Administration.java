@@ -34,6 +34,10 @@ public final class Administration {
     this.failover = failover;
   }
 
+  public AccessClient access() {
+    return new AccessClient(failover);
+  }
+
   /** As the leader has them. */
   public List<Member> members() {
     return failover.call(Call.get("/v1/members")).as(NodeStatus.class).members();

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param supersedes a name such as a branch; cancels the unfinished runs of the pipeline's other
  *     commits that gave the same name
  * @param sets the {@code --set} flags that made its spec, to be shown next to its outcome
+ * @param background take only the cores that no other run wants
  */
 public record RunOptions(
     int trials,
@@ -24,7 +25,8 @@ public record RunOptions(
     boolean failFast,
     boolean failedSeedsFirst,
     @Nullable String supersedes,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sets) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sets,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean background) {
 
   public RunOptions {
     sets = sets == null ? List.of() : sets;
@@ -37,7 +39,7 @@ public record RunOptions(
       boolean failFast,
       boolean failedSeedsFirst,
       @Nullable String supersedes) {
-    this(trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, List.of());
+    this(trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, List.of(), false);
   }
 
   /** A long value is cut, since the spec has all of it. */
@@ -48,7 +50,12 @@ public record RunOptions(
             .map(set -> set.length() <= most ? set : Texts.start(set, most - 3) + "...")
             .toList();
     return new RunOptions(
-        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, shown);
+        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, shown, background);
+  }
+
+  public RunOptions inBackground(boolean idleCoresOnly) {
+    return new RunOptions(
+        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, sets, idleCoresOnly);
   }
 
   public static RunOptions of(int trials, @Nullable Long firstSeed, double recheck) {

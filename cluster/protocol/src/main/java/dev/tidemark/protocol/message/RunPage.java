@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Scope;
 import java.util.List;
 import java.util.Map;
@@ -35,5 +37,13 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       List<Scope.Gap> notChecked,
       Scope.@Nullable Size size,
       List<String> sets,
-      boolean deployed) {}
+      boolean deployed,
+      String team,
+      @Nullable Standing queue) {
+    public Summary at(Standing standing) {
+      ObjectNode fields = Json.MAPPER.valueToTree(this);
+      fields.set("queue", Json.MAPPER.valueToTree(standing));
+      return Json.MAPPER.convertValue(fields, Summary.class);
+    }
+  }
 }

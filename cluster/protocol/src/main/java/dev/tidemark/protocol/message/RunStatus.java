@@ -33,6 +33,8 @@ import org.jspecify.annotations.Nullable;
  * @param notChecked what none of its trials put to the test
  * @param sets the {@code --set} flags with which it was submitted
  * @param alarms the first few of {@code alarmCount}
+ * @param team the owner of its pipeline
+ * @param queue null once it has ended
  */
 public record RunStatus(
     String run,
@@ -67,7 +69,9 @@ public record RunStatus(
     List<Scope.Assumed> assumed,
     List<Scope.Gap> notChecked,
     @Nullable Size size,
-    List<String> sets) {
+    List<String> sets,
+    String team,
+    @Nullable Standing queue) {
 
   /** Whether the run goes on, and if not, what ended it. */
   public enum State {

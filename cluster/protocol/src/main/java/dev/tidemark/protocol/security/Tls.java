@@ -15,6 +15,7 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.KeyManager;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
@@ -30,11 +31,15 @@ public final class Tls {
   private Tls() {}
 
   public static SSLContext context(@Nullable Identity identity, List<String> authorities) {
+    return context(identity, trustManager(authorities));
+  }
+
+  public static SSLContext context(@Nullable Identity identity, X509TrustManager trust) {
     try {
       SSLContext context = SSLContext.getInstance(PROTOCOL);
       context.init(
           identity == null ? new KeyManager[0] : new KeyManager[] {keyManager(identity)},
-          new TrustManager[] {trustManager(authorities)},
+          new TrustManager[] {trust},
           null);
       return context;
     } catch (GeneralSecurityException e) {
@@ -46,12 +51,15 @@ public final class Tls {
     return new SingleKey(certificate(identity.certificate()), key(identity.key()));
   }
 
+  /** A text may hold several certificates, as it does while an authority is being replaced. */
   public static X509TrustManager trustManager(List<String> authorities) {
     try {
       KeyStore store = KeyStore.getInstance("JKS");
       store.load(null, null);
       for (String authority : authorities) {
-        store.setCertificateEntry("authority-" + store.size(), certificate(authority));
+        for (String pem : split(authority)) {
+          store.setCertificateEntry("authority-" + store.size(), certificate(pem));
+        }
       }
       TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
       factory.init(store);
@@ -59,6 +67,13 @@ public final class Tls {
     } catch (GeneralSecurityException | IOException e) {
       throw new BadInputException("An authority cannot be used: " + e.getMessage(), e);
     }
+  }
+
+  /** Each certificate of a PEM text, as a text of its own. */
+  public static List<String> split(String pem) {
+    return Stream.of(pem.strip().split("(?<=-----END CERTIFICATE-----)(?=[\\s\\S]*-----BEGIN)"))
+        .map(one -> one.strip() + "\n")
+        .toList();
   }
 
   public static X509Certificate certificate(String pem) {

@@ -1,0 +1,25 @@
+package dev.tidemark.coordinator.setup;
+
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Token;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Someone who is known, and what they may do. */
+public record Caller(String name, String team, Set<Right> rights) {
+  public static final Caller NOBODY = new Caller("nobody", Team.DEFAULT, Set.of());
+  public static final Caller COORDINATOR =
+      new Caller("a coordinator's certificate", Team.DEFAULT, Set.of(Right.REPLICATE));
+  public static final Caller WORKER =
+      new Caller("a worker's certificate", Team.DEFAULT, Set.of(Right.WORK));
+
+  public static Caller of(Token token) {
+    return new Caller(
+        token.name(),
+        token.team(),
+        Stream.of(Right.values())
+            .filter(right -> right != Right.REPLICATE && token.rights().contains(right.toString()))
+            .collect(Collectors.toUnmodifiableSet()));
+  }
+}

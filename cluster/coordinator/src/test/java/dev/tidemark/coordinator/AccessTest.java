@@ -1,0 +1,228 @@
+package dev.tidemark.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Grant;
+import dev.tidemark.coordinator.setup.Rotation;
+import dev.tidemark.protocol.client.AccessClient;
+import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.http.Call;
+import dev.tidemark.protocol.http.Transport;
+import dev.tidemark.protocol.message.Issuer;
+import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Token;
+import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.protocol.security.Identity;
+import dev.tidemark.protocol.security.Tls;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Teams, tokens and authorities, changed while real coordinators serve. */
+@Timeout(240)
+class AccessTest {
+  @TempDir Path folder;
+
+  private static AccessClient access(TestCluster cluster) {
+    return cluster.client(ClusterSetup.ADMIN).administration().access();
+  }
+
+  private static Token token(String name, String team, String... rights) {
+    return new Token(name, team, List.of(rights), Grant.digest("secret-of-" + name), false);
+  }
+
+  private static ClusterFile fileOf(TestCluster cluster, String name) {
+    ClusterFile any = cluster.file(ClusterSetup.READER);
+    return new ClusterFile(1, any.coordinators(), any.authority(), "secret-of-" + name, null, null);
+  }
+
+  private static ClusterClient connect(TestCluster cluster, ClusterFile file) {
+    return cluster.own(new ClusterClient(file, Duration.ofSeconds(60)));
+  }
+
+  private static ClusterClient team(TestCluster cluster, String name) {
+    access(cluster).setTeam(new Team.Request(name, 2, List.of()));
+    access(cluster).grant(token(name + "-ci", name, "read", "submit"));
+    return connect(cluster, fileOf(cluster, name + "-ci"));
+  }
+
+  private static RunStatus submit(ClusterClient client, String pipeline, String label) {
+    return client.submit(
+        pipeline,
+        label,
+        TestCluster.HARNESS,
+        "{\"of\": \"" + label + "\"}",
+        List.of(),
+        RunOptions.of(3, 0L, 0));
+  }
+
+  /** Each member's own answer on a new connection, or 0 if TLS fails. */
+  private static List<Integer> statuses(TestCluster cluster, ClusterFile file) {
+    try (Transport transport = transport(file)) {
+      return cluster.members.stream().map(member -> status(transport, member)).toList();
+    }
+  }
+
+  private static Transport transport(ClusterFile file) {
+    return new Transport(
+        Tls.context(file.identity(), List.of(file.authority())), file.token(), url -> {});
+  }
+
+  private static int status(Transport transport, Member member) {
+    try {
+      return transport.send(member.url(), Call.get("/v1/node")).status();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private static void restartEach(TestCluster cluster) {
+    for (Member member : cluster.members) {
+      cluster.stop(member.id());
+      cluster.start(member.id());
+      cluster.awaitReady(member.id());
+    }
+  }
+
+  private TestCluster threeReady() throws IOException {
+    TestCluster cluster = new TestCluster(folder, 3).startAll();
+    cluster.members.forEach(member -> cluster.awaitReady(member.id()));
+    return cluster;
+  }
+
+  @Test
+  void aTokenBeginsAndEndsOnEveryNodeAndAFileCannotBringItBack() throws Exception {
+    try (TestCluster cluster = threeReady()) {
+      team(cluster, "risk");
+      assertThat(statuses(cluster, fileOf(cluster, "risk-ci"))).containsOnly(200);
+
+      access(cluster).revoke("risk-ci");
+      access(cluster).revoke(ClusterSetup.READER);
+      assertThat(statuses(cluster, fileOf(cluster, "risk-ci"))).contains(401).doesNotContain(200);
+
+      restartEach(cluster);
+      assertThat(statuses(cluster, cluster.file(ClusterSetup.READER))).doesNotContain(200, 0);
+      assertThatThrownBy(() -> access(cluster).grant(token("risk-ci", "risk", "read", "submit")))
+          .as("a late repeat of the grant")
+          .hasMessageContaining("is taken");
+    }
+  }
+
+  @Test
+  void onlyItsOwnerOrAnAdministratorActsOnAPipeline() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      ClusterClient risk = team(cluster, "risk");
+      ClusterClient fraud = team(cluster, "fraud");
+      RunStatus first = submit(risk, "exposure", "a");
+      RunStatus second = submit(risk, "exposure", "b");
+      RunStatus third = submit(risk, "exposure", "c");
+
+      assertThat(first.team()).isEqualTo("risk");
+      for (ClusterClient other : List.of(fraud, cluster.client())) {
+        assertThatThrownBy(() -> other.cancel(first.run()))
+            .hasMessageContaining("belongs to team 'risk'");
+        assertThatThrownBy(() -> submit(other, "exposure", "d"))
+            .hasMessageContaining("--pipeline exposure");
+      }
+      assertThat(risk.cancel(first.run()).reason())
+          .isEqualTo("Cancelled by team 'risk', with token 'risk-ci'");
+      assertThat(cluster.client(ClusterSetup.ADMIN).cancel(second.run()).reason())
+          .isEqualTo("Cancelled by an administrator, with token 'admin.yaml'");
+
+      assertThat(access(cluster).setTeam(new Team.Request("fraud", null, List.of("exposure"))))
+          .isEqualTo(new Team("fraud", 2, List.of("exposure")));
+      assertThatThrownBy(() -> risk.cancel(third.run()))
+          .hasMessageContaining("belongs to team 'fraud'");
+      assertThat(fraud.cancel(third.run()).ended()).isTrue();
+
+      AccessClient access = access(cluster);
+      assertThatThrownBy(() -> access.revoke(ClusterSetup.ADMIN))
+          .hasMessageContaining("the last token that can administer");
+      assertThatThrownBy(() -> access.revoke("nobody")).hasMessageContaining("no token 'nobody'");
+      assertThatThrownBy(() -> access.grant(token("x", "rsik", "read")))
+          .hasMessageContaining("no team 'rsik'");
+      assertThatThrownBy(() -> access.grant(token("x", "risk", "replicate")))
+          .hasMessageContaining("rights must be");
+      assertThatThrownBy(() -> access.setTeam(new Team.Request("risk", 0, List.of())))
+          .hasMessageContaining("weight must be");
+    }
+  }
+
+  @Test
+  void aBackupCarriesTeamsIntoANewClusterButNoToken() throws Exception {
+    Path backup = folder.resolve("backup");
+    try (TestCluster cluster = new TestCluster(folder.resolve("old"), 1).startAll()) {
+      submit(team(cluster, "risk"), "exposure", "a");
+      cluster.client(ClusterSetup.ADMIN).administration().backup(backup);
+    }
+    try (TestCluster cluster = new TestCluster(folder.resolve("new"), 1)) {
+      String id = cluster.members.get(0).id();
+      Coordinator.restore(backup, cluster.config(id), cluster.data(id));
+      cluster.startAll();
+      assertThat(access(cluster).teams()).contains(new Team("risk", 2, List.of("exposure")));
+      assertThatThrownBy(connect(cluster, fileOf(cluster, "risk-ci"))::pipelines)
+          .hasMessageContaining("does not know this credential");
+    }
+  }
+
+  private Rotation rotation(TestCluster cluster, Issuer.Nodes nodes) {
+    return new Rotation(
+        folder,
+        nodes,
+        cluster.file(ClusterSetup.ADMIN),
+        cluster.client(ClusterSetup.ADMIN).administration());
+  }
+
+  @Test
+  void bothAuthoritiesAreReplacedWithAnOverlap() throws Exception {
+    try (TestCluster cluster = threeReady()) {
+      ClusterFile oldWorker = cluster.file(ClusterSetup.WORKER);
+      Transport connected = cluster.own(transport(oldWorker));
+      Member first = cluster.members.get(0);
+
+      rotation(cluster, Issuer.Nodes.WORKERS).begin();
+      assertThat(statuses(cluster, oldWorker)).containsOnly(200);
+      assertThat(statuses(cluster, cluster.file(ClusterSetup.WORKER))).containsOnly(200);
+      assertThat(status(connected, first)).isEqualTo(200);
+
+      rotation(cluster, Issuer.Nodes.WORKERS).finish();
+      assertThat(statuses(cluster, oldWorker)).doesNotContain(200);
+      assertThat(status(connected, first)).as("on an open connection").isNotEqualTo(200);
+
+      Identity oldCoordinator = cluster.config(first.id()).identity();
+      rotation(cluster, Issuer.Nodes.COORDINATORS).begin();
+      ClusterFile asOld =
+          new ClusterFile(
+              1,
+              oldWorker.coordinators(),
+              cluster.file(ClusterSetup.WORKER).authority(),
+              null,
+              oldCoordinator,
+              null);
+      assertThatThrownBy(rotation(cluster, Issuer.Nodes.COORDINATORS)::finish)
+          .hasMessageContaining("still has its old certificate");
+      restartEach(cluster);
+      assertThat(statuses(cluster, asOld)).containsOnly(200);
+
+      rotation(cluster, Issuer.Nodes.COORDINATORS).finish();
+      assertThat(statuses(cluster, asOld)).doesNotContain(200);
+      assertThat(Tls.split(cluster.file(ClusterSetup.CLIENT).authority()))
+          .hasSize(1)
+          .doesNotContain(oldWorker.authority());
+      cluster.worker("worker", 1).start(Stubs::pass);
+      assertThat(
+              TestCluster.awaitEnd(cluster.client(), submit(cluster.client(), "risk", "a"))
+                  .passed())
+          .isEqualTo(3);
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package dev.tidemark.protocol.message;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Those who share tokens and pipelines. Busy teams divide the fleet's CPU time by their weights.
+ *
+ * @param pipelines those that it owns, with their runs
+ */
+public record Team(String name, int weight, List<String> pipelines) {
+  /** Of the tokens in the coordinators' files, and of the pipelines that those submitted first. */
+  public static final String DEFAULT = "default";
+
+  public static final int MOST_WEIGHT = 1_000;
+
+  /** Every team, by name. */
+  public record All(List<Team> teams) {}
+
+  /**
+   * Makes a team, or changes it.
+   *
+   * @param weight null for the one that it has, or 1
+   * @param pipelines those that it takes over from other teams
+   */
+  public record Request(String name, @Nullable Integer weight, List<String> pipelines) {
+    public Request {
+      pipelines = pipelines == null ? List.of() : pipelines;
+    }
+  }
+}
