@@ -85,6 +85,18 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-api-java</artifactId>
+      <version>${flink.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- A job gets the cluster's SLF4J whatever its own jars hold, so this is Flink's version. -->
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -189,6 +201,19 @@
                   <groupId>org.scala-lang</groupId>
                   <artifactId>scala-library</artifactId>
                   <version>2.12.20</version>
+                </artifactItem>
+                <!-- What a script finds in its cluster's lib folder. -->
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-sql-connector-kafka</artifactId>
+                  <version>5.0.0-2.2</version>
+                  <outputDirectory>${project.build.directory}/runtime/connectors/kafka</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-sql-avro-confluent-registry</artifactId>
+                  <version>${flink.version}</version>
+                  <outputDirectory>${project.build.directory}/runtime/connectors/avro</outputDirectory>
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/runtime/table</outputDirectory>

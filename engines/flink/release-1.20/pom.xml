@@ -90,6 +90,18 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.apache.flink</groupId>
+      <artifactId>flink-table-api-java</artifactId>
+      <version>${flink.version}</version>
+      <scope>provided</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
     <!-- A job gets the cluster's SLF4J whatever its own jars hold, so this is Flink's version. -->
     <dependency>
       <groupId>org.slf4j</groupId>
@@ -214,6 +226,19 @@
                   <groupId>org.scala-lang</groupId>
                   <artifactId>scala-library</artifactId>
                   <version>2.12.20</version>
+                </artifactItem>
+                <!-- What a script finds in its cluster's lib folder. -->
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-kafka</artifactId>
+                  <version>3.4.0-1.20</version>
+                  <outputDirectory>${project.build.directory}/runtime/connectors/kafka</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.kafka</groupId>
+                  <artifactId>kafka-clients</artifactId>
+                  <version>3.4.0</version>
+                  <outputDirectory>${project.build.directory}/runtime/connectors/kafka</outputDirectory>
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/runtime/table</outputDirectory>

@@ -52,6 +52,9 @@ public final class CalledHazards {
 
   public static List<Hazard> among(List<Hazard> hazards, LoadedSpec job) throws IOException {
     Set<String> calls = new HashSet<>();
+    if (job.spec().pipeline().isScript()) {
+      calls.add("TableEnvironment.executeSql");
+    }
     String own = NamedFlinkClasses.ownFolder(job.spec().pipeline().entryPoint());
     for (Path jar : job.jars().stream().filter(Files::isRegularFile).toList()) {
       try (ZipFile zip = new ZipFile(jar.toFile())) {

@@ -39,7 +39,8 @@ final class FlinkReleases {
 
   /** The host's jars. */
   List<Path> choose(PipelineSpec pipeline, List<Path> jars) throws IOException {
-    boolean usesTables = classes.nameTableEnvironment(jars, pipeline.entryPoint());
+    boolean usesTables =
+        pipeline.isScript() || classes.nameTableEnvironment(jars, pipeline.entryPoint());
     String wanted = pipeline.flinkVersion();
     if (wanted != null) {
       List<Path> host = classPath(nearest(wanted), usesTables);

@@ -72,13 +72,13 @@ public final class Harness implements AutoCloseable {
   public static Harness open(Spec spec, List<Path> jars) {
     EngineProvider engines = Engines.of(spec.pipeline(), jars);
     List<Path> own = spec.pipeline().ownJars(jars);
-    Sandbox sandbox = sandbox(spec.pipeline(), classPath(own, engines), engines);
+    Sandbox sandbox = sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines);
     try {
       if (own.size() < jars.size()) {
         List<Path> previous = jars.subList(own.size(), jars.size());
         PipelineSpec then = spec.pipeline().submittedAs(spec.pipeline().consumers().get(0));
         sandbox.addPreviousRelease(
-            classPath(previous, engines),
+            classPath(then, previous, engines),
             engines.platform(),
             new Surroundings(then.environment(), JvmOptions.of(then).properties(), files(then)));
       }
@@ -96,8 +96,9 @@ public final class Harness implements AutoCloseable {
     }
   }
 
-  private static List<Path> classPath(List<Path> jars, EngineProvider engines) {
-    return Stream.concat(engines.overlays(jars).stream(), jars.stream()).toList();
+  private static List<Path> classPath(
+      PipelineSpec pipeline, List<Path> jars, EngineProvider engines) {
+    return Stream.concat(engines.overlays(pipeline, jars).stream(), jars.stream()).toList();
   }
 
   /** Reads a job's graph for a starter spec, without asking whether it can be run. */

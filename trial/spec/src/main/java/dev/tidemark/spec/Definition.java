@@ -40,7 +40,8 @@ final class Definition {
 
   private static final Section PREVIOUS =
       shortSection(
-          required("jars", new ListOf(TEXT), "Its whole class path."),
+          optional("jars", new ListOf(TEXT), "Its whole class path. Only a script needs none."),
+          optional("sql", TEXT, "Its script, if that is another."),
           optional("entry-point", CLASS, "Its main class, if that is another."),
           optional("options", TEXTS, "Options that it adds to the pipeline's, or changes."),
           optional("arguments", new ListOf(TEXT), "Its arguments, in the place of the pipeline's."),
@@ -55,6 +56,10 @@ final class Definition {
               "jars",
               new ListOf(TEXT),
               "The class path, in order. The last part of a path may be a glob, as in `lib/*.jar`. Needed to run."),
+          optional(
+              "sql",
+              TEXT,
+              "A [file of Flink SQL](flink-sql.md) that is the job. It implies `name`, `engine`, `entry-point` and what its tables say of the `contract`, and `jars` holds only its functions and further connectors."),
           required("entry-point", CLASS, "The `Pipeline` class, or a Flink job's main class."),
           defaulted(
               "engine",

@@ -2,6 +2,7 @@ package dev.tidemark.spec;
 
 import dev.tidemark.spec.PipelineSpec.Consumer;
 import dev.tidemark.spec.PipelineSpec.Engine;
+import dev.tidemark.spec.sql.Script;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.spec.yaml.Node;
 import java.util.ArrayList;
@@ -59,7 +60,8 @@ final class PipelineReader {
             node.at("flink-version").textOrNull(),
             node.at("configuration").map(Node::text),
             node.at("environment").map(Node::text),
-            files(node.at("files"), folder),
+            ScriptReader.withScript(
+                files(node.at("files"), folder), node.at("sql"), node.at("environment"), folder),
             node.at("bindings").map(Node::text),
             node.at("stubs").entries().isEmpty() ? null : node.at("stubs").map(Node::text),
             node.at("from-savepoint").given() && node.at("from-savepoint").asBoolean()
@@ -77,15 +79,25 @@ final class PipelineReader {
     if (namesake != null) {
       throw namesake.error("that name stands for pipeline.previous; give this consumer another");
     }
-    return pipeline.after(release(previous, pipeline, folder));
+    return pipeline.after(release(previous, node, pipeline, folder));
   }
 
   /** Its jars are counted once they are found. */
-  private static PipelineSpec.Release release(Node node, PipelineSpec current, SpecFolder folder) {
+  private static PipelineSpec.Release release(
+      Node node, Node pipeline, PipelineSpec current, SpecFolder folder) {
     Map<String, String> options = new LinkedHashMap<>(current.options());
     options.putAll(node.at("options").map(Node::text));
     Map<String, String> configuration = new LinkedHashMap<>(current.configuration());
     configuration.putAll(node.at("configuration").map(Node::text));
+    Map<String, String> files =
+        ScriptReader.withScript(
+            node.at("files").given() ? files(node.at("files"), folder) : current.files(),
+            node.at("entry-point").given() ? node.at("sql") : node.at("sql").or(pipeline.at("sql")),
+            node.at("environment").or(pipeline.at("environment")),
+            folder);
+    if (!node.at("jars").given() && Script.among(files).isEmpty()) {
+      throw node.error("'jars' is missing. Its whole class path.");
+    }
     return new PipelineSpec.Release(
         0,
         Objects.requireNonNullElse(node.at("entry-point").textOrNull(), current.entryPoint()),
@@ -93,7 +105,7 @@ final class PipelineReader {
         node.at("arguments").given() ? node.at("arguments").list(Node::text) : current.arguments(),
         configuration,
         node.at("environment").given() ? node.at("environment").map(Node::text) : null,
-        node.at("files").given() ? files(node.at("files"), folder) : null);
+        files);
   }
 
   static void checkTopics(Node node, Contract contract) {

@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import dev.tidemark.spec.sql.Script;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -52,6 +53,10 @@ public record PipelineSpec(
 
   public boolean startsFromSavepoint() {
     return Boolean.TRUE.equals(fromSavepoint);
+  }
+
+  public boolean isScript() {
+    return Script.among(files).isPresent();
   }
 
   public boolean hasTable(String output) {

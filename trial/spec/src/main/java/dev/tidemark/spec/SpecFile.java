@@ -30,24 +30,27 @@ public final class SpecFile {
   public static LoadedSpec load(Path yaml, List<String> sets, List<Path> classPath) {
     SpecFolder folder = folderOf(yaml);
     String text = text(yaml);
-    Node root = document(text, yaml.toString(), sets);
+    Node root = document(text, yaml.toString(), sets, folder);
     Spec spec = read(text, root, folder);
     Node pipeline = root.at("pipeline");
     LoadedSpec own =
         new LoadedSpec(
             spec,
-            classPath.isEmpty()
-                ? jars(pipeline.at("jars"), spec.pipeline().entryPoint(), folder)
-                : classPath);
+            classPath.isEmpty() ? jars(pipeline.at("jars"), spec.pipeline(), folder) : classPath);
     PipelineSpec.Release previous = spec.pipeline().previous();
     return previous == null
         ? own
         : own.after(
-            previous, jars(pipeline.at("previous").at("jars"), previous.entryPoint(), folder));
+            previous,
+            jars(
+                pipeline.at("previous").at("jars"),
+                spec.pipeline().submittedAs(spec.pipeline().consumers().get(0)),
+                folder));
   }
 
-  private static List<Path> jars(Node jars, String entryPoint, SpecFolder folder) {
-    if (jars.items().isEmpty()) {
+  private static List<Path> jars(Node jars, PipelineSpec release, SpecFolder folder) {
+    String entryPoint = release.entryPoint();
+    if (jars.items().isEmpty() && !release.isScript()) {
       throw jars.error("name the pipeline's jar");
     }
     List<List<Path>> found =
@@ -57,13 +60,14 @@ public final class SpecFile {
 
   /** Reads a spec whose files are under {@code baseDir}. Its jars need not exist. */
   public static Spec parse(String yaml, Path baseDir, List<String> sets) {
-    return read(yaml, document(yaml, "tidemark.yaml", sets), new SpecFolder(baseDir));
+    SpecFolder folder = new SpecFolder(baseDir);
+    return read(yaml, document(yaml, "tidemark.yaml", sets, folder), folder);
   }
 
   /** As {@link #load}, but the jars need not exist. */
   public static Spec loadWithoutJars(Path yaml, List<String> sets) {
     String text = text(yaml);
-    return read(text, document(text, yaml.toString(), sets), folderOf(yaml));
+    return read(text, document(text, yaml.toString(), sets, folderOf(yaml)), folderOf(yaml));
   }
 
   /** The file's text, decoded as for {@link #load}. */
@@ -79,11 +83,12 @@ public final class SpecFile {
     return new SpecFolder(Objects.requireNonNullElse(yaml.getParent(), Path.of("")));
   }
 
-  private static Node document(String yaml, String fileName, List<String> sets) {
+  private static Node document(String yaml, String fileName, List<String> sets, SpecFolder folder) {
     Node root = YamlReader.read(yaml, fileName);
     for (String assignment : sets) {
       root = Overrides.apply(root, Definition.SPEC, assignment);
     }
+    ScriptReader.complete(root, folder);
     return Conformer.conform(root, Definition.SPEC);
   }
 

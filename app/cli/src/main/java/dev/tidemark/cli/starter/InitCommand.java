@@ -22,6 +22,7 @@ import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -41,19 +42,24 @@ import picocli.CommandLine.Parameters;
     footer = {
       "  tidemark init target/job.jar",
       "  tidemark init target/job.jar --compare",
+      "  tidemark init job.sql --flink-version 2.2",
       "  tidemark init target/job.jar --env STAGE=test --file /etc/job.conf=conf/test.conf",
       "  tidemark init target/job.jar --entry-point com.example.Job -- --brokers kafka:9092"
     },
     sortOptions = false)
 @SuppressWarnings("NullAway.Init")
 public final class InitCommand implements Callable<Integer> {
-  @Parameters(index = "0", paramLabel = "JAR", description = "The job's jar, as it is deployed.")
+  @Parameters(
+      index = "0",
+      paramLabel = "JAR|FILE.sql",
+      description = "The job's jar or its SQL script, as it is deployed.")
   Path jar;
 
   @Parameters(
       index = "1..*",
       paramLabel = "ARGUMENT",
-      description = "The arguments of the job's main method, after --.")
+      description =
+          "The arguments of the job's main method, after --. For a script, the jars of its functions and connectors.")
   List<String> arguments = new ArrayList<>();
 
   @Option(
@@ -61,6 +67,18 @@ public final class InitCommand implements Callable<Integer> {
       paramLabel = "CLASS",
       description = "The job's main class. Default: the one in the jar's manifest.")
   @Nullable String entryPoint;
+
+  @Option(
+      names = "--flink-version",
+      paramLabel = "V",
+      description = "The release of Flink that the job is deployed on.")
+  @Nullable String flinkVersion;
+
+  @Option(
+      names = "--config",
+      paramLabel = "KEY=VALUE",
+      description = "A setting of the Flink cluster, such as its checkpoint interval. Repeatable.")
+  Map<String, String> configuration = new LinkedHashMap<>();
 
   @Option(
       names = "--env",
@@ -98,33 +116,35 @@ public final class InitCommand implements Callable<Integer> {
     Path folder = out.toAbsolutePath().normalize().resolveSibling("");
     Map<String, String> localFiles = new LinkedHashMap<>();
     files.forEach(
-        (name, file) -> localFiles.put(name, relative(folder, readable(file)).toString()));
+        (name, file) ->
+            localFiles.put(name, relative(folder, readable("--file: ", file)).toString()));
+    if (jar.toString().toLowerCase(Locale.ROOT).endsWith(".sql")) {
+      return draftScript(folder, localFiles);
+    }
     String pipeline =
-        StarterSpec.pipeline(
-            relative(folder, jar), mainClass(), arguments, environment, localFiles);
+        StarterSpec.pipeline(relative(folder, jar), mainClass(), arguments, environment, localFiles)
+            + cluster();
     createFolder(folder);
-    Subject job = Subject.of(load(BareSpec.unbound(pipeline), folder, List.of()));
+    Subject job =
+        Subject.of(
+            new LoadedSpec(
+                SpecFile.parse(BareSpec.unbound(pipeline), folder, List.of()), List.of(jar)));
     boolean needsFormulas;
     boolean hasBlanks;
     try (Scratch scratch = Scratch.create()) {
       Slot slot = scratch.own(new Slot(runners.launcher(scratch.resolve("runners"))));
       JobSketch sketch = sketch(slot, job);
-      Path schema = Installation.home().resolve("docs/tidemark.schema.json");
+
       StarterSpec draft = new StarterSpec(sketch, compare, oneWindow);
       needsFormulas = draft.needsFormulas();
-      String yaml = draft.write(schema, pipeline);
+      String yaml = draft.write(schema(), pipeline);
       write(yaml);
       hasBlanks = yaml.contains(StarterSpec.FILL_IN);
       draft.leftOut().forEach(line -> Console.OUT.println("NOT CHECKED: " + Style.inert(line)));
-      Console.OUT.println(hazards(slot, BareSpec.nearest(yaml, pipeline, sketch, compare), folder));
+      Console.OUT.println(
+          hazards(slot, BareSpec.nearest(yaml, pipeline, sketch, compare), folder, List.of(jar)));
     }
-    Console.OUT.printf(
-        "Wrote %s. %s each line marked %s against what the job should do."
-            + " Delete those marks, and then:%n  %s%n",
-        out,
-        hasBlanks ? "Replace each " + StarterSpec.FILL_IN + ", and check" : "Check",
-        StarterSpec.CONFIRM,
-        Installation.commandLine(List.of("check", out.toString())));
+    advise(hasBlanks);
     if (needsFormulas) {
       Console.OUT.println(
           "For a first verdict with no formulas to write, draft it with --compare.");
@@ -132,27 +152,79 @@ public final class InitCommand implements Callable<Integer> {
     return ExitCode.PASS;
   }
 
+  private void advise(boolean hasBlanks) {
+    Console.OUT.printf(
+        "Wrote %s. %s each line marked %s against what the job should do."
+            + " Delete those marks, and then:%n  %s%n",
+        out,
+        hasBlanks ? "Replace each " + StarterSpec.FILL_IN + ", and check" : "Check",
+        StarterSpec.CONFIRM,
+        Installation.commandLine(List.of("check", out.toString())));
+  }
+
+  private int draftScript(Path folder, Map<String, String> localFiles)
+      throws IOException, InterruptedException {
+    if (entryPoint != null || oneWindow) {
+      throw new BadInputException(
+          "--entry-point and --window are for a jar, and not for a script.");
+    }
+    Yaml job = new Yaml();
+    job.line(0, "pipeline:");
+    job.line(1, "sql: " + Yaml.quoted(relative(folder, jar).toString()));
+    if (!arguments.isEmpty()) {
+      job.line(
+          1,
+          "jars: "
+              + arguments.stream()
+                  .map(each -> Yaml.quoted(relative(folder, Path.of(each)).toString()))
+                  .toList());
+    }
+    job.map(1, "environment", environment);
+    job.map(1, "files", localFiles);
+    String pipeline = job + cluster();
+    createFolder(folder);
+    String yaml = pipeline + ScriptSpec.contract(SpecFile.parse(pipeline, folder, List.of()));
+    List<Path> jars = arguments.stream().map(each -> readable("", Path.of(each))).toList();
+    write(StarterSpec.heading(schema()) + yaml);
+    try (Scratch scratch = Scratch.create()) {
+      Slot slot = scratch.own(new Slot(runners.launcher(scratch.resolve("runners"))));
+      Console.OUT.println(hazards(slot, yaml, folder, jars));
+    }
+    advise(false);
+    return ExitCode.PASS;
+  }
+
+  /** The lines of the pipeline that say where it is deployed. */
+  private String cluster() {
+    Yaml yaml = new Yaml();
+    if (flinkVersion != null) {
+      yaml.line(1, "flink-version: " + Yaml.quoted(flinkVersion));
+    }
+    yaml.map(1, "configuration", configuration);
+    return yaml.toString();
+  }
+
+  private static Path schema() {
+    return Installation.home().resolve("docs/tidemark.schema.json");
+  }
+
   private static Path relative(Path folder, Path file) {
     return folder.relativize(file.toAbsolutePath().normalize());
   }
 
-  private static Path readable(Path file) {
+  private static Path readable(String option, Path file) {
     if (!Files.isRegularFile(file)) {
-      throw new BadInputException("--file: there is no file " + file + ".");
+      throw new BadInputException(option + "there is no file " + file + ".");
     }
     return file;
   }
 
-  private LoadedSpec load(String yaml, Path folder, List<String> sets) {
-    return new LoadedSpec(SpecFile.parse(yaml, folder, sets), List.of(jar));
-  }
-
-  private String hazards(Slot slot, String yaml, Path folder)
+  private String hazards(Slot slot, String yaml, Path folder, List<Path> jars)
       throws IOException, InterruptedException {
     try {
       List<String> tiny =
           List.of("workload.events=2000", "faults.search=none", HazardList.RESTARTS);
-      LoadedSpec job = load(yaml, folder, tiny);
+      LoadedSpec job = new LoadedSpec(SpecFile.parse(yaml, folder, tiny), jars);
       return HazardList.of(
           CalledHazards.among(slot.survey(Subject.of(job), 1), job),
           Assume.DEFAULT,

@@ -78,14 +78,16 @@ final class StarterSpec {
     workload();
     contract();
     job.leftOut().forEach(this::leaveOut);
+    return heading(jsonSchema) + pipeline + yaml;
+  }
+
+  static String heading(Path jsonSchema) {
     return """
         # yaml-language-server: $schema=%s
         # The contract says what the job SHOULD do. Marked lines were copied or guessed from the job, and
         # repeat its mistakes: check each against the requirements, then delete its mark. No run passes before.
         """
-            .formatted(jsonSchema.toUri().toString().replace("file://", ""))
-        + pipeline
-        + yaml;
+        .formatted(jsonSchema.toUri().toString().replace("file://", ""));
   }
 
   boolean needsFormulas() {

@@ -67,8 +67,8 @@ public final class FlinkEngineProvider implements EngineProvider {
   }
 
   @Override
-  public List<Path> overlays(List<Path> jars) {
-    return Overlays.before(jars);
+  public List<Path> overlays(PipelineSpec pipeline, List<Path> jars) {
+    return Overlays.before(pipeline, jars);
   }
 
   @Override

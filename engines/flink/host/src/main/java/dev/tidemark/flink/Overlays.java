@@ -1,6 +1,8 @@
 package dev.tidemark.flink;
 
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.sql.Script;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.net.URL;
@@ -19,16 +21,20 @@ final class Overlays {
       "org/apache/flink/kafka/shaded/org/apache/kafka/clients/producer/ProducerRecord.class";
   private static final String POSTGRES_DRIVER = "org/postgresql/Driver.class";
 
+  private static final String AVRO = "org/apache/flink/formats/avro/AvroFormatFactory.class";
+
   private Overlays() {}
 
   /** A job with flink-sql-connector-kafka may still use a plain client of its own. */
-  static List<Path> before(List<Path> jars) {
+  static List<Path> before(PipelineSpec pipeline, List<Path> jars) {
     URL host = Overlays.class.getProtectionDomain().getCodeSource().getLocation();
     try {
       Path folder = Path.of(host.toURI()).resolveSibling("overlay");
       List<Path> overlays = new ArrayList<>();
+      List<Path> provided = providedFor(pipeline, jars, folder.resolveSibling("connectors"));
       // The first jar with the connector is the one that it is loaded from.
-      if (firstWith(CONNECTOR, jars, RELOCATED_CLIENT)) {
+      if (firstWith(
+          CONNECTOR, Stream.concat(provided.stream(), jars.stream()).toList(), RELOCATED_CLIENT)) {
         overlays.addAll(jarsIn(folder.resolve("relocated")));
       }
       overlays.addAll(jarsIn(folder));
@@ -36,10 +42,25 @@ final class Overlays {
       if (!firstWith(POSTGRES_DRIVER, jars, POSTGRES_DRIVER)) {
         overlays.addAll(jarsIn(folder.resolve("../../postgres/driver").normalize()));
       }
+      overlays.addAll(provided);
       return overlays;
     } catch (IOException | URISyntaxException e) {
       throw new EngineFailure("The stand-ins beside " + host + " cannot be listed.", e);
     }
+  }
+
+  /** A script gets the Kafka connector and the Avro formats, unless its jars have their own. */
+  private static List<Path> providedFor(PipelineSpec pipeline, List<Path> jars, Path folder)
+      throws IOException {
+    List<Path> provided = new ArrayList<>();
+    Script script = Script.among(pipeline.files()).orElse(null);
+    if (script != null && !firstWith(CONNECTOR, jars, CONNECTOR)) {
+      provided.addAll(jarsIn(folder.resolve("kafka")));
+    }
+    if (script != null && script.text().contains("avro") && !firstWith(AVRO, jars, AVRO)) {
+      provided.addAll(jarsIn(folder.resolve("avro")));
+    }
+    return provided;
   }
 
   /** Whether there is a jar with this file, and the first of them also has the other. */

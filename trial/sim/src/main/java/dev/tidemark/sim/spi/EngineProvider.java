@@ -30,7 +30,7 @@ public interface EngineProvider {
   }
 
   /** Jars that go before the user's in their loader, to stand in for clients of real systems. */
-  default List<Path> overlays(List<Path> jars) {
+  default List<Path> overlays(PipelineSpec pipeline, List<Path> jars) {
     return List.of();
   }
 

@@ -31,6 +31,11 @@ public interface Site {
         .findFirst();
   }
 
+  /** The table of a sink that SQL was planned into, which has a name such as {@code spend[7]}. */
+  default Optional<String> table() {
+    return Optional.of(name().replaceFirst("\\[\\d+]$", "")).filter(table -> !table.equals(name()));
+  }
+
   /** What the spec binds the connector's uid, name and class to, in that order. */
   default Stream<String> boundBySpec(Object connector, Spec spec) {
     return answersTo(connector).stream()

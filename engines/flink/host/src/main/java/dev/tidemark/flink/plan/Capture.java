@@ -6,9 +6,12 @@ import dev.tidemark.determinism.runtime.Clocks;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.flink.release.Release;
+import dev.tidemark.flink.script.SqlClient;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.sql.Script;
+import dev.tidemark.spec.sql.Statement;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -86,6 +89,10 @@ final class Capture {
         });
     Throwable thrown = null;
     try {
+      Optional<Script> script = Script.among(pipeline.files());
+      if (script.isPresent()) {
+        return submit(script.get(), userCode);
+      }
       Class.forName(pipeline.entryPoint(), true, userCode)
           .getMethod("main", String[].class)
           .invoke(null, (Object) arguments(pipeline, consumer));
@@ -102,6 +109,36 @@ final class Capture {
       Submission.reset();
     }
     return thrown;
+  }
+
+  /** Returns what stopped it, once the job is submitted. */
+  private @Nullable Throwable submit(Script script, ClassLoader userCode) {
+    SqlClient client = new SqlClient(userCode);
+    for (Statement statement : script.statements()) {
+      try {
+        client.execute(statement);
+      } catch (Submission.Done | RuntimeException | AssertionError e) {
+        if (ExceptionUtils.getRootCause(e) instanceof Submission.Done) {
+          return e;
+        }
+        String outer = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
+        String both = firstLines(e);
+        String why =
+            (outer.contains(both.substring(outer.length()).strip()) ? outer : both)
+                .replaceAll("(SQL validation failed. )+", "");
+        throw blockers.fatal(
+            "%s:%d: Flink rejects this statement: %s%s"
+                .formatted(
+                    script.name(),
+                    statement.line(),
+                    why,
+                    why.contains("Could not find any factory")
+                            || ExceptionUtils.getRootCause(e) instanceof ClassNotFoundException
+                        ? " Add its jar to pipeline.jars."
+                        : ""));
+      }
+    }
+    return null;
   }
 
   private static boolean rejectsSql(@Nullable Throwable thrown) {

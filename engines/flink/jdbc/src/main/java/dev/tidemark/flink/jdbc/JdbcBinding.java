@@ -121,7 +121,9 @@ public final class JdbcBinding implements Binding, Postgres.Source {
 
   @Override
   public boolean bindSinkFunction(Object sink, Site site) {
-    Optional<String> output = site.boundTo(sink, spec, tables.keySet());
+    Optional<String> output =
+        site.boundTo(sink, spec, tables.keySet())
+            .or(() -> site.table().filter(tables::containsKey));
     if (output.isEmpty() || KAFKA_SINK.matcher(sink.getClass().getName()).lookingAt()) {
       return false;
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.kafka.standin;
 
 import dev.tidemark.flink.bind.Discarding;
+import dev.tidemark.flink.bind.ReplacedTable;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
@@ -34,20 +35,27 @@ final class ReplacedSinks {
   @SuppressWarnings("unchecked")
   OneInputStreamOperator<Object, Object> replace(Object sink, String name, Site site) {
     Contract.Output output = output(name);
+    ReplacedTable<?> table = sink instanceof ReplacedTable<?> known ? known : null;
     String untested =
         "Sink \"%s\": %s is not tested."
-            .formatted(site.name(), Parts.unadapted(sink).getClass().getName());
+            .formatted(
+                site.name(),
+                table == null
+                    ? Parts.unadapted(sink).getClass().getName()
+                    : "the connector '" + table.connector + "'");
     if (output.holds() == Contract.Holds.UNCHECKED) {
       descriptions.accept(untested + " Its rows are discarded.");
       return new Discarding();
     }
-    if (site.elements().getClass().getSimpleName().equals("InternalTypeInfo")) {
+    if (table == null && site.elements().getClass().getSimpleName().equals("InternalTypeInfo")) {
       site.refuse(
           "a stand-in cannot write a table's rows. Use the connector 'kafka' or 'upsert-kafka', or give its output 'holds: unchecked'.");
       return new Discarding();
     }
     SerializationSchema<Object> schema =
-        Parts.only(Parts.unadapted(sink), SerializationSchema.class).orElse(null);
+        table != null
+            ? table.rows
+            : Parts.only(Parts.unadapted(sink), SerializationSchema.class).orElse(null);
     if (schema == null) {
       PlainFormat format = new PlainFormat(site.elements());
       StandIns.requireFit(format, output.wire(), site);
@@ -63,7 +71,8 @@ final class ReplacedSinks {
                 transactional
                     ? "in a transaction for each checkpoint"
                     : "at once, so a restart repeats them"));
-    return new RowWriter(name, schema, transactional);
+    return new RowWriter(
+        name, schema, transactional, table == null ? null : TableKey.of(table, output, site));
   }
 
   void report(Hazards hazards) {

@@ -3,6 +3,7 @@ package dev.tidemark.flink.kafka.standin;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.sql.Connector;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.flink.api.common.io.InputFormat;
@@ -25,6 +26,13 @@ final class ReplacedSources {
             || source instanceof InputFormat<?, ?>;
     if (!keepsPosition || !type.startsWith("org.apache.flink.")) {
       doubtful.put(input, "Source \"%s\": %s is not tested.".formatted(site.name(), type));
+    }
+  }
+
+  void addTable(String table, String connector) {
+    if (!Connector.rewinds(connector)) {
+      doubtful.put(
+          table, "Table %s: the connector '%s' is not tested.".formatted(table, connector));
     }
   }
 

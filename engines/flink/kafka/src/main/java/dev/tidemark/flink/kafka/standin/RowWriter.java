@@ -1,8 +1,9 @@
 package dev.tidemark.flink.kafka.standin;
 
-import dev.tidemark.api.Store;
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.sim.spi.BackingStore;
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.workload.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -33,15 +34,21 @@ final class RowWriter extends AbstractStreamOperator<Object>
   private final String target;
   private final SerializationSchema<Object> schema;
   private final boolean transactional;
+  private final @Nullable TableKey key;
 
   private transient RunningTask task;
-  private transient Store store;
+  private transient BackingStore store;
   private transient ListState<String> saved;
   private transient NavigableMap<Long, String> preparedByCheckpoint;
-  private transient Store.@Nullable Writer writer;
+  private transient BackingStore.@Nullable RecordWriter writer;
   private transient int transactions;
 
-  RowWriter(String target, SerializationSchema<Object> schema, boolean transactional) {
+  RowWriter(
+      String target,
+      SerializationSchema<Object> schema,
+      boolean transactional,
+      @Nullable TableKey key) {
+    this.key = key;
     this.target = target;
     this.schema = schema;
     this.transactional = transactional;
@@ -80,8 +87,10 @@ final class RowWriter extends AbstractStreamOperator<Object>
     if (writer == null) {
       writer = transactional ? store.begin(transaction()) : store.unguarded();
     }
-    byte[] bytes = schema.serialize(row.getValue());
-    writer.write(target, bytes, bytes.length, task.lineageOfRow());
+    Envelope record = key == null ? null : key.of(row.getValue());
+    byte[] bytes =
+        record != null && record.tombstone() ? new byte[0] : schema.serialize(row.getValue());
+    writer.write(target, bytes, bytes.length, task.lineageOfRow(), record);
   }
 
   private String transaction() {

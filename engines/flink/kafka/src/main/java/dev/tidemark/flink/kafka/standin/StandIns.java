@@ -3,6 +3,7 @@ package dev.tidemark.flink.kafka.standin;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BindingProvider;
 import dev.tidemark.flink.bind.BoundSource;
+import dev.tidemark.flink.bind.ReplacedTable;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.kafka.source.Fetching;
 import dev.tidemark.flink.kafka.source.Lifetime;
@@ -13,6 +14,7 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
+import dev.tidemark.spec.sql.Script;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -50,6 +52,15 @@ public final class StandIns implements Binding {
   private StandIns(Spec spec) {
     this.spec = spec;
     sinks = new ReplacedSinks(spec, descriptions::add);
+    Script.among(spec.pipeline().files())
+        .ifPresent(script -> script.replacedSources().forEach(this::noteTable));
+  }
+
+  private void noteTable(String table, String connector) {
+    sources.addTable(table, connector);
+    descriptions.add(
+        "Table %s: the connector '%s' is replaced by Kafka's, which reads the same columns."
+            .formatted(table, connector));
   }
 
   @Override
@@ -128,6 +139,11 @@ public final class StandIns implements Binding {
 
   @Override
   public Optional<OneInputStreamOperator<Object, Object>> standIn(Object sink, Site site) {
+    if (sink instanceof ReplacedTable<?> table) {
+      return Optional.of(table.name)
+          .filter(spec.contract().outputs()::containsKey)
+          .map(output -> sinks.replace(sink, output, site));
+    }
     return site.boundTo(Parts.unadapted(sink), spec, spec.contract().outputs().keySet())
         .map(output -> sinks.replace(sink, output, site));
   }

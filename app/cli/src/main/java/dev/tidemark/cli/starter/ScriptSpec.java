@@ -1,0 +1,83 @@
+package dev.tidemark.cli.starter;
+
+import static dev.tidemark.cli.starter.StarterSpec.CONFIRM;
+import static dev.tidemark.cli.starter.Yaml.duration;
+import static dev.tidemark.cli.starter.Yaml.quoted;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.sql.ImpliedSpec;
+import dev.tidemark.spec.sql.Script;
+import java.util.List;
+import java.util.StringJoiner;
+
+/**
+ * Drafts the contract of a SQL script. Columns and formats are left to its DDL. Keys, times,
+ * watermarks and guarantees are written out, so that a later change of the DDL is held to them.
+ */
+final class ScriptSpec {
+  private ScriptSpec() {}
+
+  /** Takes the spec that the script alone implies. */
+  static String contract(Spec implied) {
+    Yaml yaml = new Yaml();
+    yaml.line(0, "workload: {events: 20_000, keys: 100}");
+    yaml.line(0, "contract:");
+    yaml.line(1, "inputs:", "add the values that matter, as in fields: {side: [BUY, SELL]}");
+    implied
+        .contract()
+        .inputs()
+        .forEach((name, input) -> yaml.line(2, quoted(name) + ": " + terms(input), CONFIRM));
+    yaml.line(1, "outputs:", "give each a `query`, or its logic is not checked");
+    List<String> atLeastOnce =
+        ImpliedSpec.atLeastOnce(Script.among(implied.pipeline().files()).orElseThrow());
+    implied
+        .contract()
+        .outputs()
+        .forEach(
+            (name, output) -> {
+              yaml.line(2, quoted(name) + ":");
+              List<String> key = output.key();
+              String guarantee = atLeastOnce.contains(name) ? "at-least-once" : "exactly-once";
+              yaml.line(3, key == null ? "guarantee: " + guarantee : "key: " + names(key), CONFIRM);
+            });
+    return yaml.toString();
+  }
+
+  private static String terms(Contract.Input input) {
+    StringJoiner terms = new StringJoiner(", ", "{", "}");
+    if (!input.keyFields().isEmpty()) {
+      terms.add("key: " + names(input.keyFields().stream().map(Field::name).toList()));
+    }
+    if (input.time() != null) {
+      terms.add("time: " + quoted(input.time()));
+    }
+    Contract.Watermarks rule = input.watermarks();
+    if (!rule.unstated()) {
+      long interval = rule.disorderMillis() == 0 ? 0 : rule.disorderMillis() + 1;
+      terms.add(
+          "watermarks: {disorder: %s%s}"
+              .formatted(
+                  duration(interval),
+                  rule.idlenessMillis() == 0
+                      ? ""
+                      : ", idleness: " + duration(rule.idlenessMillis())));
+    }
+    StringJoiner fields = new StringJoiner(", ", "fields: {", "}").setEmptyValue("");
+    for (Field field : input.fields()) {
+      if (!field.symbols().isEmpty()) {
+        fields.add(quoted(field.name()) + ": " + names(field.symbols()));
+      }
+    }
+    if (fields.length() > 0) {
+      terms.add(fields.toString());
+    }
+    return terms.toString();
+  }
+
+  private static String names(List<String> names) {
+    List<String> all = names.stream().map(Yaml::quoted).toList();
+    return all.size() == 1 ? all.get(0) : all.toString();
+  }
+}

@@ -1,0 +1,124 @@
+package dev.tidemark.dist.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.dist.Tidemark;
+import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file of SQL is a job, with no jar and with a spec that leaves its tables to the DDL. */
+@SuppressWarnings("NullAway.Init")
+class SqlScriptIT {
+  private static final String SCRIPT =
+      """
+      SET 'execution.checkpointing.interval' = '30 s';
+      SET 'table.exec.source.idle-timeout' = '2 min';
+      CREATE TABLE payments (card STRING, cents BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '5' SECOND)
+      WITH ('connector' = 'kafka', 'topic' = 'prod.payments', 'properties.bootstrap.servers' = 'kafka:9092',
+        'properties.isolation.level' = 'read_committed', 'scan.startup.mode' = 'earliest-offset', 'format' = 'json');
+      CREATE TABLE tiers (tier BIGINT, cards BIGINT, PRIMARY KEY (tier) NOT ENFORCED)
+      WITH ('connector' = 'upsert-kafka', 'topic' = 'prod.tiers', 'properties.bootstrap.servers' = 'kafka:9092',
+        'sink.delivery-guarantee' = 'exactly-once', 'sink.transactional-id-prefix' = 'tiers',
+        'properties.transaction.timeout.ms' = '900000', 'key.format' = 'json', 'value.format' = 'json');
+      CREATE TEMPORARY VIEW cards AS SELECT SUM(cents) / 1000 AS tier FROM payments GROUP BY card;
+      EXECUTE STATEMENT SET BEGIN
+        INSERT INTO tiers
+        SELECT tier, COUNT(*) FROM cards GROUP BY tier;
+      END;
+      """;
+  private static final String SPEC =
+      """
+      pipeline: {sql: job.sql}
+      workload: {events: 2_000, keys: 20}
+      contract:
+        outputs:
+          tiers:
+            query: |
+              WITH cards AS (SELECT SUM(cents) / 1000 AS tier FROM payments GROUP BY card)
+              SELECT tier, COUNT(*) AS cards FROM cards GROUP BY tier
+      """;
+  private static final String REPLACED =
+      SCRIPT.replace("'kafka',", "'datagen',").replace("'upsert-kafka'", "'elasticsearch-7'");
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.20", "2.2"})
+  void theRightScriptPassesAndAWrongOneFails(String release) throws IOException {
+    requireOnlyTheRightOneToPass(SCRIPT, "pipeline.flink-version=" + release);
+  }
+
+  @Test
+  void avroIsWrittenInTheSchemaThatFlinkDerives() throws IOException {
+    assertThat(verdicts(SCRIPT.replace("'format' = 'json'", "'format' = 'avro'")))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.PASS);
+  }
+
+  @Test
+  void aReplacedSinkIsJudgedAndPassesOnlyOnTrust() throws IOException {
+    assertThat(verdicts(REPLACED))
+        .allSatisfy(each -> assertThat(each.reason()).contains("elasticsearch-7", "sink-guarantee"))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.INCONCLUSIVE);
+    requireOnlyTheRightOneToPass(REPLACED, "assume={sink-guarantee: [tiers], fenced-store: true}");
+  }
+
+  @Test
+  void updatesNeedAKey() {
+    String keyless =
+        SCRIPT
+            .replace("'upsert-kafka'", "'print'")
+            .replace(", PRIMARY KEY (tier) NOT ENFORCED", "");
+    assertThatThrownBy(() -> verdicts(keyless)).hasMessageContaining("the query updates its rows");
+  }
+
+  @Test
+  void flinksErrorsNameTheScriptsLines() {
+    assertThatThrownBy(() -> verdicts(SCRIPT.replace("COUNT(*)", "COUNT(crad)")))
+        .hasMessageContainingAll("job.sql:12: ", "line 13", "'crad' not found");
+  }
+
+  @Test
+  void initDraftsASpecThatPassesOnceConfirmed() throws IOException, InterruptedException {
+    Tidemark tidemark = new Tidemark(folder);
+    Path spec = folder.resolve("draft.yaml");
+    tidemark
+        .run("init", Files.writeString(folder.resolve("job.sql"), SCRIPT), "--out", spec)
+        .expect(0);
+    String draft = Files.readString(spec);
+    assertThat(draft)
+        .contains("{key: card, time: ts, watermarks: {disorder: 5s, idleness: 2m}}", "key: tier");
+    Files.writeString(spec, draft.replace("# CONFIRM", ""));
+    tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(0);
+  }
+
+  private void requireOnlyTheRightOneToPass(String script, String set) throws IOException {
+    assertThat(verdicts(script, set))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+    assertThat(verdicts(script.replace("SUM(", "SUM(DISTINCT "), set))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.FAIL);
+  }
+
+  private List<Verdict> verdicts(String script, String... sets) throws IOException {
+    Files.writeString(folder.resolve("job.sql"), script);
+    LoadedSpec loaded =
+        SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), SPEC), List.of(sets));
+    try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
+      return Examples.verdicts(harness, 2).toList();
+    }
+  }
+}

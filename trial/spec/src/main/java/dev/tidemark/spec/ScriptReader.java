@@ -1,0 +1,63 @@
+package dev.tidemark.spec;
+
+import dev.tidemark.spec.sql.ImpliedSpec;
+import dev.tidemark.spec.sql.Script;
+import dev.tidemark.spec.yaml.Draft;
+import dev.tidemark.spec.yaml.Node;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Reads {@code pipeline.sql}. */
+final class ScriptReader {
+  private ScriptReader() {}
+
+  /** Adds what the script implies to a document that has not been checked yet. */
+  static void complete(Node document, SpecFolder folder) {
+    Draft spec = new Draft(document);
+    Draft pipeline = spec.at("pipeline");
+    if (!pipeline.at("sql").given()) {
+      return;
+    }
+    for (String key : List.of("entry-point", "arguments", "options", "consumers")) {
+      if (pipeline.at(key).given()) {
+        throw pipeline
+            .at(key)
+            .error("a job with 'sql' has no main method, so remove '" + key + "'");
+      }
+    }
+    Script script = read(pipeline.at("sql"), pipeline.at("environment"), folder);
+    pipeline
+        .at("name")
+        .fill(script.name().replaceFirst("\\.\\w+$", "").replaceAll("[^\\w.]+", "-"));
+    pipeline.at("engine").fill("flink");
+    pipeline.at("entry-point").fill(script.ownClass());
+    ImpliedSpec.fill(spec, script);
+  }
+
+  /** These files with the script that a release names, in the place of any other. */
+  static Map<String, String> withScript(
+      Map<String, String> files, Node sql, Node environment, SpecFolder folder) {
+    Map<String, String> all = new LinkedHashMap<>(files);
+
+    Script.removeFrom(all);
+    if (sql.given()) {
+
+      read(new Draft(sql), new Draft(environment), folder).addTo(all);
+    }
+    return all;
+  }
+
+  private static Script read(Draft sql, Draft environment, SpecFolder folder) {
+    if (sql.text().isEmpty()) {
+      throw sql.error("'sql' names one file");
+    }
+    Path file = sql.attempt(() -> folder.resolve(sql.text()));
+    String text = sql.attempt(() -> SpecFolder.text(file)).replace("\r\n", "\n");
+    for (String name : environment.keys()) {
+      text = text.replace("${" + name + "}", environment.at(name).text());
+    }
+    return new Script(String.valueOf(file.getFileName()), text);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.tidemark.spec.sql;
+
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** The values that a script tests a column for. Random ones would pass no such filter. */
+record Constants(Set<String> texts, IntSummaryStatistics numbers) {
+  private static final int WIDEST_CODES = 20;
+
+  static Constants of(Catalog catalog, String column) {
+    Constants found = new Constants(new LinkedHashSet<>(), new IntSummaryStatistics());
+    String name = column.substring(column.lastIndexOf('.') + 1);
+    for (Statement query : catalog.queries) {
+      for (Cursor cursor = query.cursor(); cursor.hasMore(); ) {
+        Token token = cursor.next();
+        if (token.isName() && token.text().equals(name)) {
+          found.add(new Cursor(cursor.rest()));
+        }
+      }
+    }
+    return found;
+  }
+
+  private void add(Cursor test) {
+    if (test.take("IN") || test.take("NOT", "IN")) {
+      test.items().forEach(item -> add(item.peek()));
+    } else if (test.take("=") || test.take("<", ">") || test.take("!", "=")) {
+      add(test.peek());
+    }
+  }
+
+  private void add(Token value) {
+    if (value.kind() == Token.Kind.STRING) {
+      texts.add(value.text());
+    } else if (value.text().matches("\\d{1,9}")) {
+      numbers.accept(Integer.parseInt(value.text()));
+    }
+  }
+
+  /** Those of a string, and one that is none of them. Otherwise empty. */
+  List<String> symbols(ColumnType type) {
+    List<String> symbols = new ArrayList<>(texts);
+    symbols.add("other");
+    return type.isText() && !texts.isEmpty() ? symbols : List.of();
+  }
+
+  /**
+   * The description of an integer that is used as a code, or empty. A test for 0 is no sign of
+   * that.
+   */
+  String codes(ColumnType type) {
+    return type.name().endsWith("INT")
+            && numbers.getMax() > 0
+            && numbers.getMax() - numbers.getMin() < WIDEST_CODES
+        ? "int %d..%d".formatted(Math.max(0, numbers.getMin() - 1), numbers.getMax() + 1)
+        : "";
+  }
+}

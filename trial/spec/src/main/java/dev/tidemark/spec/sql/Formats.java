@@ -1,0 +1,82 @@
+package dev.tidemark.spec.sql;
+
+import dev.tidemark.spec.yaml.Draft;
+import java.util.Map;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+
+/** Says a table's format in a spec's words. */
+record Formats(Catalog catalog, Table table) {
+  /** Whether the spec describes the records without the table's help. */
+  static boolean describedBy(Draft end) {
+    return end.at("schema").given() || end.at("codec").given() || end.at("versions").given();
+  }
+
+  boolean isAvro() {
+    return table.format().equals("avro") || table.format().equals("avro-confluent");
+  }
+
+  void fill(Draft end, boolean byHand) {
+    if (isAvro() && !end.at("codec").given()) {
+      end.at("format").fill(table.format().equals("avro") ? "avro" : "confluent-avro");
+    }
+    if (!byHand) {
+      if (isAvro()) {
+        Draft version = end.at("versions").given() ? end.at("versions").at("v1") : end;
+        version.at("schema").fill(record("record", table.columns).toString());
+      }
+      end.at("format").fill("json");
+    }
+  }
+
+  /** How JSON spells a value of this type, as the end of a mapping. */
+  String spelling(ColumnType type) {
+    boolean iso = table.formatOption("timestamp-format.standard").equals("ISO-8601");
+    String time =
+        "yyyy-MM-dd" + (iso ? "'T'" : " ") + "HH:mm:ss" + (type.size(6) < 3 ? "" : ".SSS");
+    return switch (isAvro() ? "" : type.name()) {
+      case "DATE" -> " as 'yyyy-MM-dd'";
+      case "TIMESTAMP" -> " as \"" + time + "\"";
+      case "TIMESTAMP_LTZ" -> " as \"" + time + "X\"";
+      default -> "";
+    };
+  }
+
+  /** The schema that Flink derives. */
+  private Schema record(String name, Map<String, ColumnType> columns) {
+    var fields = SchemaBuilder.record("org.apache.flink.avro.generated." + name).fields();
+    columns.forEach(
+        (column, type) -> {
+          if (!column.matches("[\\p{L}_][\\p{L}\\d_]*")) {
+            throw catalog.refusal(table, "Avro allows no field with the name " + column);
+          }
+          Schema schema = schema(name + "_" + column, type);
+          if (type.nullable() && !(name.equals("record") && table.primaryKey.contains(column))) {
+            fields.name(column).type().optional().type(schema);
+          } else {
+            fields.name(column).type(schema).noDefault();
+          }
+        });
+    return fields.endRecord();
+  }
+
+  private Schema schema(String name, ColumnType type) {
+    return switch (type.name()) {
+      case "STRING", "BOOLEAN", "INT", "FLOAT", "DOUBLE", "BYTES" ->
+          Schema.create(Schema.Type.valueOf(type.name()));
+      case "TINYINT", "SMALLINT" -> Schema.create(Schema.Type.INT);
+      case "BIGINT" -> Schema.create(Schema.Type.LONG);
+      case "DATE" -> LogicalTypes.date().addToSchema(Schema.create(Schema.Type.INT));
+      case "TIMESTAMP", "TIMESTAMP_LTZ" ->
+          LogicalTypes.timestampMillis().addToSchema(Schema.create(Schema.Type.LONG));
+      case "DECIMAL" ->
+          LogicalTypes.decimal(type.size(10), type.scale())
+              .addToSchema(Schema.create(Schema.Type.BYTES));
+      case "ROW" -> record(name, type.fields());
+      default ->
+          throw catalog.refusal(
+              table, "it has a column of type " + type.name() + ", so give the spec its 'schema'");
+    };
+  }
+}

@@ -1,0 +1,179 @@
+package dev.tidemark.spec.sql;
+
+import dev.tidemark.spec.text.Mistake;
+import dev.tidemark.spec.text.Quantities;
+import dev.tidemark.spec.yaml.Draft;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/** Fills in what a source's table says of its input. */
+record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
+  /** The keys are described once, by the first input. */
+  void fill(boolean first) {
+    refuseWhatCannotRun();
+    boolean byHand = Formats.describedBy(input);
+    Map<String, String> times = EventTime.columns(table);
+    times.keySet().stream().findFirst().ifPresent(input.at("time")::fill);
+    boolean enveloped = !byHand && DebeziumVersions.suffice(catalog, table);
+    if (enveloped) {
+      DebeziumVersions.fill(table, input, record());
+    }
+    if (!table.rowtime.isEmpty()) {
+      if (!input.at("time").given() && !"timestamp".equals(table.metadata.get(table.rowtime))) {
+        throw catalog.refusal(
+            table,
+            "no column is known to hold the time of %s. Give the input its 'time', and its spelling under 'versions'"
+                .formatted(table.rowtime));
+      }
+      watermarks(input.at("watermarks").spelledOut("disorder"));
+    }
+    if (Connector.readsChanges(table.connector())) {
+      input.at("changelog").fill("upsert");
+    }
+    recordKey();
+    if (!byHand) {
+      fields(times, first, enveloped ? List.of("before.", "after.") : List.of(""));
+    }
+    new Formats(catalog, table).fill(input, byHand);
+  }
+
+  private void refuseWhatCannotRun() {
+    String format = table.format();
+    boolean replaced = !Connector.isKafka(table.connector());
+    if (replaced && table.rowtime.isEmpty() && catalog.mentions(table.name, "FOR", "SYSTEM_TIME")) {
+      throw catalog.refusal(table, "a lookup join cannot run yet");
+    }
+    if (replaced && !table.metadata.isEmpty()) {
+      throw catalog.refusal(
+          table, "its stand-in has no metadata for " + String.join(", ", table.metadata.keySet()));
+    }
+    if (!Formats.describedBy(input)
+        && !format.equals("json")
+        && !DebeziumVersions.suffice(catalog, table)
+        && !new Formats(catalog, table).isAvro()) {
+      throw catalog.refusal(
+          table,
+          format.matches("(debezium|canal|maxwell|ogg)-.*")
+              ? "a changelog in the format '%s' cannot be generated yet. Only 'debezium-json' that is read by temporal joins alone can"
+                  .formatted(format)
+              : "records in the format '%s' cannot be generated from its columns. Give the input a 'codec', or for Protobuf a 'schema'"
+                  .formatted(format));
+    }
+  }
+
+  private void recordKey() {
+    List<String> declared = Keys.declared(table);
+    String format =
+        Connector.isKafka(table.connector())
+            ? table.options.getOrDefault("key.format", "")
+            : Connector.readsChanges(table.connector()) ? "json" : "";
+    if (format.equals("raw") && declared.size() == 1) {
+      input.at("record-key").fill(declared.get(0));
+    } else if (format.equals("json") && !declared.isEmpty()) {
+      if (!declared.equals(input.at("key").texts())) {
+        throw catalog.refusal(
+            table,
+            "its input's 'key' must be %s, and the keys of all inputs must be of the same types"
+                .formatted(declared));
+      }
+      input.at("key-format").fill("json");
+    } else if (!format.isEmpty() && !declared.isEmpty()) {
+      throw catalog.refusal(table, "keys in the format '" + format + "' cannot be generated yet");
+    }
+  }
+
+  private Draft record() {
+    return input.at("versions").at("v1").at("fields");
+  }
+
+  private void fields(Map<String, String> times, boolean first, List<String> images) {
+    Formats formats = new Formats(catalog, table);
+    String time = input.at("time").text();
+    table
+        .leaves()
+        .forEach(
+            (column, type) -> {
+              // If the spec names another column, the script's is just some time.
+              boolean isEventTime =
+                  column.equals(time) || (times.containsKey(column) && times.containsKey(time));
+              String spelling = times.getOrDefault(column, "") + formats.spelling(type);
+              String mapping = (isEventTime ? time : column) + spelling;
+              for (String image : images) {
+                if (!mapping.equals(image + column)) {
+                  record().at(image + column).fill(mapping);
+                }
+              }
+              if (!isEventTime && (first || !input.at("key").texts().contains(column))) {
+                describe(column, times.containsKey(column) ? "time" : type.description(), type);
+              }
+            });
+  }
+
+  private void describe(String column, String description, ColumnType type) {
+    Draft field = input.at("fields").at(column);
+    if (type.mayBeKey() && !type.isText() && input.at("key").texts().contains(column)) {
+      // In the range of the other integers, so that a join with one of those finds partners.
+      field.fill(description + " 0.." + Math.max(1_000, keys));
+    }
+    Constants tested = Constants.of(catalog, column);
+    if (!description.equals("time") && !input.at("key").texts().contains(column)) {
+      field.fill(tested.symbols(type));
+      if (!tested.codes(type).isEmpty()) {
+        field.fill(tested.codes(type));
+      }
+    }
+    if (!description.isEmpty()) {
+      field.fill(description);
+    } else if (!field.given()
+        && (!type.nullable() || catalog.mentions(column.substring(column.lastIndexOf('.') + 1)))) {
+      throw catalog.refusal(
+          table,
+          "JSON for the %s column %s cannot be generated. Give the input a 'codec'"
+              .formatted(type.name(), column));
+    }
+  }
+
+  /** A contract's watermark is a millisecond further back than its disorder, and SQL's is not. */
+  private void watermarks(Draft rule) {
+    OptionalLong delay = EventTime.delayMillis(table);
+    Draft disorder = rule.at("disorder");
+    delay.ifPresent(millis -> disorder.fill(millis + "ms"));
+    if (!disorder.given()) {
+      throw catalog.refusal(
+          table, "its WATERMARK is no plain interval, so give the input its 'watermarks'");
+    }
+    long stated = millis(disorder.text());
+    if (stated > 0 && stated + 1 != delay.orElse(0)) {
+      disorder.replace((stated - 1) + "ms");
+    }
+    String idleness = catalog.settings.getOrDefault("table.exec.source.idle-timeout", "");
+    duration(
+        rule.at("idleness"), table.options.getOrDefault("scan.watermark.idle-timeout", idleness));
+    duration(
+        rule.at("interval"), catalog.settings.getOrDefault("pipeline.auto-watermark-interval", ""));
+  }
+
+  private static void duration(Draft setting, String asFlinkSpellsIt) {
+    long millis =
+        millis(
+            asFlinkSpellsIt
+                .toLowerCase(Locale.ROOT)
+                .replace(" ", "")
+                .replaceFirst("(\\d)(milli\\w*)?$", "$1ms")
+                .replaceFirst("(\\d)(?!ms)([smhd])[a-z]*$", "$1$2"));
+    if (millis > 0) {
+      setting.fill(millis + "ms");
+    }
+  }
+
+  /** Zero for what is no duration, which the spec's reader or Flink then rejects. */
+  private static long millis(String duration) {
+    try {
+      return Quantities.durationMillis(duration);
+    } catch (Mistake rejectedLater) {
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package dev.tidemark.spec.sql;
+
+import dev.tidemark.spec.text.Nearest;
+import dev.tidemark.spec.text.Quantities;
+import dev.tidemark.spec.yaml.Draft;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Fills in what a script's DDL says and its spec leaves out. The spec has the last word, so what it
+ * does say holds the script to it.
+ */
+public final class ImpliedSpec {
+  private final Catalog catalog;
+  private final Draft pipeline;
+
+  private ImpliedSpec(Script script, Draft pipeline) {
+    this.pipeline = pipeline;
+    Draft configuration = pipeline.at("configuration");
+    Map<String, String> settings = new HashMap<>();
+    configuration.keys().forEach(key -> settings.put(key, configuration.at(key).text()));
+    catalog = new Catalog(script, settings);
+  }
+
+  public static void fill(Draft spec, Script script) {
+    ImpliedSpec implied = new ImpliedSpec(script, spec.at("pipeline"));
+    Draft contract = spec.at("contract");
+    Draft keys = spec.at("workload").at("keys");
+    implied.inputs(
+        contract.at("inputs"),
+        keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
+    implied.outputs(contract);
+    // SQL's watermarks start at 0, so every event before 1970 is late.
+    spec.at("workload").at("edges").spelledOut("all").at("negative-time").fill("never");
+    if (contract.at("window").given()) {
+      // Rows wait in binary buffers, where lineage cannot follow.
+      contract.at("window").at("lineage").fill("values-only");
+    } else if (!contract.at("model").given() && !contract.at("stages").given()) {
+      contract.at("compare").fill("fault-free");
+    }
+  }
+
+  /** The tables of a script that append to Kafka, and ask for no transactions. */
+  public static List<String> atLeastOnce(Script script) {
+    return new Catalog(script, Map.of())
+        .sinks().stream()
+            .filter(table -> table.connector().equals("kafka") && table.primaryKey.isEmpty())
+            .filter(table -> !"exactly-once".equals(table.options.get("sink.delivery-guarantee")))
+            .map(table -> table.name)
+            .toList();
+  }
+
+  private void inputs(Draft inputs, long keyCount) {
+    if (catalog.sources().isEmpty()) {
+      throw catalog.script.error(
+          catalog.queries.iterator().next().line(), "this reads no table that the script declares");
+    }
+    // The first input gets most of the events, and a table that is looked up needs few.
+    List<Table> sources = new ArrayList<>(catalog.sources());
+    sources.sort(Comparator.comparing(table -> !table.primaryKey.isEmpty()));
+    Map<Table, Draft> ends = ends(sources, inputs);
+    Keys keys = new Keys(catalog);
+    Map.Entry<Table, Draft> leader =
+        ends.entrySet().stream()
+            .min(
+                Comparator.comparing(
+                    end ->
+                        end.getValue().at("key").given()
+                            ? 0
+                            : Keys.declared(end.getKey()).isEmpty() ? 2 : 1))
+            .orElseThrow();
+    Draft shared = leader.getValue().at("key");
+    shared.fill(keys.of(leader.getKey()));
+    ends.forEach(
+        (table, input) -> {
+          input.at("key").fill(keys.like(leader.getKey(), shared.texts(), table));
+          new ImpliedInput(catalog, table, input, keyCount)
+              .fill(inputs.keys().indexOf(input.key()) == 0);
+        });
+  }
+
+  private void outputs(Draft contract) {
+    ends(catalog.sinks(), contract.at("outputs"))
+        .forEach(
+            (table, output) -> {
+              if (catalog.sources().contains(table)) {
+                throw catalog.refusal(table, "a job cannot read what it writes. Split the script");
+              }
+              new Formats(catalog, table)
+                  .fill(output, Formats.describedBy(output.spelledOut("schema")));
+              if (!table.primaryKey.isEmpty() && !output.at("holds").given()) {
+                output.at("guarantee").fill("upsert");
+              }
+              if (output.at("guarantee").text().equals("upsert")
+                  && !contract.at("window").given()) {
+                output.at("key").fill(table.primaryKey);
+              }
+              if (table.connector().equals("jdbc")) {
+                pipeline.at("tables").at(output.key()).fill(inDatabase(table));
+              }
+            });
+  }
+
+  /** Each table's input or output, which has the table's name unless the spec uses its topic's. */
+  private Map<Table, Draft> ends(List<Table> tables, Draft section) {
+    Map<Table, Draft> ends = new LinkedHashMap<>();
+    for (Table table : tables) {
+      if (table.connector().isEmpty() || Connector.isRefused(table.connector())) {
+        throw catalog.refusal(
+            table,
+            table.connector().isEmpty()
+                ? "it has no 'connector' option"
+                : "the connector '" + table.connector() + "' is not supported");
+      }
+      boolean kafka = Connector.isKafka(table.connector());
+      String topic = kafka ? table.options.getOrDefault("topic", "") : table.name;
+      if (topic.isEmpty() || topic.contains(";")) {
+        throw catalog.refusal(table, "it needs exactly one 'topic'");
+      }
+      Draft binding = pipeline.at("bindings").at(topic);
+      if (!section.keys().contains(topic) && !topic.equals(table.name)) {
+        binding.fill(table.name);
+      }
+      Draft end = section.at(kafka && binding.given() ? binding.text() : topic);
+      ends.put(table, end.filledFrom(catalog.script.name() + ":" + table.line).opened());
+    }
+    List<String> names = ends.values().stream().map(Draft::key).toList();
+    for (String name : section.keys()) {
+      if (!names.contains(name)) {
+        throw section
+            .at(name)
+            .error(Nearest.unknown("table of the script's " + section.key(), name, names));
+      }
+    }
+    return ends;
+  }
+
+  private static String inDatabase(Table table) {
+    boolean mysql = table.options.getOrDefault("url", "").startsWith("jdbc:mysql");
+    String quote = mysql ? "`" : "";
+    List<String> parts = new ArrayList<>();
+    table.columns.forEach(
+        (name, type) -> parts.add(quote + name + quote + " " + type.inDatabase(mysql)));
+    if (!table.primaryKey.isEmpty()) {
+      String key = String.join(quote + ", " + quote, table.primaryKey);
+      parts.add("PRIMARY KEY (" + quote + key + quote + ")");
+    }
+    return "CREATE TABLE %s (%s)"
+        .formatted(table.options.getOrDefault("table-name", table.name), String.join(", ", parts));
+  }
+}

@@ -1,0 +1,98 @@
+package dev.tidemark.spec.sql;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.tidemark.verdict.BadInputException;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A job that is a file of SQL. A spec holds it as one of the job's files, so it is stored, compared
+ * and handed down to a later release as those are.
+ *
+ * @param name the file's, for errors
+ */
+public record Script(String name, String text) {
+  private static final String FOLDER = "/tidemark/script/";
+
+  /** The script among a job's files, which are in Base64. */
+  public static Optional<Script> among(Map<String, String> files) {
+    return files.entrySet().stream()
+        .filter(file -> file.getKey().startsWith(FOLDER))
+        .findFirst()
+        .map(
+            file ->
+                new Script(
+                    file.getKey().substring(FOLDER.length()),
+                    new String(Base64.getDecoder().decode(file.getValue()), UTF_8)));
+  }
+
+  public static void removeFrom(Map<String, String> files) {
+    files.keySet().removeIf(file -> file.startsWith(FOLDER));
+  }
+
+  public void addTo(Map<String, String> files) {
+    files.put(FOLDER + name, Base64.getEncoder().encodeToString(text.getBytes(UTF_8)));
+  }
+
+  /** The start and the end of a statement set are statements of their own. */
+  public List<Statement> statements() {
+    List<Statement> statements = new ArrayList<>();
+    List<Token> open = new ArrayList<>();
+    for (Token token : Token.in(text)) {
+      if (token.kind() == Token.Kind.UNCLOSED) {
+        throw error(lineOf(token), "the " + token.text() + " that opens here is never closed");
+      }
+      if (!token.is(";")) {
+        open.add(token);
+      }
+      if (token.is(";")
+          || new Cursor(open).take("EXECUTE", "STATEMENT", "SET", "BEGIN")
+          || new Cursor(open).take("BEGIN", "STATEMENT", "SET")) {
+        close(open, statements);
+      }
+    }
+    close(open, statements);
+    return statements.stream()
+        .takeWhile(each -> !each.cursor().peek().isAny(List.of("QUIT", "EXIT")))
+        .toList();
+  }
+
+  private void close(List<Token> open, List<Statement> statements) {
+    if (!open.isEmpty()) {
+      String own = text.substring(open.get(0).start(), open.get(open.size() - 1).end());
+      statements.add(new Statement(own, lineOf(open.get(0)), List.copyOf(open)));
+      open.clear();
+    }
+  }
+
+  private int lineOf(Token token) {
+    return 1 + (int) text.chars().limit(token.start()).filter(each -> each == '\n').count();
+  }
+
+  /** Stands for an entry point, by whose package the job's own code is told from libraries. */
+  public String ownClass() {
+    return statements().stream()
+        .flatMap(statement -> statement.functionClass().stream())
+        .findFirst()
+        .orElse("sql.script.WithoutFunctions");
+  }
+
+  /** The connector of each table that it reads, and that a stand-in replaces. */
+  public Map<String, String> replacedSources() {
+    Map<String, String> connectors = new LinkedHashMap<>();
+    new Catalog(this, Map.of())
+        .sources()
+        .forEach(each -> connectors.put(each.name, each.connector()));
+    connectors.values().removeIf(Connector::isKafka);
+    return connectors;
+  }
+
+  BadInputException error(int line, String problem) {
+    return new BadInputException(name + ":" + line + ": " + problem);
+  }
+}

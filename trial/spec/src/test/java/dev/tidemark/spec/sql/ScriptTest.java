@@ -1,0 +1,174 @@
+package dev.tidemark.spec.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.SpecJson;
+import dev.tidemark.verdict.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+@SuppressWarnings("NullAway.Init")
+class ScriptTest {
+  private static final String SCRIPT =
+      """
+      SET 'table.exec.source.idle-timeout' = '2 min';
+      CREATE TABLE payments (shop STRING, card STRING, paid ROW<cents BIGINT, fee DECIMAL(4, 2)>, ts BIGINT,
+        t AS TO_TIMESTAMP_LTZ(ts, 3), WATERMARK FOR t AS t - INTERVAL '5' SECOND
+      ) WITH ('connector' = 'kafka', 'topic' = '${STAGE}.payments', 'format' = 'json');
+      CREATE TABLE card (unused INT) WITH ('connector' = 'datagen');
+      CREATE TABLE totals (card STRING PRIMARY KEY NOT ENFORCED, cents BIGINT) WITH ('connector' = 'jdbc');
+      CREATE VIEW plain AS SELECT shop, card, paid.cents FROM payments;
+      INSERT INTO totals SELECT card, SUM(cents) FROM plain GROUP BY card;
+      """;
+  private static final String BARE = "pipeline: {sql: job.sql, environment: {STAGE: prod}}\n";
+
+  @TempDir Path folder;
+
+  @Test
+  void statementsEndAtSemicolonsOutsideQuotesAndComments() {
+    String text =
+        """
+        -- a; comment's
+        SET 'a' = 'it''s; so'; /* b;
+        */ SET c.d=1 s;;
+        EXECUTE STATEMENT SET
+        BEGIN INSERT INTO `e;` SELECT /*+ HINT */ CASE WHEN f THEN 1 END; END""";
+    List<Statement> all = new Script("job.sql", text).statements();
+    assertThat(all)
+        .map(each -> each.line() + " " + each.kind())
+        .containsExactly("2 SET", "3 SET", "4 BEGIN_SET", "5 INSERT", "5 END_SET");
+    assertThat(all.get(0).operands()).containsExactly("a", "it's; so");
+    assertThat(all.get(1).operands()).containsExactly("c.d", "1 s");
+    assertThat(all.get(3).text()).contains("/*+ HINT */").endsWith("1 END");
+  }
+
+  @Test
+  void theDdlImpliesTheSpecThatWouldRepeatIt() throws IOException {
+    Spec implied = load(SCRIPT, BARE);
+    Spec written =
+        load(
+            SCRIPT,
+            """
+            pipeline: {name: job, engine: flink, entry-point: a.Job}
+            workload: {edges: {negative-time: never}}
+            contract:
+              compare: fault-free
+              inputs:
+                payments:
+                  key: card
+                  time: ts
+                  fields: {shop: string, card: string, paid.cents: long, paid.fee: decimal 0..99.99}
+                  watermarks: {disorder: 4999ms, idleness: 2m}
+              outputs: {totals: {guarantee: upsert, key: card}}
+            """);
+    assertThat(implied.contract()).isEqualTo(written.contract());
+    assertThat(implied.workload()).isEqualTo(written.workload());
+    assertThat(implied.pipeline().bindings()).containsEntry("prod.payments", "payments");
+    assertThat(implied.pipeline().tables())
+        .containsEntry(
+            "totals", "CREATE TABLE totals (card text, cents bigint, PRIMARY KEY (card))");
+  }
+
+  @Test
+  void whatTheSpecSaysDoesNotFollowAChangeOfTheDdl() throws IOException {
+    String spec =
+        BARE
+            + """
+            contract:
+              inputs: {payments: {key: card, time: ts, watermarks: {disorder: 5s, idleness: 2m}}}
+              outputs: {totals: {key: card}}
+            """;
+    String changed =
+        SCRIPT
+            .replace("'5'", "'1'")
+            .replace("2 min", "0")
+            .replace("cents BIGINT)", "cents BIGINT, PRIMARY KEY (cents) NOT ENFORCED)");
+    assertThat(load(changed, spec).contract()).isEqualTo(load(SCRIPT, BARE).contract());
+  }
+
+  @Test
+  void aColumnGetsTheValuesThatTheScriptTestsItFor() throws IOException {
+    String filtered =
+        SCRIPT.replace(
+            "FROM payments", "FROM payments WHERE shop IN ('A', 'B') AND paid.cents = 7");
+    String described =
+        BARE
+            + "contract: {inputs: {payments: {fields: {shop: [A, B, other], card: string, paid.cents: int 6..8}}}}";
+    assertThat(load(filtered, BARE).contract()).isEqualTo(load(SCRIPT, described).contract());
+  }
+
+  @Test
+  void debeziumIsWrittenOnlyForATemporalJoin() throws IOException {
+    String joined =
+        SCRIPT
+            .replace("'json'", "'debezium-json'")
+            .replace("FROM payments", "FROM card JOIN payments FOR SYSTEM_TIME AS OF t ON TRUE");
+    assertThat(SpecJson.write(load(joined, BARE))).contains("after.shop", "source.ts_ms");
+    assertThatThrownBy(() -> load(joined.replace("FROM card", "FROM payments"), BARE))
+        .hasMessageContaining("cannot be generated yet");
+  }
+
+  @Test
+  void aStoredSpecHoldsTheScriptsOfBothReleases() throws IOException {
+    Files.writeString(folder.resolve("old.sql"), "-- old\n" + SCRIPT);
+    Spec spec = load(SCRIPT, "pipeline: {sql: job.sql, previous: {sql: old.sql}}");
+    PipelineSpec stored = SpecJson.read(SpecJson.write(spec)).pipeline();
+    assertThat(Script.among(stored.files())).contains(new Script("job.sql", SCRIPT));
+    assertThat(Script.among(stored.submittedAs(stored.consumers().get(0)).files()))
+        .contains(new Script("old.sql", "-- old\n" + SCRIPT));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'json'       | 'debezium-json'                      | job.sql:2: table payments: a changelog in the format 'debezium-json'
+          'json'       | 'csv'                                | job.sql:2: table payments: records in the format 'csv'
+          'jdbc'       | 'paimon'                             | job.sql:6: table totals: the connector 'paimon'
+          shop STRING  | shop ARRAY<STRING>                   | job.sql:2: table payments: JSON for the ARRAY column shop
+          (ts, 3)      | (ts * 7, 3)                          | job.sql:2: table payments: no column is known to hold the time
+          BY card;     | BY card; INSERT INTO totals SELECT 1 | job.sql:8: this submits a second job
+          BY card;     | BY 'card;                            | job.sql:8: the ' that opens here is never closed
+          INSERT INTO  | BEGIN STATEMENT SET; INSERT INTO     | job.sql:8: this statement set has no END
+          """)
+  void whatCannotRunIsRefusedAtItsLine(String right, String wrong, String error) {
+    assertThatThrownBy(() -> load(SCRIPT.replace(right, wrong), BARE))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith(error);
+  }
+
+  @Test
+  void aDamagedScriptLoadsOrIsRefusedWithAPlace() throws IOException {
+    SplittableRandom random = new SplittableRandom(1);
+    for (int round = 0; round < 2_000; round++) {
+      int at = random.nextInt(SCRIPT.length() - 20);
+      String sign = "(),<>;' ".substring(random.nextInt(8)).substring(0, 1);
+      String text = SCRIPT.substring(0, at) + sign + SCRIPT.substring(at + random.nextInt(20));
+      try {
+        assertThat(load(text, BARE).pipeline().isScript()).isTrue();
+      } catch (BadInputException refusal) {
+        assertThat(refusal.getMessage())
+            .as(text)
+            .containsPattern("^(job.sql|tidemark.yaml):\\d+: ");
+      }
+    }
+  }
+
+  private Spec load(String script, String yaml) throws IOException {
+    Files.writeString(folder.resolve("job.sql"), script);
+    return SpecFile.parse(yaml, folder, List.of());
+  }
+}
