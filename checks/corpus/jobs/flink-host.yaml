@@ -29,13 +29,13 @@ spec: |
         fields: {key: key, time: time, amount: amount, count: ignored, start: ignored, end: ignored, rate: ignored}
   faults: {checkpoints: 8}
 jobs:
-  window/map: {seeds: [1, 2], set: [pipeline.options.join=map, 'assume.harmless-expiry=[rates]']}
-  window/value: {seeds: [0, 1], set: [pipeline.options.join=value, 'assume.harmless-expiry=[rates]']}
-  window/interval: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: dropped, drop-updates: true}', pipeline.options.join=interval, workload.late=0%, 'assume.harmless-expiry=[rates]']}
-  window/interval.2: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: dropped, drop-updates: true, lineage: values-only}', pipeline.options.join=interval, workload.late=0%, 'assume.harmless-expiry=[rates]']}
-  window/tumbling-interval-at-least-once: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: used, drop-updates: true}', pipeline.options.window=tumbling, pipeline.options.join=interval, pipeline.options.guarantee=AT_LEAST_ONCE, contract.outputs.results.guarantee=upsert, 'assume={uncompacted-outputs: true, single-partition-outputs: true}', workload.late=20%, faults.crashes=4, 'faults.exclude=[zombie]', 'assume.harmless-expiry=[rates]']}
-  window/interval-at-least-once: {seeds: [1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: used, drop-updates: true}', pipeline.options.join=interval, pipeline.options.guarantee=AT_LEAST_ONCE, contract.outputs.results.guarantee=upsert, 'assume.harmless-expiry=[rates]']}
-  window/field: {seeds: [0, 1], set: [pipeline.options.join=field, 'assume.harmless-expiry=[rates]']}
+  window/map: {seeds: [1, 2], set: [pipeline.options.join=map, 'assume.harmless-expiry=[rates after 30d]']}
+  window/value: {seeds: [0, 1], set: [pipeline.options.join=value, 'assume.harmless-expiry=[rates after 30d]']}
+  window/interval: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: dropped, drop-updates: true}', pipeline.options.join=interval, workload.late=0%, 'assume.harmless-expiry=[rates after 30d]']}
+  window/interval.2: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: dropped, drop-updates: true, lineage: values-only}', pipeline.options.join=interval, workload.late=0%, 'assume.harmless-expiry=[rates after 30d]']}
+  window/tumbling-interval-at-least-once: {seeds: [0, 1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: used, drop-updates: true}', pipeline.options.window=tumbling, pipeline.options.join=interval, pipeline.options.guarantee=AT_LEAST_ONCE, contract.outputs.results.guarantee=upsert, 'assume={uncompacted-outputs: true, single-partition-outputs: true}', workload.late=20%, faults.crashes=4, 'faults.exclude=[zombie]', 'assume.harmless-expiry=[rates after 30d]']}
+  window/interval-at-least-once: {seeds: [1], set: ['contract.join={input: rates, kind: interval, from: -5m, to: 0s, late: used, drop-updates: true}', pipeline.options.join=interval, pipeline.options.guarantee=AT_LEAST_ONCE, contract.outputs.results.guarantee=upsert, 'assume.harmless-expiry=[rates after 30d]']}
+  window/field: {seeds: [0, 1], set: [pipeline.options.join=field, 'assume.harmless-expiry=[rates after 30d]']}
 ---
 spec: |
   pipeline:

@@ -57,7 +57,7 @@ spec: |
     outputs:
       results: {fields: {time: ignored, count: ignored, end: ignored, rate: ignored}}
 jobs:
-  model/keeps: {seeds: [0], set: [pipeline.options.digest=keeps, 'contract.model.class=dev.tidemark.dist.flink.jobs.Digests$Model', workload.span=2h, faults.search=none, workload.edges=never]}
+  model/keeps: {seeds: [0, 1], set: [pipeline.options.digest=keeps, 'contract.model.class=dev.tidemark.dist.flink.jobs.Digests$Model', workload.span=2h, faults.search=none, workload.edges=never]}
   model/clears: {seeds: [0, 1], set: [pipeline.options.digest=clears, 'contract.model.class=dev.tidemark.dist.flink.jobs.Digests$Model', workload.span=2h, faults.search=none, workload.edges=never]}
   model/keeps.2: {seeds: [0, 1], set: [pipeline.options.digest=keeps, 'contract.model.class=dev.tidemark.dist.flink.jobs.Digests$Model', workload.span=3d, faults.search=none, workload.edges=never]}
   model/clears.2: {seeds: [0, 1], set: [pipeline.options.digest=clears, 'contract.model.class=dev.tidemark.dist.flink.jobs.Digests$Model', workload.span=3d, faults.search=none, workload.edges=never]}

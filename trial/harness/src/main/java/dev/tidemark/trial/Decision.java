@@ -5,9 +5,10 @@ import static dev.tidemark.trial.Plan.Twist.DISTINCT_EVENTS;
 import static dev.tidemark.trial.Plan.Twist.FINE_DIGITS;
 import static dev.tidemark.trial.Plan.Twist.NO_ABORTS;
 import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
+import static dev.tidemark.trial.Plan.Twist.WATCHED_COPIES;
 
 import dev.tidemark.oracle.checks.Hindsight;
-import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.trial.Plan.Lessons;
 import dev.tidemark.trial.Step.End;
@@ -82,21 +83,36 @@ record Decision(Terms terms, History history) {
 
   /** See {@link FineTimes}. A copy is the same over any span, so the spec's own will do. */
   private End withFineDigits(Plan plan) {
-    End first = withSharedKeys(plan);
-    if (first.verdict().outcome() != Outcome.PASS || !terms.copiesTimes || plan.spanFactor() > 1) {
-      return first;
+    if (!terms.copiesTimes || plan.spanFactor() > 1) {
+      return withSharedKeys(plan);
     }
-    Plan whole = plan.with(ASIDE).judgingCopiesBeside(first.verdict().scope());
-    Observations fine = history.of(whole.with(FINE_DIGITS));
+    // A case keeps its seed, whatever that draws.
+    if (terms.spec.workload().cutDown()) {
+      return withCopies(plan.with(WATCHED_COPIES));
+    }
+    boolean drawn = FineTimes.areDrawnBy(terms.seed);
+    End end = drawn ? withCopies(plan.with(WATCHED_COPIES)) : withSharedKeys(plan);
+    return end.with(FineTimes.withTarget(end.verdict(), drawn));
+  }
+
+  private End withCopies(Plan whole) {
+    Plan digits = whole.with(ASIDE, FINE_DIGITS);
+    boolean enough =
+        !terms.spec.workload().cutDown() && history.of(digits).verdict().outcome() == Outcome.PASS;
+    End judged = enough ? new End(digits, history.of(digits).verdict()) : withSharedKeys(whole);
+    if (judged.verdict().outcome() != Outcome.PASS) {
+      return judged;
+    }
+    Observations fine = history.of(digits);
     if (!fine.verdict().ending().ranToEnd()) {
-      return first.with(FineTimes.verdict(first.verdict(), fine, fine.verdict().findings()));
+      return judged.with(FineTimes.verdict(judged.verdict(), fine, FineTimes.breakdowns(fine)));
     }
-    FineTimeJudge copies = Objects.requireNonNull(fine.copies());
+    TimeCopies copies = Objects.requireNonNull(fine.copies());
     List<Finding> cuts = copies.cuts();
-    if (cuts.isEmpty() && copies.hasStrays() && history.of(whole).verdict().ending().ranToEnd()) {
-      cuts = copies.movedBeside(Objects.requireNonNull(history.of(whole).copies()));
+    if (cuts.isEmpty()) {
+      cuts = copies.movedBeside(Objects.requireNonNull(history.of(judged.source()).copies()));
     }
-    return cuts.isEmpty() ? first : first.with(FineTimes.verdict(first.verdict(), fine, cuts));
+    return cuts.isEmpty() ? judged : judged.with(FineTimes.verdict(judged.verdict(), fine, cuts));
   }
 
   /** See {@link SharedKeys}. */

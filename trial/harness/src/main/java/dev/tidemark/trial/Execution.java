@@ -9,7 +9,7 @@ import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.oracle.claims.Standstills;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
-import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.oracle.records.OverwrittenRows;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.spi.Engine;
@@ -68,6 +68,7 @@ final class Execution {
   private long beforeStartMillis;
   private @Nullable Standstills standstills;
   private @Nullable String wholeTrace;
+  private @Nullable TimeCopies copies;
 
   /** The verdict as of the first finding, while that stands. */
   private @Nullable Verdict failure;
@@ -101,7 +102,7 @@ final class Execution {
         wholeTrace,
         end == null ? List.of() : end.plan(),
         end == null ? List.of() : Answers.faultsIn(end.simulation().timeline()),
-        end != null && end.oracle() instanceof FineTimeJudge copies ? copies : null);
+        copies);
   }
 
   private Verdict judge() {
@@ -154,7 +155,7 @@ final class Execution {
             hindsight.byValues() && byLineage,
             plan.has(Plan.Twist.LASTING_STATE),
             plan.everyRowOf(),
-            plan.copiesBeside() != null,
+            plan.has(Plan.Twist.FINE_DIGITS),
             executor.lookBackMillis);
     return executor
         .commit
@@ -188,7 +189,10 @@ final class Execution {
     oracle.watch(engine.timers());
     recording.judgedBy(oracle);
     OverwrittenRows tables = new OverwrittenRows(spec, scenario, findings, !hindsight.byValues());
-    OutputLog outputs = new OutputLog(recording.around(oracle), tables, recording);
+    if (setup.plan.has(Plan.Twist.WATCHED_COPIES)) {
+      copies = executor.commit.fineTimes().watch(spec, scenario, findings, progress);
+    }
+    OutputLog outputs = new OutputLog(recording.around(oracle), tables, copies, recording);
     Trace trace = new Trace(recording.trace());
     Simulation simulation =
         new Simulation(
@@ -247,6 +251,9 @@ final class Execution {
       }
       oracle.finish();
       tables.finish();
+      if (copies != null) {
+        copies.finish(oracle.leftOut());
+      }
       noteDurations(scenario, simulation.hazards());
     } else {
       oracle.stopped();
@@ -281,7 +288,7 @@ final class Execution {
 
   /** A case has few events on purpose, and a control is never the trial's pass. */
   private void noteDurations(Scenario scenario, Hazards hazards) {
-    if (spec.workload().cutDown() || seed != executor.seed || setup.plan.copiesBeside() != null) {
+    if (spec.workload().cutDown() || seed != executor.seed) {
       return;
     }
     for (Reach reach : executor.commit.durations().reachedBy(spec, scenario, progress::step)) {

@@ -6,7 +6,6 @@ import static dev.tidemark.trial.Plan.Twist.NO_ABORTS;
 
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.oracle.Oracle;
-import dev.tidemark.oracle.fine.FineTimeJudge;
 import dev.tidemark.oracle.graph.GraphJudge;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.rows.RowTexts;
@@ -14,7 +13,6 @@ import dev.tidemark.oracle.sequential.ModelJudge;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
-import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.EqualEvents;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
@@ -50,9 +48,9 @@ final class Executor implements Trial.Executions {
     Spec spec = plan.appliedTo(commit.spec());
     commit.sandbox().use(Machines.of(spec, seed));
     Execution.Setup setup = new Execution.Setup(plan, spec, seed, inputOf(plan));
-    return spec.contract().basis() == Contract.Basis.FAULT_FREE && plan.copiesBeside() == null
+    return spec.contract().basis() == Contract.Basis.FAULT_FREE
         ? Comparisons.observe(this, setup, shown)
-        : execute(setup, shown, judgeOf(plan, spec, shown));
+        : execute(setup, shown, judgeOf(spec, shown));
   }
 
   /** Every run of the job goes through here. */
@@ -85,20 +83,9 @@ final class Executor implements Trial.Executions {
                         progress::step)));
   }
 
-  private Execution.Judges judgeOf(Plan plan, Spec spec, Recording shown) {
-    Scope first = plan.copiesBeside();
-    FineTimes fine = commit.fineTimes();
+  private Execution.Judges judgeOf(Spec spec, Recording shown) {
+
     return (made, findings, scratch, hindsight) -> {
-      if (first != null) {
-        return new FineTimeJudge(
-            spec.contract(),
-            made,
-            fine.columns(),
-            fine.withItems(),
-            first,
-            findings,
-            progress::step);
-      }
       Spill spill = MemoryBudgets.OF_THIS_JVM.forOracle(scratch);
       return switch (spec.contract().basis()) {
         case STAGES -> new GraphJudge(spec, made, findings, spill, shown.routes(), hindsight);

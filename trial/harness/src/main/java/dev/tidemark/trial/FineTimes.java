@@ -1,31 +1,39 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.fine.FineColumn;
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.CopiedTimes;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 
 /**
- * The copies of times, which must keep their digits below a millisecond. A trial's times have none,
- * since a right job may compute with them or without. So a seed that has passed is executed again
- * with such digits, and then only the copies are judged. The digests stay the first's. A copy that
- * is then no event's time takes one more execution, without them, to tell it from a constant.
+ * The copies of times, which must keep their digits below a millisecond. Three seeds in eight draw
+ * such digits. The contract reads their rows in whole milliseconds, and {@link TimeCopies} the
+ * rest. A right job may compute with the digits, so if the contract objects, the seed is executed
+ * again without them, and that execution answers for all but the copies.
  *
  * @param withItems the outputs whose copies of opaque fields are judged too
  */
 record FineTimes(List<FineColumn> columns, List<String> withItems) {
   private static final String HOW =
-      "This showed when the seed was executed again with such digits in its times. If the producers write none, add '%s: true' under assume."
+      "This showed when the seed had such digits in its times. If the producers write none, add '%s: true' under assume."
           .formatted(Assumption.WHOLE_MILLISECONDS);
 
   private static final String PARQUET = "org/apache/parquet/hadoop/ParquetWriter.class";
@@ -39,6 +47,24 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
         FineColumn.of(
             spec, output -> queries.copiedTimes(output).orElseGet(() -> byFormulas.in(output))),
         scenarios.outputsWithFineItems());
+  }
+
+  /** All of them have the spec's span. The others keep times that lie exactly on a boundary. */
+  static boolean areDrawnBy(long seed) {
+    return Rehearsal.keepsItsSpan(seed) && (seed & 0b110) != 0b110;
+  }
+
+  static Verdict withTarget(Verdict verdict, boolean met) {
+    Target target =
+        new Target("digits below a millisecond", "no trial drew them. Run more trials", met);
+    return verdict.outcome() != Outcome.PASS
+        ? verdict
+        : verdict.withTargets(
+            Stream.concat(verdict.targets().stream(), Stream.of(target)).toList());
+  }
+
+  TimeCopies watch(Spec spec, Scenario scenario, Findings findings, Progress progress) {
+    return new TimeCopies(spec.contract(), scenario, columns, withItems, findings, progress::step);
   }
 
   private static boolean hasParquet(Path jar) {
@@ -57,6 +83,13 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
     return !withItems.isEmpty()
         || columns.stream().anyMatch(column -> !column.onlyInParquet())
         || (!columns.isEmpty() && jars.stream().anyMatch(FineTimes::hasParquet));
+  }
+
+  /** Why the job did not end. What the contract found in its rows does not count. */
+  static List<Finding> breakdowns(Observations fine) {
+    Set<FindingKind> kinds =
+        Set.of(FindingKind.CRASH_LOOP, FindingKind.NOT_RESTARTED, FindingKind.DEADLOCK);
+    return fine.verdict().findings().stream().filter(each -> kinds.contains(each.kind())).toList();
   }
 
   /** Of a seed that has passed, and then with such digits has these findings or did not end. */

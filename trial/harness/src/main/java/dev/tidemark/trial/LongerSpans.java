@@ -180,7 +180,10 @@ record LongerSpans(
     }
     End control = control(plan);
     // A case cannot make state last, so a failure must show without that too.
-    End end = control.verdict().outcome() == Outcome.FAIL ? overOneSpan.apply(plan) : control;
+    boolean again =
+        control.verdict().outcome() == Outcome.FAIL
+            && history.of(control.source()).sightings().anyTimeToLive();
+    End end = again ? overOneSpan.apply(plan) : control;
     return end.with(unlessStarved(end.verdict(), longer.spanFactor()));
   }
 

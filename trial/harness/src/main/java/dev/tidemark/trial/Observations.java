@@ -1,6 +1,6 @@
 package dev.tidemark.trial;
 
-import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.verdict.Finding;
@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeTrace the trace's digest, if the simulation came to an ending of its own, undisturbed
  * @param planned the faults that were to strike
  * @param faults the faults, exceptions and restores, which the verdict of a pass leaves out
- * @param copies the finished judge, if the plan asked only about the copies of times
+ * @param copies null unless the plan has them watched
  */
 record Observations(
     Verdict verdict,
@@ -30,7 +30,7 @@ record Observations(
     @Nullable String wholeTrace,
     List<Fault> planned,
     List<Happening> faults,
-    @Nullable FineTimeJudge copies) {
+    @Nullable TimeCopies copies) {
 
   Observations with(Verdict other) {
     return new Observations(

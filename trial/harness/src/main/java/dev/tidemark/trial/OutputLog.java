@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.oracle.records.OverwrittenRows;
 import dev.tidemark.sim.trace.DigestWriter;
 import dev.tidemark.taps.OperatorTap;
@@ -21,13 +22,16 @@ final class OutputLog implements Witness {
 
   private final Witness oracle;
   private final OverwrittenRows tables;
+  private final @Nullable TimeCopies copies;
   private final Recording recording;
   private final DigestWriter file;
   private final BitSet written = new BitSet();
   private final BitSet writtenBeforeTheEnd = new BitSet();
   private @Nullable Throwable breakdown;
 
-  OutputLog(Witness oracle, OverwrittenRows tables, Recording recording) {
+  OutputLog(
+      Witness oracle, OverwrittenRows tables, @Nullable TimeCopies copies, Recording recording) {
+    this.copies = copies;
     this.tables = tables;
     this.oracle = oracle;
     this.recording = recording;
@@ -74,7 +78,8 @@ final class OutputLog implements Witness {
     }
     file.write(rows.bytes(), rows.byteCount());
     recording.committed(rows);
-    oracle.committed(tables.committed(rows));
+
+    oracle.committed(tables.committed(copies == null ? rows : copies.committed(rows)));
   }
 
   boolean gotRows(int output) {

@@ -3,12 +3,10 @@ package dev.tidemark.trial;
 import dev.tidemark.oracle.checks.Hindsight;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
-import dev.tidemark.verdict.Scope;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * How one execution of a seed differs from what the spec says. Equal plans give equal {@link
@@ -17,18 +15,15 @@ import org.jspecify.annotations.Nullable;
  * @param spanFactor how many times the spec's span it has
  * @param ownSinks the outputs whose sinks run as they are, though the spec lets a stand-in do
  * @param everyRowOf the outputs whose tables are made to lack no row
- * @param copiesBeside if only the copies of times are judged, the scope of the execution that has
- *     judged the rest
  */
 record Plan(
     long spanFactor,
     Set<Twist> twists,
     List<String> ownSinks,
     Set<String> everyRowOf,
-    Lessons lessons,
-    @Nullable Scope copiesBeside)
+    Lessons lessons)
     implements Step {
-  static final Plan FIRST = new Plan(1, Set.of(), List.of(), Set.of(), Lessons.NONE, null);
+  static final Plan FIRST = new Plan(1, Set.of(), List.of(), Set.of(), Lessons.NONE);
 
   enum Twist {
     /** It is a control, so what it finds is not yet the trial's. */
@@ -44,6 +39,8 @@ record Plan(
     DISTINCT_EVENTS,
     /** Times have digits below a millisecond. */
     FINE_DIGITS,
+    /** The copies of times are watched. */
+    WATCHED_COPIES,
     /** No state runs out by its time to live. */
     LASTING_STATE,
     /** Checkpoints lie as close together as over the spec's span. */
@@ -73,27 +70,23 @@ record Plan(
   Plan with(Twist... more) {
     Set<Twist> all =
         Stream.concat(twists.stream(), Stream.of(more)).collect(Collectors.toUnmodifiableSet());
-    return new Plan(spanFactor, all, ownSinks, everyRowOf, lessons, copiesBeside);
+    return new Plan(spanFactor, all, ownSinks, everyRowOf, lessons);
   }
 
   Plan overSpanTimes(long factor) {
-    return new Plan(factor, twists, ownSinks, everyRowOf, lessons, copiesBeside);
+    return new Plan(factor, twists, ownSinks, everyRowOf, lessons);
   }
 
   Plan withOwnSinks(List<String> outputs) {
-    return new Plan(spanFactor, twists, outputs, everyRowOf, lessons, copiesBeside);
+    return new Plan(spanFactor, twists, outputs, everyRowOf, lessons);
   }
 
   Plan withEveryRowOf(Set<String> outputs) {
-    return new Plan(spanFactor, twists, ownSinks, outputs, lessons, copiesBeside);
+    return new Plan(spanFactor, twists, ownSinks, outputs, lessons);
   }
 
   Plan taught(Lessons taught) {
-    return new Plan(spanFactor, twists, ownSinks, everyRowOf, taught, copiesBeside);
-  }
-
-  Plan judgingCopiesBeside(Scope first) {
-    return new Plan(spanFactor, twists, ownSinks, everyRowOf, lessons, first);
+    return new Plan(spanFactor, twists, ownSinks, everyRowOf, taught);
   }
 
   /** The spec with this plan's span, timing and faults. */

@@ -77,8 +77,12 @@ record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
    * Of the seeds 2n and 2n + 1, one has the spec's span. Which it is changes after every 16, so
    * that no other draw by a seed's remainder is tied to a span.
    */
+  static boolean keepsItsSpan(long seed) {
+    return Long.bitCount(seed & ~0b1110L) % 2 == 0;
+  }
+
   Plan planOf(long seed) {
-    if (Long.bitCount(seed & ~0b1110L) % 2 == 0) {
+    if (keepsItsSpan(seed)) {
       return Plan.FIRST;
     }
     return guesses.isEmpty() || (seed & 0b110) != 0b110

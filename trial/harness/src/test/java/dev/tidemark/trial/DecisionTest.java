@@ -4,7 +4,7 @@ import static dev.tidemark.trial.Plan.Twist.ASIDE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.findings.Findings;
-import dev.tidemark.oracle.fine.FineTimeJudge;
+import dev.tidemark.oracle.fine.TimeCopies;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.sim.spi.SumsSeen;
@@ -15,7 +15,6 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
 import java.nio.file.Path;
@@ -46,13 +45,12 @@ class DecisionTest {
           """,
           Path.of("."), List.of());
 
-  private static final FineTimeJudge NO_CUTS =
-      new FineTimeJudge(
+  private static final TimeCopies NO_CUTS =
+      new TimeCopies(
           SPEC.contract(),
           Scenarios.of(SPEC).create(0, DecisionTest.class.getClassLoader()),
           List.of(),
           List.of(),
-          Scope.of(List.of()),
           new Findings(() -> 0, first -> {}),
           () -> {});
 
@@ -107,6 +105,7 @@ class DecisionTest {
               new SumsSeen(oneIn(2), oneIn(2), oneIn(2)),
               null,
               new TimersLeft(length(), names(), 0, oneIn(2)),
+              oneIn(2),
               length(),
               names());
       return new Observations(
@@ -186,7 +185,7 @@ class DecisionTest {
 
     if (end.verdict().outcome() == Outcome.PASS) {
       assertThat(end.source().spanFactor()).isOne();
-      assertThat(end.source().has(ASIDE)).isFalse();
+      assertThat(end.source().has(ASIDE)).isEqualTo(end.source().has(Plan.Twist.FINE_DIGITS));
     }
     boolean plainFailure =
         chance.drawn.entrySet().stream()
@@ -238,6 +237,7 @@ class DecisionTest {
                       Sightings.NONE.sums(),
                       null,
                       TimersLeft.NONE,
+                      false,
                       0,
                       Set.of());
               return new Observations(

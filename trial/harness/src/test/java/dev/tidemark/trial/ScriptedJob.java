@@ -69,7 +69,8 @@ final class ScriptedJob implements Trial.Executions {
 
   static Observations seen(Verdict verdict, TimersLeft left) {
     Sightings sightings =
-        new Sightings(null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, 0, Set.of());
+        new Sightings(
+            null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, false, 0, Set.of());
     return new Observations(
         verdict, sightings, 0, verdict.findings(), false, "", List.of(), List.of(), null);
   }

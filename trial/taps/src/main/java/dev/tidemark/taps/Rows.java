@@ -6,6 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,9 +65,18 @@ public final class Rows {
 
   /** A copy that lacks some of the rows. */
   public Rows without(BitSet left) {
+    return copy(left, row -> row);
+  }
+
+  /** A copy with other bytes in each row. */
+  public Rows rewritten(UnaryOperator<byte[]> change) {
+    return copy(new BitSet(), change);
+  }
+
+  private Rows copy(BitSet left, UnaryOperator<byte[]> change) {
     Rows rest = new Rows(output, transaction, stretch);
     for (int row = left.nextClearBit(0); row < size; row = left.nextClearBit(row + 1)) {
-      byte[] kept = Arrays.copyOfRange(bytes(), start(row), start(row + 1));
+      byte[] kept = change.apply(Arrays.copyOfRange(bytes(), start(row), start(row + 1)));
       rest.add(kept, kept.length, lineage(row), sequence(row));
       Envelope record = envelope(row);
       if (record != null) {

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param rows by output, in the contract's order. One that holds unreadable records or is unchecked
  *     reads any bytes, and finds no field wrong.
+ * @param exactRows the same, but they keep the digits of a time below a millisecond
  * @param onRestart must be run whenever the static fields of the user's code have been reset
  */
 public record Scenario(
@@ -17,6 +18,7 @@ public record Scenario(
     RecordEncoder encoder,
     Aggregates aggregates,
     List<RowShape> rows,
+    List<RowShape> exactRows,
     @Nullable UserModel model,
     @Nullable StageValues stages,
     FormulaScope formulas,
@@ -32,7 +34,17 @@ public record Scenario(
 
   public Scenario withWorkload(Workload other) {
     return new Scenario(
-        other, upstream, lineage, encoder, aggregates, rows, model, stages, formulas, onRestart);
+        other,
+        upstream,
+        lineage,
+        encoder,
+        aggregates,
+        rows,
+        exactRows,
+        model,
+        stages,
+        formulas,
+        onRestart);
   }
 
   public Scenario hidingAborted() {
@@ -43,6 +55,7 @@ public record Scenario(
         encoder,
         aggregates,
         rows,
+        exactRows,
         model,
         stages,
         formulas,

@@ -129,19 +129,11 @@ public final class Scenarios {
     UserCode user = new UserCode(model.spec(), userCode);
     Texts texts = new Texts(model.formulas().texts());
     Registry registry = new Registry(model.registry(), seed);
-    Formats formats = new Formats(texts, registry, user::codec, seed);
+    Formats formats = new Formats(texts, registry, user::codec, seed, false);
     BoundaryWatch watch = new BoundaryWatch();
     SeededWorkload whole = new SeededWorkload(model, seed, 0, formats, user, watch);
     Workload workload = only == null ? whole : new Excerpt(whole, model.inputs().size(), only);
-    List<RowShape> rows = new ArrayList<>();
-    for (Map.Entry<String, Contract.Output> output : model.spec().contract().outputs().entrySet()) {
-      RowFormula formula = model.formulas().rows().get(output.getKey());
-      rows.add(
-          formula == null
-              ? withoutWindow(output.getKey(), output.getValue(), formats, workload, watch)
-              : new CheckedRows(
-                  model, output.getKey(), formula, formats, user.logic(), workload, watch));
-    }
+    List<RowShape> exact = rows(model, formats, user, workload, watch);
     return new Scenario(
         workload,
         Upstream.of(
@@ -152,11 +144,26 @@ public final class Scenarios {
         new Lineage(seed),
         new Producers(model, formats, fineDigits),
         new Totals(model.formulas().totals(), watch),
-        List.copyOf(rows),
+        fineDigits ? rows(model, formats.inWholeMillis(), user, workload, watch) : exact,
+        exact,
         user.model(whole, texts),
         user.stages(model.formulas().graph(), texts, watch),
         new FormulaScope(model, watch, whole),
         user::restarted);
+  }
+
+  private List<RowShape> rows(
+      Model model, Formats formats, UserCode user, Workload workload, BoundaryWatch watch) {
+    List<RowShape> rows = new ArrayList<>();
+    for (Map.Entry<String, Contract.Output> output : model.spec().contract().outputs().entrySet()) {
+      RowFormula formula = model.formulas().rows().get(output.getKey());
+      rows.add(
+          formula == null
+              ? withoutWindow(output.getKey(), output.getValue(), formats, workload, watch)
+              : new CheckedRows(
+                  model, output.getKey(), formula, formats, user.logic(), workload, watch));
+    }
+    return List.copyOf(rows);
   }
 
   /**

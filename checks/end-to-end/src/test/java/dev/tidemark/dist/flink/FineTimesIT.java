@@ -7,6 +7,7 @@ import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
+import dev.tidemark.trial.Recording;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.nio.file.Files;
@@ -46,11 +47,22 @@ class FineTimesIT {
   private String rule = "stages: {kept: {filter: 'true'}}";
   private int leastCents = 1;
   private long seed;
+  private boolean executedAgain;
 
   @ParameterizedTest
   @ValueSource(strings = {"takes-micros-for-millis", "rounds-up-and-keeps"})
   void aCopyThatItsDigitsMoveFails(String way) throws Exception {
     assertThat(run(FORMULAS + AVRO, way).findings().toString()).contains("is moved by its digits");
+  }
+
+  @Test
+  void oneExecutionJudgesTheDigitsAndTheRest_andARunNeedsASeedThatDrawsThem() throws Exception {
+    assertThat(run(FORMULAS + AVRO, "keeps").outcome()).isEqualTo(Outcome.PASS);
+    assertThat(executedAgain).isFalse();
+
+    seed = 1;
+    assertThat(run(FORMULAS + AVRO, "cuts").scope().shortfall())
+        .contains("digits below a millisecond");
   }
 
   @Test
@@ -63,7 +75,7 @@ class FineTimesIT {
 
   @Test
   void aConstantIsNoCut_thoughAnEventLiesThere() throws Exception {
-    seed = 3;
+    seed = 4;
     Verdict verdict =
         run(
             FORMULAS + AVRO,
@@ -86,6 +98,7 @@ class FineTimesIT {
             "pipeline.tables.copies=CREATE TABLE copies (card text, cents int, ts " + type + ")");
 
     assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(outcome);
+    assertThat(executedAgain).isFalse();
     assertThat(verdict.findings()).allMatch(each -> each.toString().contains("has lost digits"));
   }
 
@@ -104,7 +117,15 @@ class FineTimesIT {
     all.add("pipeline.options.way=" + way);
     LoadedSpec spec = SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), all);
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
-      return harness.run(seed, new Progress());
+      return harness.run(
+          seed,
+          new Progress(),
+          new Recording() {
+            @Override
+            public void forget() {
+              executedAgain = true;
+            }
+          });
     }
   }
 }

@@ -87,7 +87,7 @@ public final class HostedJob {
             joined ? "'coalesce(partner.rate, 0)'" : "ignored");
     List<String> all = new ArrayList<>(List.of(sets));
     if (joined) {
-      all.add("assume.harmless-expiry=[rates]");
+      all.add("assume.harmless-expiry=[rates after 30d]");
     }
     LoadedSpec spec = SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), all);
     return Harness.open(spec.spec(), spec.jars());

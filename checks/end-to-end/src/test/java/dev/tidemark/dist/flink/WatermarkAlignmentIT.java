@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class WatermarkAlignmentIT {
   private static final String JOIN = "kind: as-of, ties: last, late: used, lineage: values-only";
   private static final String SETS =
-      "pipeline.options.join=map assume.harmless-expiry=[rates] pipeline.parallelism=2 pipeline.options.time=";
+      "pipeline.options.join=map pipeline.parallelism=2 pipeline.options.time=";
 
   @TempDir Path folder;
 

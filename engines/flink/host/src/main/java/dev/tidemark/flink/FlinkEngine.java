@@ -165,6 +165,7 @@ final class FlinkEngine implements Engine {
         doubts.sums().seen(),
         byTheClock == null ? trial.eventTimers().whyRowsMayWait() : byTheClock,
         trial.expiries().timersLeft(),
+        trial.expiries().anyTimeToLive(),
         trial.expiries().tooShortMillis(),
         Set.copyOf(noRowAdded));
   }

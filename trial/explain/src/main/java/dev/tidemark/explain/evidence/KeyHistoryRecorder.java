@@ -97,7 +97,7 @@ final class KeyHistoryRecorder implements Recording {
     String output = outputNames.get(batch.output());
     boolean result =
         Objects.requireNonNull(contract.outputs().get(output)).holds() == Contract.Holds.RESULTS;
-    RowShape shape = scenario.rows().get(batch.output());
+    RowShape shape = scenario.exactRows().get(batch.output());
     for (int row = 0; row < batch.size() && rows.size() < MAX_ROWS; row++) {
       boolean readable = shape.read(batch.bytes(), batch.start(row), batch.length(row));
       boolean whole = contract.basis() != Contract.Basis.WINDOW;

@@ -8,11 +8,13 @@ import dev.tidemark.spec.SampleTimes;
 import dev.tidemark.verdict.FindingKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The times that lack digits, or were moved by them, inside one output's copies of lists, maps and
@@ -29,6 +31,8 @@ final class CutItems {
   /** The places where a model gives times of its own, and so may compute them all. */
   private final Set<String> computed = new HashSet<>();
 
+  private final Map<String, String> fieldsByPlace = new HashMap<>();
+
   CutItems(String output, boolean byModel) {
     this.output = output;
     this.byModel = byModel;
@@ -38,6 +42,7 @@ final class CutItems {
     if (!(item.value() instanceof BigDecimal time)) {
       return;
     }
+    fieldsByPlace.put(item.place(), item.field());
     long millis = time.setScale(0, RoundingMode.FLOOR).longValue();
     OptionalInt written = SampleTimes.digitsOf(millis);
     if (written.isEmpty() && byModel) {
@@ -66,9 +71,8 @@ final class CutItems {
         .actual(place + " = " + time.toPlainString() + " ms");
   }
 
-  /** Whether a model's place has wrong times, unless it is one that the model computes. */
-  boolean hasStrays() {
-    return cuts.keySet().stream().anyMatch(computed::contains);
+  void forget(Predicate<String> field) {
+    cuts.keySet().removeIf(place -> field.test(fieldsByPlace.getOrDefault(place, place)));
   }
 
   /**

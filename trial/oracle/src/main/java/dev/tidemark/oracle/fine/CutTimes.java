@@ -94,11 +94,6 @@ final class CutTimes {
     return millis.abs().compareTo(BigDecimal.ONE) <= 0 || millis.remainder(SECOND).signum() == 0;
   }
 
-  /** After {@link #report}: whether some values are no event's time. */
-  boolean hasStrays() {
-    return !strays.isEmpty();
-  }
-
   /**
    * A column whose only other values are constants must have the same ones when times have digits.
    * One new value may be a constant that the digits have brought out, by breaking a tie.

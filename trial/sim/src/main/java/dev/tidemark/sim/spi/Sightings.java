@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param sums what the operators did that it was told to take for {@link Instructions#addedUp}
  * @param whyRowsMayWait why a job that has run to its end would yet have emitted rows in production
  * @param timersLeft the timers that only a longer span could test
+ * @param anyTimeToLive whether {@link Instructions#lastingState} would change anything
  * @param tooShortMillis the longest time to live, or an operator's longest timer, that is shorter
  *     than the spec trusts, or 0
  * @param noRowAdded the outputs to whose tables some statement added no row
@@ -25,6 +26,7 @@ public record Sightings(
     SumsSeen sums,
     @Nullable String whyRowsMayWait,
     TimersLeft timersLeft,
+    boolean anyTimeToLive,
     long tooShortMillis,
     Set<String> noRowAdded) {
   public static final Sightings NONE =
@@ -35,6 +37,7 @@ public record Sightings(
           new SumsSeen(false, false, false),
           null,
           TimersLeft.NONE,
+          false,
           0,
           Set.of());
 }

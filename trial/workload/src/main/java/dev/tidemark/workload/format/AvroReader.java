@@ -2,6 +2,7 @@ package dev.tidemark.workload.format;
 
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Column.Encoding;
+import dev.tidemark.spec.expression.Type;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -44,7 +45,9 @@ final class AvroReader implements RowReader {
     for (int i = 0; i < steps.length; i++) {
       Column column = columns.get(i);
       int cell = row.cellOf(column.name());
-      boolean wide = column.encoding() == Encoding.LONG || column.encoding() == Encoding.TIMESTAMP;
+      boolean wide =
+          column.encoding() == Encoding.LONG
+              || (column.encoding() == Encoding.TIMESTAMP && !row.wholeMillis);
       if (cell == Row.UNKNOWN && column.encoding() != Encoding.RECORD) {
         unknown = column.name();
       }
@@ -102,7 +105,10 @@ final class AvroReader implements RowReader {
               cell,
               narrow(varint()) * (column.date() && row.namesWindow(cell) ? Column.DAY_MILLIS : 1),
               0);
-      case LONG, TIMESTAMP -> row.setExact(cell, varint(), column.scale());
+      case LONG, TIMESTAMP -> {
+        int cut = row.wholeMillis ? column.scale() : 0;
+        row.setExact(cell, Math.floorDiv(varint(), Type.powerOfTen(cut)), column.scale() - cut);
+      }
       case BOOLEAN -> row.setBoolean(cell, truth());
       case DECIMAL -> readDecimal(column, cell);
       case FLOAT -> {

@@ -3,6 +3,7 @@ package dev.tidemark.workload.format;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.spec.avro.Columns;
+import dev.tidemark.spec.expression.Type;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -30,6 +31,7 @@ final class AvroValues {
   private final Decoder in;
   private final int length;
   private int items;
+  private boolean wholeMillis;
 
   private AvroValues(Decoder in, int length) {
     this.in = in;
@@ -37,9 +39,12 @@ final class AvroValues {
   }
 
   /** Throws unless the bytes are exactly one value of the schema. */
-  static @Nullable Object read(Schema schema, byte[] row, int from) throws IOException {
+  static @Nullable Object read(Schema schema, byte[] row, int from, boolean wholeMillis)
+      throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(row, from, row.length - from, null);
-    Object value = new AvroValues(in, row.length - from).next(schema, 0);
+    AvroValues values = new AvroValues(in, row.length - from);
+    values.wholeMillis = wholeMillis;
+    Object value = values.next(schema, 0);
     if (!in.isEnd()) {
       throw new IOException("the row goes on after its value");
     }
@@ -66,7 +71,7 @@ final class AvroValues {
       }
       case BOOLEAN -> in.readBoolean();
       case INT -> (long) in.readInt();
-      case LONG -> Boxing.exact(in.readLong(), Columns.scale(schema.getLogicalType()));
+      case LONG -> time(in.readLong(), Columns.scale(schema.getLogicalType()));
       case FLOAT -> in.readFloat();
       case DOUBLE -> in.readDouble();
       case STRING -> text();
@@ -101,6 +106,12 @@ final class AvroValues {
         yield map;
       }
     };
+  }
+
+  private Object time(long units, int digits) {
+    return wholeMillis
+        ? Math.floorDiv(units, Type.powerOfTen(digits))
+        : Boxing.exact(units, digits);
   }
 
   private String text() throws IOException {

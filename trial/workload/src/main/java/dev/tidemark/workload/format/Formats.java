@@ -20,8 +20,18 @@ import java.util.function.Function;
  *
  * @param codecs makes the user's codec of a class name
  * @param seed from which the contents of opaque fields are drawn
+ * @param wholeMillis whether its readers leave out the digits of a time below a millisecond
  */
-public record Formats(Texts texts, Registry registry, Function<String, Codec> codecs, long seed) {
+public record Formats(
+    Texts texts,
+    Registry registry,
+    Function<String, Codec> codecs,
+    long seed,
+    boolean wholeMillis) {
+  public Formats inWholeMillis() {
+    return new Formats(texts, registry, codecs, seed, true);
+  }
+
   /**
    * @param fine whether its times get {@link FineDigits}
    */
@@ -59,6 +69,7 @@ public record Formats(Texts texts, Registry registry, Function<String, Codec> co
   }
 
   public RowReader reader(String name, Wire wire, Row row) {
+    row.wholeMillis = wholeMillis;
     return switch (wire.format()) {
       case CONFLUENT_AVRO -> new FramedReader(registry, row, new ContractSchema(wire));
       case AVRO -> new AvroReader(registry.columns(schemaId(wire)), row, new ContractSchema(wire));
@@ -71,7 +82,7 @@ public record Formats(Texts texts, Registry registry, Function<String, Codec> co
   public WholeReader wholeReader(String name, Contract.Output output, Copies copies) {
     Wire wire = output.wire();
     return new WholeReader(
-        name, output, copies, registry, wire.codec() == null ? null : codec(wire));
+        name, output, copies, registry, wire.codec() == null ? null : codec(wire), wholeMillis);
   }
 
   static List<MessageField> message(Wire wire) {

@@ -7,6 +7,7 @@ import dev.tidemark.spec.protobuf.MessageField.Shape;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HexFormat;
@@ -30,11 +31,29 @@ record ProtobufReader(List<MessageField> message) {
   RowReader into(Row row) {
     return (bytes, offset, length) -> {
       try {
-        return row.setAll(read(Arrays.copyOfRange(bytes, offset, offset + length)));
+        Map<String, @Nullable Object> fields =
+            read(Arrays.copyOfRange(bytes, offset, offset + length));
+        if (row.wholeMillis) {
+          fields.replaceAll((name, value) -> inWholeMillis(value));
+        }
+        return row.setAll(fields);
       } catch (IOException e) {
         return row.fail("it is not the Protobuf message of its schema: " + e.getMessage());
       }
     };
+  }
+
+  /** Only a timestamp is read as a decimal. */
+  static @Nullable Object inWholeMillis(@Nullable Object value) {
+    if (value instanceof List<?> items) {
+      return items.stream().map(ProtobufReader::inWholeMillis).toList();
+    }
+    if (value instanceof Map<?, ?> members) {
+      Map<Object, @Nullable Object> whole = new HashMap<>();
+      members.forEach((name, member) -> whole.put(name, inWholeMillis(member)));
+      return whole;
+    }
+    return value instanceof BigDecimal time ? time.setScale(0, RoundingMode.FLOOR) : value;
   }
 
   private static void putMissing(List<MessageField> fields, Map<String, @Nullable Object> values) {

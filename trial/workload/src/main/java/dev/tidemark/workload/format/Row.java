@@ -63,6 +63,9 @@ public final class Row {
   private String problem = "";
   private boolean inText;
 
+  /** As {@link Formats#wholeMillis}. */
+  boolean wholeMillis;
+
   public Row(List<Cell> cells, List<String> ignored, double tolerance, Texts texts) {
     this.ignored = ignored;
     this.tolerance = tolerance;

@@ -43,6 +43,7 @@ public final class WholeReader {
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
   private final String name;
+  private final boolean wholeMillis;
   private final Contract.Output output;
   private final Copies copies;
   private final Registry registry;
@@ -62,7 +63,9 @@ public final class WholeReader {
       Contract.Output output,
       Copies copies,
       Registry registry,
-      @Nullable Codec codec) {
+      @Nullable Codec codec,
+      boolean wholeMillis) {
+    this.wholeMillis = wholeMillis;
     this.copies = copies;
     this.name = name;
     this.output = output;
@@ -149,6 +152,9 @@ public final class WholeReader {
               fields.computeIfPresent(
                   column, (same, bytes) -> OpaqueProtobuf.valueIn(message, column)));
     }
+    if (wholeMillis) {
+      fields.replaceAll((field, value) -> ProtobufReader.inWholeMillis(value));
+    }
     return fields;
   }
 
@@ -161,7 +167,7 @@ public final class WholeReader {
               id,
               known -> Objects.requireNonNullElse(contract.objection(registry.columns(id)), ""));
     }
-    Object value = AvroValues.read(schema, row, from);
+    Object value = AvroValues.read(schema, row, from, wholeMillis);
     if (output.holds() == Contract.Holds.RESULTS && problem.isEmpty()) {
       problem = contract.objectionToRow(value);
     }

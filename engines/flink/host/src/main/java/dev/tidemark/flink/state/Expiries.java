@@ -214,6 +214,10 @@ public final class Expiries {
     return new TimersLeft(longestMillis, places, repeats, daily);
   }
 
+  public boolean anyTimeToLive() {
+    return !states.isEmpty() || !tables.isEmpty();
+  }
+
   /** As {@link dev.tidemark.sim.spi.Sightings#tooShortMillis}. */
   public long tooShortMillis() {
     return Stream.of(
