@@ -80,7 +80,7 @@ public final class StateOperations {
   }
 
   public static Duration timeToLive(String kind) {
-    return Duration.ofDays(kind.equals("expiring-operations") ? 30 : 0);
+    return Duration.ofDays(kind.equals("expiring-operations") ? 1 : 0);
   }
 
   static <D extends StateDescriptor<?, ?>> D expiring(D state, Duration timeToLive) {
