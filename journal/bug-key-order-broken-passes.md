@@ -25,6 +25,6 @@ A comparison and a query predict no order. There the job's graph tells: a key fa
 
 A model that tested the build then found that `order: by-key` passed records with no key. They now fail.
 
-**Limits.** Order is that of the last stage, so a `rebalance()` before that stage is not found. Under `compare` or a query, neither is one that a `keyBy` follows, nor unordered async I/O.
+**Limits.** This order is the last stage's, as the contract predicts it. [The job's own order](bug-unpredicted-order-passes.md) covers the rest.
 
 **Tests.** `KeyOrderTest`, `WriteOrderTest`, `KeyOrderIT`.

@@ -16,6 +16,6 @@ That is a merge, which the contract does delete. Formulas allow no other tombsto
 
 Of 120 generated jobs, 15 could have this mistake under a model or a plain query, and 13 fail. One totals other totals, for which Flink's own plan deletes. The other never updates a row.
 
-**Limits.** Under a model, a tombstone before a key's first row passes. It deletes nothing, and a job may send one where its model knows that there is no row. Under `compare` the run without faults has the same deletes, so the verdict still lists a key's earlier rows as not checked.
+**Limits.** Under a model, a tombstone before a key's first row passes. It deletes nothing, and a job may send one where its model knows that there is no row. Under `compare` the run without faults has the same deletes, so [another rule](bug-unpredicted-order-passes.md) applies.
 
 **Tests.** `DeletesTest`, `LastingRowsTest`.

@@ -10,6 +10,7 @@ import dev.tidemark.oracle.claims.Standstills;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.fine.TimeCopies;
+import dev.tidemark.oracle.ledger.MadeOrder;
 import dev.tidemark.oracle.records.OverwrittenRows;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.spi.Engine;
@@ -188,6 +189,8 @@ final class Execution {
     Judge oracle = judges.of(scenario, findings, scratch, hindsight.withFirings(engine.firings()));
     oracle.watch(engine.timers());
     recording.judgedBy(oracle);
+    Optional<MadeOrder> order = MadeOrder.of(spec).filter(any -> !setup.plan.has(Plan.Twist.ASIDE));
+    order.ifPresent(engine::showOrderTo);
     OverwrittenRows tables = new OverwrittenRows(spec, scenario, findings, !hindsight.byValues());
     if (setup.plan.has(Plan.Twist.WATCHED_COPIES)) {
       copies = executor.commit.fineTimes().watch(spec, scenario, findings, progress);
@@ -254,6 +257,7 @@ final class Execution {
       if (copies != null) {
         copies.finish(oracle.leftOut());
       }
+      order.ifPresent(rules -> rules.report(findings));
       noteDurations(scenario, simulation.hazards());
     } else {
       oracle.stopped();

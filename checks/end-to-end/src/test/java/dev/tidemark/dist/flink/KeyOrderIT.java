@@ -1,10 +1,7 @@
 package dev.tidemark.dist.flink;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.Outcome;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -16,6 +13,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class KeyOrderIT {
   private static final String CALM = "faults.search=none";
   private static final String PLAIN = "workload.edges=never";
+  private static final String DENSE = "workload.span=10m";
+  private static final String STUB =
+      "pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying";
+  private static final String TRUST_STUB = "assume.faithful-stubs=true";
 
   @TempDir Path folder;
 
@@ -29,17 +30,33 @@ class KeyOrderIT {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WINDOW", "STAGES", "MODEL"})
+  @EnumSource
   void aKeyByAfterAShuffleDoesNotMendIt(Basis basis) throws Exception {
-    run(basis, 2, "keyed=shuffled", CALM, PLAIN)
+    run(basis, 2, "keyed=shuffled")
         .assertFailsWith(FindingKind.OUT_OF_ORDER, "the other way round");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"QUERY", "COMPARE"})
+  void anUnorderedLookupFails_andAnOrderedOnePasses(Basis basis) throws Exception {
+    run(basis, 1, "keyed=unordered", STUB, TRUST_STUB)
+        .assertFailsWith(FindingKind.OUT_OF_ORDER, "than they were emitted");
+    run(basis, 1, "keyed=ordered", STUB, TRUST_STUB).assertEachTrialPasses();
+  }
+
   @Test
-  void butUnderAQueryItGoesUnseen() throws Exception {
-    assertThat(run(Basis.QUERY, 2, "keyed=shuffled", CALM, PLAIN).verdicts())
-        .as("expected to fail: unpredicted-order-passes")
-        .allMatch(verdict -> verdict.outcome() == Outcome.PASS);
+  void eventsThatOvertakeEachOtherBeforeAStageThatAnswersEachFail() throws Exception {
+    run(Basis.COMPARE, 1, "keyed=direct", "copies=yes", "then=latest", DENSE)
+        .assertEachTrialPasses();
+    run(Basis.COMPARE, 1, "keyed=direct", "copies=yes", "then=latest", "before=rebalanced", DENSE)
+        .assertFailsWith(FindingKind.OUT_OF_ORDER, "that caused them were read from 'events'");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOW", "QUERY"})
+  void aRebalanceBeforeAWindowPasses(Basis basis) throws Exception {
+    run(basis, 1, "keyed=direct", "before=rebalanced", "workload.inputs.events.by-key=true", DENSE)
+        .assertEachTrialPasses();
   }
 
   @ParameterizedTest

@@ -33,11 +33,15 @@ public record Beyond(
     UNDECIDED
   }
 
+  private static final String DELETES_NOTHING =
+      "No row is updated, and a tombstone before a key's first row deletes nothing.";
+
   private static final List<Beyond> TABLE =
       List.of(
           new Beyond(
               Set.of(COMPARE),
-              name -> !Set.of("weak-sink", "unsaved-state").contains(name),
+              name ->
+                  !Set.of("weak-sink", "unsaved-state", "reorder", "delete-first").contains(name),
               job -> true,
               Limit.UNSEEN,
               "The job is wrong in the same way without faults."),
@@ -51,28 +55,20 @@ public record Beyond(
               Set.of(QUERY), "lateness"::equals, job -> true, Limit.UNSEEN, "Nothing is late."),
           new Beyond(
               Set.of(QUERY),
-              "reorder"::equals,
-              job -> true,
-              Limit.UNSEEN,
-              "A query gives the rows in no order."),
-          new Beyond(
-              Set.of(QUERY),
               "delete-first"::equals,
               job ->
-                  job.has(Deduplication.class)
-                      || job.has(Job.Join.class)
-                      || job.steps().stream().filter(Window.class::isInstance).count() > 1,
+                  neverUpdates(job)
+                      && (job.has(Deduplication.class)
+                          || job.has(Job.Join.class)
+                          || job.steps().stream().filter(Window.class::isInstance).count() > 1),
               Limit.UNSEEN,
-              "A query that ranks rows or totals other totals may delete, and does not say when."),
+              DELETES_NOTHING),
           new Beyond(
-              Set.of(MODEL),
+              Set.of(MODEL, COMPARE),
               "delete-first"::equals,
-              job ->
-                  job.first(Window.class)
-                      .filter(window -> window.latenessMillis() == 0)
-                      .isPresent(),
+              Beyond::neverUpdates,
               Limit.UNSEEN,
-              "No row is updated, and a tombstone before a key's first row deletes nothing."),
+              DELETES_NOTHING),
           new Beyond(
               Set.of(QUERY),
               "delay"::equals,
@@ -86,6 +82,10 @@ public record Beyond(
                   Stream.of(Window.class, RunningTotal.class, Job.Join.class).noneMatch(job::has),
               Limit.UNDECIDED,
               "No stage goes by event time, so none says when a row is due."));
+
+  private static boolean neverUpdates(Job job) {
+    return job.first(Window.class).filter(window -> window.latenessMillis() == 0).isPresent();
+  }
 
   /** Empty if the contract must fail the mistake. */
   public static Optional<Limit> limit(Contract contract, Mutant mutant) {

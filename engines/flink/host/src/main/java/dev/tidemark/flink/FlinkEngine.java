@@ -22,6 +22,7 @@ import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.OperatorTime;
+import dev.tidemark.taps.OrderTap;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -45,6 +46,7 @@ final class FlinkEngine implements Engine {
   private final boolean clusterCopiesState;
   private final Set<String> noRowAdded = new HashSet<>();
   private @Nullable LongPredicate firings;
+  private @Nullable OrderTap order;
 
   /**
    * @param submission runs the main method of every version
@@ -202,6 +204,11 @@ final class FlinkEngine implements Engine {
   }
 
   @Override
+  public void showOrderTo(OrderTap tap) {
+    order = tap;
+  }
+
+  @Override
   public @Nullable LongPredicate firings() {
     return firings;
   }
@@ -230,7 +237,7 @@ final class FlinkEngine implements Engine {
     for (TaskHost host : hosts) {
       // The simulator remembers every task, and must not keep a checkpoint alive through one.
       Optional.ofNullable(host.restored()).ifPresent(own -> own.states().clear());
-      tasks.add(new HostedTask(trial, job, host, checkpoint));
+      tasks.add(new HostedTask(trial, job, host, checkpoint, order));
     }
     return tasks;
   }

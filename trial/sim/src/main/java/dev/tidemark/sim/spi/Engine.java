@@ -1,6 +1,7 @@
 package dev.tidemark.sim.spi;
 
 import dev.tidemark.taps.JobTimers;
+import dev.tidemark.taps.OrderTap;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,9 @@ public interface Engine extends AutoCloseable {
   default Sightings sightings(boolean ranToEnd) {
     return Sightings.NONE;
   }
+
+  /** Asks it to carry each record's place to the sinks. It is called before the job starts. */
+  default void showOrderTo(OrderTap tap) {}
 
   /** A live view. */
   default JobTimers timers() {

@@ -44,6 +44,7 @@ final class Delays {
               (Row row, Collector<Row> out) ->
                   Collections.nCopies(Math.floorMod(row.amount, 3), row).forEach(out::collect),
               rows.getType());
+      case "rebalanced" -> rows.rebalance().map(Row::copy);
       case "drop" -> times(rows, 0);
       case "repeat" -> times(rows, 2);
       default -> rows;

@@ -42,6 +42,7 @@ final class TimeSteps {
       case "delay" -> rows.keyBy(row -> row.key).process(new Delay(millis));
       case "alarm" -> rows.keyBy(row -> row.key).process(new Alarm(millis));
       case "expiring" -> rows.keyBy(row -> row.key).map(new Expiring(millis));
+      case "latest" -> rows.keyBy(row -> row.key).reduce((older, newer) -> newer);
       case "slots" -> rows.transform("slots", rows.getType(), new Slots(millis));
       default -> rows;
     };

@@ -215,7 +215,7 @@ final class Topics {
           case "rebalanced" -> rows.rebalance();
           case "shuffled" -> rows.shuffle().map(Row::copy).keyBy(row -> row.key);
           case "by-key" -> rows.keyBy(row -> row.key);
-          default -> rows;
+          default -> Delays.apply(rows, way);
         },
         topic,
         DeliveryGuarantee.EXACTLY_ONCE,

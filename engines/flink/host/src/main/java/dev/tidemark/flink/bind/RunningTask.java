@@ -3,6 +3,8 @@ package dev.tidemark.flink.bind;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.taps.OrderTap;
+import dev.tidemark.taps.Place;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -32,6 +34,8 @@ public final class RunningTask {
   private boolean spareReadersIdle;
   private long lineage;
   private boolean betweenRecords;
+  private @Nullable OrderTap order;
+  private @Nullable Place place;
 
   public RunningTask(TaskHost host, List<Binding> bindings, Doubts doubts) {
     this.doubts = doubts;
@@ -111,6 +115,7 @@ public final class RunningTask {
   public void clearLineage() {
     lineage = 0;
     betweenRecords = true;
+    place = null;
   }
 
   public boolean inRecord() {
@@ -125,6 +130,25 @@ public final class RunningTask {
       heldRows.rowOfRecord();
     }
     return lineage;
+  }
+
+  /** Null unless the contract asks for an order. */
+  public @Nullable OrderTap order() {
+    return order;
+  }
+
+  /** For the host. */
+  public void showOrderTo(@Nullable OrderTap tap) {
+    order = tap;
+  }
+
+  /** Of the record in hand. Null between records, and without an {@link #order}. */
+  public @Nullable Place place() {
+    return place;
+  }
+
+  public void setPlace(@Nullable Place current) {
+    place = current;
   }
 
   public Doubts doubts() {

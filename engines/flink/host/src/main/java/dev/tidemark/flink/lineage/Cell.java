@@ -1,5 +1,6 @@
 package dev.tidemark.flink.lineage;
 
+import dev.tidemark.taps.Place;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +14,9 @@ public final class Cell<V> {
 
   /** The records that the value holds: one for each element of a list, otherwise one in all. */
   @Nullable List<@Nullable Mark> marks;
+
+  /** Of a record in a queue. No checkpoint holds it. */
+  public @Nullable Place place;
 
   public Cell(V value) {
     this.value = value;
@@ -38,7 +42,9 @@ public final class Cell<V> {
   }
 
   public <W> Cell<W> withValue(W other) {
-    return of(other, lineage);
+    Cell<W> cell = of(other, lineage);
+    cell.place = place;
+    return cell;
   }
 
   /** Takes another cell's contents, or with null, drops its own. */

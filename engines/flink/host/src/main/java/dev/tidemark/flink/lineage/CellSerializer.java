@@ -67,6 +67,7 @@ public final class CellSerializer<V> extends TypeSerializer<Cell<V>> {
   public Cell<V> copy(Cell<V> from) {
     Cell<V> copy = new Cell<>(from.value == null ? null : values.copy(from.value));
     copy.lineage = from.lineage;
+    copy.place = from.place;
     if (from.marks != null) {
       copy.marks = new ArrayList<>(from.marks);
       copy.marks.replaceAll(mark -> mark == null ? null : mark.copy());

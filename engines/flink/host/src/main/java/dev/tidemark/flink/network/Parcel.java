@@ -1,5 +1,6 @@
 package dev.tidemark.flink.network;
 
+import dev.tidemark.taps.Place;
 import java.util.Arrays;
 import org.apache.flink.runtime.event.AbstractEvent;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
@@ -7,11 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What a channel carries: stream elements with their lineage, then perhaps one event. */
 final class Parcel {
+  private static final Place[] NO_PLACES = {};
+
   StreamElement[] elements;
   long[] lineages;
 
   /** Only a hint, and 0 where there is no key. */
   int[] keyHashes;
+
+  private @Nullable Place[] places = NO_PLACES;
 
   int size;
 
@@ -27,6 +32,19 @@ final class Parcel {
     elements = new StreamElement[capacity];
     lineages = new long[capacity];
     keyHashes = new int[capacity];
+  }
+
+  /** Gives a place to the record that is added next. */
+  void placeNext(Place place) {
+    if (size >= places.length) {
+      places = Arrays.copyOf(places, Math.max(elements.length, 2 * size));
+    }
+    places[size] = place;
+  }
+
+  Place placeAt(int at) {
+    Place place = at < places.length ? places[at] : null;
+    return place == null ? Place.UNKNOWN : place;
   }
 
   void add(StreamElement element, long lineage, long time, int keyHash) {

@@ -2,6 +2,7 @@ package dev.tidemark.flink.network;
 
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Outlet;
+import dev.tidemark.taps.Place;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,10 @@ final class ParcelOutlets implements ResultPartitionWriter {
     if (parcel.size == MAX_ELEMENTS) {
       flush(channel);
     }
+  }
+
+  void placeNext(int channel, Place place) {
+    parcel(channel, capacity).placeNext(place);
   }
 
   void addAttributes(int channel, StreamElement attributes) {

@@ -1,9 +1,11 @@
 package dev.tidemark.flink.network;
 
+import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.doubt.Sums;
 import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.EngineTap;
+import dev.tidemark.taps.Place;
 import java.util.List;
 import org.apache.flink.runtime.io.network.api.serialization.RecordDeserializer;
 import org.apache.flink.runtime.io.network.buffer.Buffer;
@@ -17,6 +19,7 @@ import org.apache.flink.util.CloseableIterator;
  * its valve or its operator before it asks for the next, so this is where the task is tapped.
  */
 final class ParcelReader implements RecordDeserializer<DeserializationDelegate<StreamElement>> {
+  static final int ONLY_GATE = -1;
   private static final Parcel EMPTY = new Parcel(0);
 
   private static final int LOOKAHEAD = 64;
@@ -24,6 +27,8 @@ final class ParcelReader implements RecordDeserializer<DeserializationDelegate<S
   /** Its place among all the channels of the task. */
   final int channel;
 
+  private final int gate;
+  private final RunningTask task;
   private final boolean partners;
   private final Register register;
   private final EngineTap tap;
@@ -36,11 +41,18 @@ final class ParcelReader implements RecordDeserializer<DeserializationDelegate<S
   private int sink;
 
   ParcelReader(
-      int channel, boolean partners, Register register, EngineTap tap, List<Lookahead> lookaheads) {
+      int channel,
+      int gate,
+      boolean partners,
+      Register register,
+      RunningTask task,
+      List<Lookahead> lookaheads) {
     this.channel = channel;
     this.partners = partners;
     this.register = register;
-    this.tap = tap;
+    this.gate = gate;
+    this.task = task;
+    tap = task.host().tap();
     this.lookaheads = lookaheads;
   }
 
@@ -74,6 +86,10 @@ final class ParcelReader implements RecordDeserializer<DeserializationDelegate<S
         tap.arriving(parcel.lineages, at, at + 1);
       }
       register.set(parcel.lineages[at], record.getTimestamp(), partners);
+      if (task.order() != null) {
+        Place place = parcel.placeAt(at);
+        task.setPlace(gate == ONLY_GATE ? place : place.via(gate));
+      }
     } else {
       register.clear();
       if (element.isWatermark()) {

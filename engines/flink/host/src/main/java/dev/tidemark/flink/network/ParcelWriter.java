@@ -1,8 +1,10 @@
 package dev.tidemark.flink.network;
 
+import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.internals.Copier;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.lineage.Register;
+import dev.tidemark.taps.Place;
 import dev.tidemark.taps.StageTap;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.io.network.api.writer.UnbufferedRecordWriter;
@@ -22,6 +24,7 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
   private final boolean broadcast;
   private final Register register;
   private final StageTap tap;
+  private final RunningTask task;
   private final boolean throughBytes;
   private @Nullable Copier copier;
 
@@ -29,12 +32,13 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
       ParcelOutlets outlets,
       StreamPartitioner<?> partitioner,
       Register register,
-      StageTap tap,
+      RunningTask task,
       boolean throughBytes) {
     super(outlets);
     this.outlets = outlets;
     this.register = register;
-    this.tap = tap;
+    this.task = task;
+    tap = task.host().tap();
     this.throughBytes = throughBytes;
     chooser = new ChannelChooser(partitioner, numberOfSubpartitions);
     broadcast = partitioner.isBroadcast();
@@ -61,6 +65,10 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
 
   private void send(int channel, StreamRecord<Object> record, Copier values) {
     StreamRecord<?> copy = record.copy(values.copy(record.getValue()));
+    Place place = task.place();
+    if (place != null && !broadcast) {
+      outlets.placeNext(channel, place);
+    }
     outlets.add(channel, copy, register.lineage(), copy.getTimestamp(), chooser.keyHash());
   }
 

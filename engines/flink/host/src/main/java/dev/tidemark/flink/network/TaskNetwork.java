@@ -1,5 +1,6 @@
 package dev.tidemark.flink.network;
 
+import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.TaskInput;
 import dev.tidemark.flink.lineage.Register;
@@ -44,8 +45,8 @@ public final class TaskNetwork {
   private @Nullable Consumer<TaskHost.Action> deferral;
   private int endedInlets;
 
-  public TaskNetwork(TaskHost host, StagePlan stage, Register register) {
-    this.host = host;
+  public TaskNetwork(RunningTask task, StagePlan stage, Register register) {
+    host = task.host();
     this.stage = stage;
     this.register = register;
     neverEnds = stage.neverEnds();
@@ -62,7 +63,14 @@ public final class TaskNetwork {
       gateOfInlet[inlet.index()] = gates[gate];
       channelOfInlet[inlet.index()] =
           gates[gate].add(
-              inlet, new ParcelReader(inlet.index(), partners, register, host.tap(), lookaheads));
+              inlet,
+              new ParcelReader(
+                  inlet.index(),
+                  gates.length > 1 ? gate : ParcelReader.ONLY_GATE,
+                  partners,
+                  register,
+                  task,
+                  lookaheads));
     }
     outlets =
         stage.outputs().stream()
@@ -95,7 +103,8 @@ public final class TaskNetwork {
       StreamPartitioner<?> partitioner =
           Internals.partitioner(task, i).orElseGet(BroadcastPartitioner::new);
       Internals.seed(partitioner, outlets[i].getNumberOfSubpartitions(), random.nextLong());
-      writers.add(new ParcelWriter(outlets[i], partitioner, register, host.tap(), throughBytes));
+      writers.add(
+          new ParcelWriter(outlets[i], partitioner, register, RunningTask.current(), throughBytes));
     }
     Internals.replaceWriters(task, writers);
   }

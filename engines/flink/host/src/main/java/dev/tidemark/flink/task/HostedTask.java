@@ -18,6 +18,7 @@ import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.ServiceTrouble;
 import dev.tidemark.sim.spi.SimTask;
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.WatermarkDuty;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -64,15 +65,21 @@ public final class HostedTask implements SimTask {
   private int callDepth;
   private boolean discarded;
 
-  public HostedTask(Trial trial, JobPlan job, TaskHost host, RestoredOperators checkpoint) {
+  public HostedTask(
+      Trial trial,
+      JobPlan job,
+      TaskHost host,
+      RestoredOperators checkpoint,
+      @Nullable OrderTap order) {
     this.trial = trial;
     this.job = job;
     this.host = host;
     stage = job.stages().get(host.stage());
     running = new RunningTask(host, trial.bindings(), trial.doubts());
+    running.showOrderTo(order);
     tapped = new TappedOperators(host);
     register = new Register(running);
-    network = new TaskNetwork(host, stage, register);
+    network = new TaskNetwork(running, stage, register);
     timers =
         new SimulatedTimers(
             host, job.executionConfig().getAutoWatermarkInterval(), trial.ticks(), this::call);
@@ -123,6 +130,7 @@ public final class HostedTask implements SimTask {
                 UnkeyedOperators.trace(created, stage.tracing(), register);
                 FlushBeforeIdle.attach(created, job.buffers().emptiedBeforeIdle());
                 flushes.attach(created);
+                PlacedRows.attach(created, running);
               });
           created.restore();
           boolean headRestored =

@@ -3,6 +3,7 @@ package dev.tidemark.flink.kafka.broker;
 import static dev.tidemark.sim.spi.OutsideSystem.STORE;
 
 import dev.tidemark.api.StoreException;
+import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.kafka.broker.BrokerException.Code;
 import dev.tidemark.sim.spi.BackingStore;
 import dev.tidemark.sim.spi.StoreCall;
@@ -164,6 +165,18 @@ public final class Connection {
     }
     byte[] value = record.value();
     writer.write(lastOutput, value, value.length, record.lineage(), record.envelope());
+    if (record.envelope().key() != null) {
+      showPlace(record);
+    }
+  }
+
+  private void showPlace(OutgoingRecord record) {
+    RunningTask task = RunningTask.currentOrNull();
+    if (task != null && task.order() != null && task.place() != null) {
+      task.order()
+          .sent(
+              lastOutput, record.envelope(), task.place(), host.tap().stretch(), host.nowMillis());
+    }
   }
 
   /** Like Kafka's, it returns as usual if the records expire. Only their receipts tell. */

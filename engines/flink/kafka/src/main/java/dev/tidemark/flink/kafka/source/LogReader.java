@@ -2,6 +2,8 @@ package dev.tidemark.flink.kafka.source;
 
 import dev.tidemark.api.Partition;
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.taps.OrderTap;
+import dev.tidemark.taps.Place;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -9,12 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.util.Collector;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads its partitions in turn, each until the simulator says that it has had its share. Each has
@@ -212,6 +216,8 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
     private final Partition partition;
     private final SourceOutput<T> splitOutput;
     private final long firstOffset;
+    private final @Nullable Supplier<Place> places;
+    private @Nullable Place place;
     private long nextOffset;
     private long timestamp;
     private boolean paused;
@@ -229,6 +235,8 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
                   .openUncommitted(split.input(), split.partition(), firstOffset);
       this.splitOutput = output.createOutputForSplit(split.splitId());
       this.nextOffset = split.offset();
+      OrderTap order = task.order();
+      places = order == null ? null : order.partitionOf(split.input());
     }
 
     LogSplit position() {
@@ -242,6 +250,7 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
       if (partition.next()) {
         task.recordArrives();
         timestamp = partition.timestamp();
+        place = places == null ? null : places.get();
         task.setLineage(partition.lineage());
         decoder.decode(split.topic(), split.partition(), partition, this);
         nextOffset = partition.offset() + 1;
@@ -271,6 +280,7 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
     public void collect(T element) {
       // A decoder may emit several elements, and the chain may have changed the register.
       task.setLineage(partition.lineage());
+      task.setPlace(place);
       splitOutput.collect(element, timestamp);
     }
 

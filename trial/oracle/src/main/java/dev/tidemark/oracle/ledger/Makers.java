@@ -1,0 +1,78 @@
+package dev.tidemark.oracle.ledger;
+
+import static dev.tidemark.oracle.ledger.LatestValues.keyOf;
+
+import dev.tidemark.taps.OrderTap;
+import dev.tidemark.taps.Place;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Numbers the records of a job's sources and keyed operators, and learns which of those operators
+ * <em>pass order on</em>: all rows of each key answer the records of one lane, as they arrive. A
+ * window or a sorter goes by time, and a desk's total of several accounts has no one order of
+ * input. Their order begins with their own rows.
+ */
+final class Makers {
+  private final List<String> ids = new ArrayList<>();
+  private final List<String> names = new ArrayList<>();
+  private final BitSet withOwnOrder = new BitSet();
+  private final LatestValues causeByLane = new LatestValues();
+  private long tasks;
+  private long ranks;
+
+  /**
+   * @param byKey whether a key's events share a partition. Otherwise they have no order
+   */
+  Supplier<Place> partitionOf(String input, boolean byKey) {
+    int maker = numberOf("input " + input, "read from '" + input + "'");
+    long task = ++tasks;
+    return () -> {
+      long rank = ++ranks;
+      return new Place(maker, keyOf(task, byKey ? 0 : rank), rank, rank, null);
+    };
+  }
+
+  OrderTap.Keyed operator(String id, String name) {
+    int maker = numberOf(id, "emitted by '" + name + "'");
+    long task = ++tasks;
+    return (keyHash, moment, inHand) -> row(maker, keyOf(task, keyHash), moment, inHand);
+  }
+
+  private Place row(int maker, long lane, long moment, @Nullable Place inHand) {
+    long rank = ++ranks;
+    if (inHand == null) {
+      withOwnOrder.set(maker);
+      return new Place(maker, lane, rank, keyOf(lane, moment), null);
+    }
+    if (!inHand.isKnown()) {
+      return new Place(maker, lane, rank, rank, null);
+    }
+    if (passesOrderOn(maker)) {
+      long before = causeByLane.put(lane, inHand.lane());
+      withOwnOrder.set(maker, before != LatestValues.NONE && before != inHand.lane());
+    }
+    return new Place(maker, lane, rank, inHand.rank(), passesOrderOn(maker) ? inHand : null);
+  }
+
+  /** So far. */
+  boolean passesOrderOn(int maker) {
+    return !withOwnOrder.get(maker);
+  }
+
+  /** Such as "emitted by 'totals'". */
+  String words(int maker) {
+    return names.get(maker);
+  }
+
+  private int numberOf(String id, String name) {
+    if (!ids.contains(id)) {
+      ids.add(id);
+      names.add(name);
+    }
+    return ids.indexOf(id);
+  }
+}

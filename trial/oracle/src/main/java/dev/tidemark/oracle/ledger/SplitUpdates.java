@@ -1,0 +1,47 @@
+package dev.tidemark.oracle.ledger;
+
+import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.taps.Stretch;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The rule for one upsert's deletes where the contract predicts none: one record or timer must not
+ * delete a row and write it again. A job that also puts one key's row in the place of another's, as
+ * when sessions merge, deletes for a reason, and is left alone.
+ */
+final class SplitUpdates {
+  /** What is kept of a key that has a row. Of a deleted one it is the call that deleted it. */
+  private static final long STANDS = -1;
+
+  private final LatestValues byKey = new LatestValues();
+  private final LatestValues deletingCalls = new LatestValues();
+  private final Suspicions<Boolean> suspicions = new Suspicions<>();
+  private boolean replacesRows;
+
+  void deleted(long key, long call) {
+    long before = byKey.put(key, LatestValues.NONE);
+    if (before == STANDS || before == call) {
+      byKey.put(key, call);
+      deletingCalls.put(call, STANDS);
+    }
+  }
+
+  void written(long key, long call, Stretch stretch, Function<String, Evidence> about) {
+    boolean hasDeleted = deletingCalls.put(call, LatestValues.NONE) != LatestValues.NONE;
+    if (byKey.put(key, STANDS) == call) {
+      suspicions.add(
+          stretch,
+          true,
+          () ->
+              about.apply(
+                  "A row was deleted and at once written again, so a reader sees it vanish. Write an update as one record."));
+    } else {
+      replacesRows |= hasDeleted;
+    }
+  }
+
+  Optional<Evidence> breach() {
+    return suspicions.first(any -> !replacesRows);
+  }
+}

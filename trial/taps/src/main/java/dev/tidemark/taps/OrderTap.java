@@ -1,0 +1,31 @@
+package dev.tidemark.taps;
+
+import dev.tidemark.workload.Envelope;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Gives each record its {@link Place}, which an engine carries to the sink and shows again. */
+public interface OrderTap {
+  /** One task of a keyed operator. */
+  interface Keyed {
+    /**
+     * @param moment tells two timers of one key apart
+     * @param inHand null if no record caused the row
+     */
+    Place emits(int keyHash, long moment, @Nullable Place inHand);
+  }
+
+  /** A task opens a partition. Ask once for each record. */
+  Supplier<Place> partitionOf(String input);
+
+  /**
+   * @param id the same in all of the operator's tasks
+   */
+  Keyed operator(String id, String name);
+
+  /** Says that a planner chose the job's operators, and with them its retractions. */
+  void planned();
+
+  /** A record with a key is written to a topic. */
+  void sent(String output, Envelope record, Place place, Stretch stretch, long nowMillis);
+}
