@@ -77,6 +77,7 @@
   </modules>
 
   <properties>
+    <jetty.version>12.1.15</jetty.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>

@@ -26,5 +26,10 @@
       <artifactId>httpcore5</artifactId>
       <version>5.4.4</version>
     </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty.websocket</groupId>
+      <artifactId>jetty-websocket-jetty-client</artifactId>
+      <version>${jetty.version}</version>
+    </dependency>
   </dependencies>
 </project>

@@ -4,7 +4,7 @@ import dev.tidemark.protocol.http.Attempts;
 import dev.tidemark.protocol.http.Routing;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.NodeStatus;
-import dev.tidemark.worker.EventLoop;
+import dev.tidemark.protocol.stream.EventLoop;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -60,8 +60,7 @@ final class Caller {
     this.host = host;
     this.process = process;
     this.patienceMillis = patienceMillis;
-    List<String> urls =
-        new ArrayList<>(cluster.coordinators.stream().map(node -> node.url).toList());
+    List<String> urls = new ArrayList<>(cluster.urls());
     Collections.rotate(urls, cluster.events.between(0, urls.size()));
     routing = new Routing(urls, cluster.events.random, process.nowMillis());
   }

@@ -94,6 +94,10 @@ final class Cluster {
     }
   }
 
+  List<String> urls() {
+    return coordinators.stream().map(node -> node.url).toList();
+  }
+
   CoordinatorNode coordinator(String url) {
     return coordinators.stream().filter(node -> node.url.equals(url)).findFirst().orElseThrow();
   }

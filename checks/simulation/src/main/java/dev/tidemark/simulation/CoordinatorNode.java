@@ -15,8 +15,10 @@ import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Retention;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.NodeStatus;
-import dev.tidemark.worker.EventLoop;
+import dev.tidemark.protocol.stream.EventLoop;
+import dev.tidemark.protocol.stream.Notice;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -45,6 +47,7 @@ final class CoordinatorNode {
 
   final Host host;
   final String url;
+  final List<ModelWires.ModelWire> streams = new ArrayList<>();
   private final Cluster cluster;
   private MemoryStore store = new MemoryStore();
   private MemoryStore flushed = new MemoryStore();
@@ -60,6 +63,7 @@ final class CoordinatorNode {
   /** The state is back at its last flush, or blank, and the log applies the rest again. */
   void start(boolean wiped) {
     EventLoop process = host.start();
+    streams.clear();
     store = wiped ? new MemoryStore() : flushed.copy();
     Queries queries = new Queries(store);
     NodeClock clock = new NodeClock(process::nowMillis, this::epochMillis);
@@ -95,10 +99,19 @@ final class CoordinatorNode {
 
   private void tick(EventLoop process, Runnable duties) {
     duties.run();
+    streams.removeIf(ModelWires.ModelWire::isClosed);
+    Notice notice = notice();
+    streams.forEach(stream -> stream.tellIfNews(notice));
     if (cluster.events.chance(0.01)) {
       flushed = store.copy();
     }
     process.after(Leadership.TICK_MILLIS, () -> tick(process, duties));
+  }
+
+  Notice notice() {
+    Services node = requireNonNull(services);
+    String leader = node.status().leader();
+    return new Notice(node.work().isServing(), url.equals(leader) ? null : leader, List.of());
   }
 
   long epochMillis() {
@@ -144,7 +157,7 @@ final class CoordinatorNode {
         });
   }
 
-  private <T> void serve(
+  <T> void serve(
       List<String> unreachable,
       Function<Services, CompletableFuture<T>> action,
       Consumer<Reply<T>> back) {

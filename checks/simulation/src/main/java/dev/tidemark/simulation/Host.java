@@ -1,6 +1,6 @@
 package dev.tidemark.simulation;
 
-import dev.tidemark.worker.EventLoop;
+import dev.tidemark.protocol.stream.EventLoop;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that runs one process at a time, which can be paused or killed. */

@@ -6,7 +6,7 @@ import dev.tidemark.consensus.ReplicatedLog;
 import dev.tidemark.consensus.UnavailableException;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.coordinator.state.Ledger;
-import dev.tidemark.worker.EventLoop;
+import dev.tidemark.protocol.stream.EventLoop;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;

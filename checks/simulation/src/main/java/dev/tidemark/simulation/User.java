@@ -7,7 +7,7 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
-import dev.tidemark.worker.EventLoop;
+import dev.tidemark.protocol.stream.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;

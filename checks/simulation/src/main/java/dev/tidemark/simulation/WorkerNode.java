@@ -2,18 +2,18 @@ package dev.tidemark.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.protocol.client.LeaderCalls;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
-import dev.tidemark.worker.EventLoop;
 import dev.tidemark.worker.Executions;
 import dev.tidemark.worker.HeldTrials;
-import dev.tidemark.worker.LeaderCalls;
 import dev.tidemark.worker.LeaderLoops;
 import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
@@ -97,11 +97,11 @@ final class WorkerNode {
     loops =
         new LeaderLoops(
             held,
-            calls(new Caller(cluster, host, process, PATIENCE_MILLIS)),
+            calls(new ModelWires(cluster, host, process, PATIENCE_MILLIS)),
             process,
             this::fetch,
             fetchers);
-    loops.start();
+    loops.start(() -> {});
     for (int i = 0; i < slots; i++) {
       new ModelSlot(process, held).takeNext();
     }
@@ -136,17 +136,17 @@ final class WorkerNode {
     return new Subject(cluster.commit(commit).spec(), List.of());
   }
 
-  private LeaderCalls calls(Caller caller) {
+  private LeaderCalls calls(ModelWires caller) {
     return new LeaderCalls() {
       @Override
       public CompletableFuture<Lease> lease(LeaseRequest request) {
-        return caller.call(request.waitMillis(), node -> node.work().lease(request));
+        return caller.call(Lease.class, request.waitMillis(), node -> node.work().lease(request));
       }
 
       @Override
       public CompletableFuture<Receipt> report(Report report) {
         return caller
-            .call(0, node -> node.work().report(report))
+            .call(Receipt.class, 0, node -> node.work().report(report))
             .whenComplete(
                 (receipt, failure) -> {
                   if (failure == null) {
@@ -160,12 +160,15 @@ final class WorkerNode {
       @Override
       public CompletableFuture<Heartbeat.Reply> heartbeat(Heartbeat heartbeat) {
         return caller.call(
-            0, node -> CompletableFuture.completedFuture(node.work().heartbeat(heartbeat)));
+            Heartbeat.Reply.class,
+            0,
+            node -> CompletableFuture.completedFuture(node.work().heartbeat(heartbeat)));
       }
 
       @Override
       public CompletableFuture<?> goodbye(Heartbeat last) {
         return caller.call(
+            Boolean.class,
             0,
             node -> {
               node.work().goodbye(last);

@@ -181,6 +181,7 @@ public final class Coordinator implements AutoCloseable {
             own(
                 new LeaderRelay(
                     config, keyring.trust(Issuer.Nodes.COORDINATORS), api.node()::otherLeader)),
+            api::notice,
             service.handover()::called);
     service.handover().start();
   }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.Grant;
@@ -10,6 +11,7 @@ import dev.tidemark.protocol.client.AccessClient;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Transport;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
@@ -23,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -187,16 +190,25 @@ class AccessTest {
     try (TestCluster cluster = threeReady()) {
       ClusterFile oldWorker = cluster.file(ClusterSetup.WORKER);
       Transport connected = cluster.own(transport(oldWorker));
+      ClusterClient streaming =
+          cluster.own(ClusterClient.streaming(oldWorker, Duration.ofSeconds(3)));
       Member first = cluster.members.get(0);
 
       rotation(cluster, Issuer.Nodes.WORKERS).begin();
       assertThat(statuses(cluster, oldWorker)).containsOnly(200);
       assertThat(statuses(cluster, cluster.file(ClusterSetup.WORKER))).containsOnly(200);
       assertThat(status(connected, first)).isEqualTo(200);
+      TestCluster.await(
+          () ->
+              Optional.of(streaming)
+                  .filter(any -> catchThrowable(streaming::recentCommits) == null));
 
       rotation(cluster, Issuer.Nodes.WORKERS).finish();
       assertThat(statuses(cluster, oldWorker)).doesNotContain(200);
       assertThat(status(connected, first)).as("on an open connection").isNotEqualTo(200);
+      assertThatThrownBy(streaming::recentCommits)
+          .as("on an open stream")
+          .isInstanceOf(ApiException.class);
 
       Identity oldCoordinator = cluster.config(first.id()).identity();
       rotation(cluster, Issuer.Nodes.COORDINATORS).begin();

@@ -33,6 +33,10 @@ final class Firewall implements AutoCloseable {
     bytesLeft.set(bytes);
   }
 
+  int connectionsSoFar() {
+    return sockets.size();
+  }
+
   private void accept() {
     while (!front.isClosed()) {
       try {

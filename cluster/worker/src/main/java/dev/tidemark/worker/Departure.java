@@ -1,5 +1,7 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.protocol.client.LeaderCalls;
+import dev.tidemark.protocol.stream.EventLoop;
 import java.util.concurrent.CompletableFuture;
 
 /**

@@ -61,6 +61,7 @@ final class Explainer {
   private final Queue<Task> waiting = new ArrayDeque<>();
   private final Map<TrialId, Slot> running = new HashMap<>();
   private final List<InquestRequest.Ended> ended = new ArrayList<>();
+  private boolean offered;
   private volatile long restUntilNanos = System.nanoTime();
 
   /** The consumer fetches a commit's jars before it returns, if it can. */
@@ -73,10 +74,12 @@ final class Explainer {
 
   /** One turn of the loop that hands in accounts and takes new inquests. */
   void exchange() throws InterruptedException {
-    awaitTurn();
+    boolean wasOffered = awaitTurn();
     InquestRequest request =
         request(held.isIdle() && !held.isLeaving() && System.nanoTime() - restUntilNanos >= 0);
-    if (request.room() == 0 && request.holding().isEmpty() && request.ended().isEmpty()) {
+    if ((request.room() == 0 || !wasOffered)
+        && request.holding().isEmpty()
+        && request.ended().isEmpty()) {
       return;
     }
     // Whoever sees an inquest ended must also see the alarm that it raised.
@@ -160,11 +163,20 @@ final class Explainer {
     return Explanation.account(lab, spec, saved, PATIENCE, s -> {});
   }
 
-  private synchronized void awaitTurn() throws InterruptedException {
+  synchronized void offered() {
+    offered = true;
+    notifyAll();
+  }
+
+  /** Returns whether the leader has offered inquests since the last turn. */
+  private synchronized boolean awaitTurn() throws InterruptedException {
     long endNanos = System.nanoTime() + TURN_MILLIS * 1_000_000L;
-    while (ended.isEmpty() && endNanos - System.nanoTime() > 0) {
+    while (ended.isEmpty() && !offered && endNanos - System.nanoTime() > 0) {
       wait(Math.max(1, (endNanos - System.nanoTime()) / 1_000_000));
     }
+    boolean was = offered;
+    offered = false;
+    return was;
   }
 
   private synchronized InquestRequest request(boolean idle) {

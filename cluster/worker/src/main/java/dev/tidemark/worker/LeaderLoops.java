@@ -1,6 +1,8 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.protocol.client.LeaderCalls;
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.util.List;
@@ -44,10 +46,13 @@ public final class LeaderLoops {
     startMillis = loop.nowMillis();
   }
 
-  public void start() {
+  /**
+   * @param onInquests told when the leader has failures to explain
+   */
+  public void start(Runnable onInquests) {
     Reporter reporter = new Reporter(leader, held, loop);
     loop.execute(() -> repeat(new LoopLog("lease"), this::lease));
-    loop.execute(() -> repeat(new LoopLog("heartbeat"), this::heartbeat));
+    loop.execute(() -> repeat(new LoopLog("heartbeat"), () -> heartbeat(onInquests)));
     loop.execute(() -> repeat(new LoopLog("report"), reporter::reportOnce));
   }
 
@@ -92,12 +97,15 @@ public final class LeaderLoops {
             });
   }
 
-  private CompletableFuture<Integer> heartbeat() {
+  private CompletableFuture<Integer> heartbeat(Runnable onInquests) {
     return leader
         .heartbeat(held.heartbeat().after(loop.nowMillis() - startMillis))
         .thenApply(
             reply -> {
               held.drop(reply.drop());
+              if (reply.inquests()) {
+                onInquests.run();
+              }
               startFetching(held.expect(reply.upcoming()));
               if (!Objects.equals(setAside, reply.setAside())) {
                 setAside = reply.setAside();

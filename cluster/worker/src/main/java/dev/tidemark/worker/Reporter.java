@@ -1,8 +1,10 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.protocol.client.LeaderCalls;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.stream.ThreadLoop;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.worker.supervision.Limits;
 import dev.tidemark.worker.supervision.Slot;
@@ -27,7 +28,7 @@ import org.slf4j.LoggerFactory;
  * trial.
  */
 public final class Worker implements AutoCloseable {
-  private static final int PARALLEL_CALLS = 3;
+
   private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int PARALLEL_FETCHES = 4;
   private static final long RECENT_COMMITS_MILLIS = 10 * 60_000;
@@ -36,7 +37,7 @@ public final class Worker implements AutoCloseable {
   private final List<Slot> slots;
   private final LeaderLoops leaderLoops;
   private final ThreadLoop eventLoop = new ThreadLoop();
-  private final ExecutorService callers = Threads.pool("call", PARALLEL_CALLS);
+
   private final HeldTrials held;
   private final Explainer explainer;
   private final ExecutorService fetchers = Threads.pool("fetch", PARALLEL_FETCHES);
@@ -63,8 +64,7 @@ public final class Worker implements AutoCloseable {
             ThreadLocalRandom.current().nextInt(),
             startHere());
     held = new HeldTrials(info);
-    leaderLoops =
-        new LeaderLoops(held, LeaderCalls.through(client, callers), eventLoop, subjects, fetchers);
+    leaderLoops = new LeaderLoops(held, client.leaderCalls(), eventLoop, subjects, fetchers);
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
   }
 
@@ -80,7 +80,7 @@ public final class Worker implements AutoCloseable {
   public static Worker start(
       String id, ClusterClient client, List<Slot> slots, Subjects subjects, WarmUps warmUps) {
     Worker worker = new Worker(id, client, slots, subjects);
-    worker.leaderLoops.start();
+    worker.leaderLoops.start(worker.explainer::offered);
     worker.loop("inquest", worker.explainer::exchange);
     worker.loop("make-way", worker.explainer::makeWay);
     DiskWatch disk = new DiskWatch(worker.held, slots.get(0).launcher().scratch(), worker.prober);
@@ -165,7 +165,7 @@ public final class Worker implements AutoCloseable {
   public void close() {
     closed = true;
     eventLoop.close();
-    callers.shutdownNow();
+
     loops.forEach(Thread::interrupt);
     fetchers.shutdownNow();
     prober.shutdownNow();

@@ -101,7 +101,7 @@ public final class WorkerCommand implements Callable<Integer> {
             .withLifespan(Lifespan.LASTING);
     WarmUps warmUps = options.warmUps();
     try (FileChannel lock = NodeOptions.lock(node.data, "worker");
-        ClusterClient client = new ClusterClient(file, PATIENCE);
+        ClusterClient client = ClusterClient.streaming(file, PATIENCE);
         JarCache jars = JarCache.forWorker(node.data, client, id, peerPort)) {
       Folders.delete(launcher.scratch());
       ClusterSubjects subjects = new ClusterSubjects(client, jars);

@@ -44,7 +44,7 @@ final class StubWorker implements AutoCloseable {
   StubWorker(Calls calls, String name, int trialsPerSecond, boolean broken, long seed) {
     this.calls = calls;
     this.broken = broken;
-    client = new ClusterClient(calls.workerFile(), Calls.PATIENCE);
+    client = ClusterClient.streaming(calls.workerFile(), Calls.PATIENCE);
     info =
         new WorkerInfo(
             name, StubPipeline.HARNESS, Math.max(1, trialsPerSecond * TRIAL_MILLIS / 1_000));

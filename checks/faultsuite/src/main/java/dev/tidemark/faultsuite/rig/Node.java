@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -66,6 +67,14 @@ public final class Node {
   public boolean alive() {
     Process current = process;
     return current != null && current.isAlive();
+  }
+
+  public double cpuSeconds() {
+    return Optional.ofNullable(process)
+            .flatMap(current -> current.info().totalCpuDuration())
+            .orElseThrow()
+            .toMillis()
+        / 1e3;
   }
 
   /** Whether it has ended without being killed. */

@@ -34,6 +34,9 @@ import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SourceRequest;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.stream.Frame;
+import dev.tidemark.protocol.stream.Notice;
+import dev.tidemark.verdict.BadInputException;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -69,6 +72,12 @@ public record Api(
             new Dashboard(this).routes())
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** What this node tells the workers' streams. */
+  public Notice notice() {
+    return new Notice(
+        work.isServing(), node.otherLeader().map(Member::url).orElse(null), node.memberUrls());
   }
 
   private List<Route> forReaders() {
@@ -128,8 +137,8 @@ public record Api(
             "POST /v1/reports",
             call -> metrics.timeReport(() -> work.report(call.json(Report.class))),
             Right.WORK),
-        Route.of(
-            "POST /v1/heartbeats", call -> work.heartbeat(call.json(Heartbeat.class)), Right.WORK),
+        Route.of("POST /v1/heartbeats", this::heartbeat, Right.WORK),
+        Route.of("GET " + Frame.PATH, Api::notUpgraded, Right.WORK),
         Route.of("POST /v1/goodbyes", this::goodbye, Right.WORK),
         Route.of(
             "POST /v1/inquests",
@@ -186,6 +195,16 @@ public record Api(
         Route.of("POST /v1/replica/lacking", this::lackingHere, Right.REPLICATE),
         Route.of("PUT /v1/replica/chunks/*", this::takeChunk, Right.REPLICATE),
         Route.of("POST /v1/replica/demands", this::meetDemand, Right.REPLICATE).blocking());
+  }
+
+  private static Object notUpgraded(Exchange call) {
+    throw new BadInputException(
+        Frame.PATH + " is a WebSocket, so the request must ask for an upgrade");
+  }
+
+  private Object heartbeat(Exchange call) {
+    Heartbeat heartbeat = call.json(Heartbeat.class);
+    return work.heartbeat(heartbeat).withInquests(inquests.waitFor(heartbeat.worker()));
   }
 
   private Object goodbye(Exchange call) {

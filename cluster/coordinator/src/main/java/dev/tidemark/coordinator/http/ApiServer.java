@@ -7,6 +7,7 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.Tls;
+import dev.tidemark.protocol.stream.Notice;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -41,6 +43,7 @@ public final class ApiServer implements AutoCloseable {
   private final Server server;
   private final ServerConnector connector;
   private final Dispatcher dispatcher;
+  private final StreamServer streams;
   private final ExecutorService slow = Threads.pool("api-blocking", SLOW_THREADS);
 
   /**
@@ -60,7 +63,8 @@ public final class ApiServer implements AutoCloseable {
     server = new Server(quick, new ScheduledExecutorScheduler("api-timer", true), null);
     Bodies bodies = new Bodies(Runtime.getRuntime().maxMemory(), spool, diskHasRoom, quick);
     dispatcher = new Dispatcher(config, keyring, quick, slow, bodies, onDiskFailure);
-    server.setHandler(dispatcher);
+    streams = new StreamServer(dispatcher);
+    server.setHandler(streams);
 
     SslContextFactory.Server tls = new SslContextFactory.Server();
     tls.setSslContext(Tls.context(config.identity(), keyring.trust(Issuer.Nodes.values())));
@@ -107,9 +111,11 @@ public final class ApiServer implements AutoCloseable {
   /**
    * @param onEachCaller told of every request that comes with a valid credential
    */
-  public void serve(List<Route> routes, LeaderRelay relay, Runnable onEachCaller)
+  public void serve(
+      List<Route> routes, LeaderRelay relay, Supplier<Notice> notice, Runnable onEachCaller)
       throws IOException {
     dispatcher.serve(routes, relay, onEachCaller);
+    streams.serve(new StreamServer.Node(notice, relay.streams));
     try {
       server.addConnector(connector);
       connector.start();

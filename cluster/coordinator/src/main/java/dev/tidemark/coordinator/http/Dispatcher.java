@@ -5,11 +5,14 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.coordinator.service.Keyring;
 import dev.tidemark.coordinator.setup.Caller;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
+import dev.tidemark.coordinator.setup.Right;
 import dev.tidemark.coordinator.store.Descriptors;
 import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.protocol.http.Answer;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.stream.Frame;
 import dev.tidemark.report.html.DashboardPages;
 import dev.tidemark.verdict.BadInputException;
 import java.io.BufferedOutputStream;
@@ -23,10 +26,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EndPoint;
@@ -34,6 +39,7 @@ import org.eclipse.jetty.server.Handler;
 import org.eclipse.jetty.server.Request;
 import org.eclipse.jetty.server.Response;
 import org.eclipse.jetty.util.Callback;
+import org.eclipse.jetty.util.URIUtil;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +50,8 @@ final class Dispatcher extends Handler.Abstract {
 
   /** They name no other coordinator, since a stranger may see them. */
   private static final DashboardPages ERROR_PAGES = new DashboardPages(List.of());
+
+  private static final Set<Right> STREAMERS = Set.of(Right.WORK, Right.REPLICATE);
 
   private final Authenticator authenticator;
   private final String ownUrl;
@@ -134,10 +142,69 @@ final class Dispatcher extends Handler.Abstract {
   }
 
   private CompletableFuture<Object> act(Route route, Request request, Exchange exchange) {
+    return act(route, exchange)
+        .exceptionallyCompose(failure -> requireNonNull(relay).retry(request, exchange, failure));
+  }
+
+  private CompletableFuture<Object> act(Route route, Exchange exchange) {
     return CompletableFuture.supplyAsync(
             () -> route.action().apply(exchange), route.slow() ? slow : Runnable::run)
-        .thenCompose(Dispatcher::settle)
-        .exceptionallyCompose(failure -> requireNonNull(relay).retry(request, exchange, failure));
+        .thenCompose(Dispatcher::settle);
+  }
+
+  /** Carries out a call that came on a stream. On a coordinator's stream it is a worker's. */
+  CompletableFuture<Object> act(Call call, X509Certificate[] chain, String address) {
+    List<String> path = Route.segments(URIUtil.decodePath(call.path()));
+    for (Route route : routes) {
+      List<String> parts = route.match(call.method(), path);
+      if (parts != null && route.anyOf().contains(Right.WORK)) {
+        Caller caller = authenticator.admit(null, chain, isCoordinator(chain), route.anyOf());
+        onCaller.run();
+        return act(route, new Exchange(parts, Map.of(), call.body(), caller, address));
+      }
+    }
+    throw new ApiException(
+        ApiError.Code.NOT_FOUND, "A worker has no call " + call.method() + " " + call.path());
+  }
+
+  /** What goes back on the stream. */
+  CompletableFuture<Answer> answer(
+      Supplier<CompletableFuture<?>> action, Consumer<Runnable> atEnd) {
+    CompletableFuture<?> result =
+        CompletableFuture.completedFuture(action).thenCompose(Supplier::get);
+    return result
+        .thenApplyAsync(
+            value -> {
+              Route.Raw raw = raw(value);
+              if (raw.bytes().length > Frame.ANSWER_BYTES) {
+                throw notForAStream();
+              }
+              return new Answer(200, raw(encode(raw, atEnd)).bytes());
+            },
+            result.isDone() ? Runnable::run : quick)
+        .exceptionallyAsync(
+            failure -> {
+              ApiError error = explain(Objects.requireNonNullElse(failure.getCause(), failure));
+              return new Answer(error.code().status(), Documents.write(error));
+            },
+            quick);
+  }
+
+  static ApiException notForAStream() {
+    return new ApiException(ApiError.Code.TOO_LARGE, "Make this call without a stream");
+  }
+
+  boolean isCoordinator(X509Certificate[] chain) {
+    return authenticator.isCoordinator(chain);
+  }
+
+  boolean mayStream(X509Certificate[] chain) {
+    try {
+      authenticator.admit(null, chain, false, STREAMERS);
+      return true;
+    } catch (ApiException refused) {
+      return false;
+    }
   }
 
   private Caller admit(Request request, Route route) {
@@ -151,14 +218,14 @@ final class Dispatcher extends Handler.Abstract {
     return caller;
   }
 
-  private static X509Certificate @Nullable [] chain(Request request) {
+  static X509Certificate @Nullable [] chain(Request request) {
     var tls = (EndPoint.SslSessionData) request.getAttribute(EndPoint.SslSessionData.ATTRIBUTE);
     return tls == null ? null : tls.peerCertificates();
   }
 
   /** Only a coordinator may speak for another caller. */
   private @Nullable String relayedFor(Request request) {
-    String address = request.getHeaders().get(LeaderRelay.FOR);
+    String address = request.getHeaders().get(Call.RELAYED_FOR);
     return address != null && authenticator.isCoordinator(chain(request)) ? address : null;
   }
 

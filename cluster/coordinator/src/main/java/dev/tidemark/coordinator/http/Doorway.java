@@ -9,9 +9,12 @@ import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.Map;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.EndPoint;
 import org.eclipse.jetty.io.ssl.SslHandshakeListener;
 import org.eclipse.jetty.server.ConnectionFactory;
@@ -27,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The newest in line goes first, since its caller is surely still waiting. One that has waited
  * for a second is {@link TurnedAway}, sooner than its caller would take this node for cut off.
+ *
+ * <p>A worker's stream says so in its hello. It goes after everyone else, and never takes the last
+ * tenth of the connections.
  */
 final class Doorway extends ServerConnector {
   private static final long IDLE_MILLIS = 120_000;
@@ -38,8 +44,6 @@ final class Doorway extends ServerConnector {
 
   private static final int MOST_TURNS = 64;
   private static final long LOOK_MILLIS = 5;
-
-  private record Waiting(SocketChannel channel, long sinceMillis) {}
 
   /** A handshake under way. */
   private static final class Turn {
@@ -62,8 +66,9 @@ final class Doorway extends ServerConnector {
 
   private final int mostConnections;
   private final IntSupplier mostComputing;
-  private final Deque<Waiting> line = new ArrayDeque<>();
+  private final Deque<Arrival> line = new ArrayDeque<>();
   private final Map<Object, Turn> turns = new HashMap<>();
+  private final Map<Object, ByteBuffer> hellos = new WeakHashMap<>();
   private boolean looking;
 
   /**
@@ -108,13 +113,19 @@ final class Doorway extends ServerConnector {
   }
 
   private synchronized void join(SocketChannel channel) {
-    line.addLast(new Waiting(channel, Leadership.monotonicMillis()));
+    Arrival arrival = new Arrival(channel, Leadership.monotonicMillis());
+    arrival.listen();
+    line.addLast(arrival);
     advance();
   }
 
   @Override
   protected synchronized void onEndPointOpened(EndPoint endPoint) {
     super.onEndPointOpened(endPoint);
+    ByteBuffer hello = hellos.remove(endPoint.getTransport());
+    if (hello != null && endPoint.getConnection() instanceof Connection.UpgradeTo tls) {
+      tls.onUpgradeTo(hello);
+    }
     Turn turn = turns.get(endPoint.getTransport());
     if (turn != null) {
       turn.endPoint = endPoint;
@@ -132,6 +143,7 @@ final class Doorway extends ServerConnector {
 
   private synchronized void look() {
     looking = false;
+    line.forEach(Arrival::listen);
     advance();
   }
 
@@ -142,20 +154,36 @@ final class Doorway extends ServerConnector {
     int room = mostConnections - getConnectedEndPoints().size();
     shortenIdleness(room < mostConnections / 10);
     while (!line.isEmpty() && room > 0 && cores > 0 && turns.size() < MOST_TURNS) {
-      SocketChannel channel = line.removeLast().channel();
+      Arrival next = takeNext(room <= mostConnections / 10);
+      if (next == null) {
+        break;
+      }
+      SocketChannel channel = next.channel;
+      next.hello().ifPresent(hello -> hellos.put(channel, hello));
       turns.put(channel, new Turn(nowMillis));
       cores--;
       room--;
       getSelectorManager().accept(channel);
     }
     while (line.size() > Math.max(0, room)
-        || (!line.isEmpty() && nowMillis - line.getFirst().sinceMillis() >= WAIT_MILLIS)) {
-      turnAway(line.removeFirst().channel());
+        || (!line.isEmpty() && nowMillis - line.getFirst().sinceMillis >= WAIT_MILLIS)) {
+      turnAway(line.removeFirst().channel);
     }
     if (!looking && (!line.isEmpty() || getIdleTimeout() != IDLE_MILLIS)) {
       looking = true;
       getScheduler().schedule(this::look, LOOK_MILLIS, TimeUnit.MILLISECONDS);
     }
+  }
+
+  private @Nullable Arrival takeNext(boolean nearlyFull) {
+    for (Iterator<Arrival> newestFirst = line.descendingIterator(); newestFirst.hasNext(); ) {
+      Arrival arrival = newestFirst.next();
+      if (arrival.goesFirst()) {
+        newestFirst.remove();
+        return arrival;
+      }
+    }
+    return nearlyFull ? null : line.removeLast();
   }
 
   /** Connections that nobody uses make way when few are left. */
@@ -183,7 +211,7 @@ final class Doorway extends ServerConnector {
   protected void doStop() throws Exception {
     super.doStop();
     synchronized (this) {
-      line.forEach(waiting -> IO.close(waiting.channel()));
+      line.forEach(waiting -> IO.close(waiting.channel));
       line.clear();
     }
   }

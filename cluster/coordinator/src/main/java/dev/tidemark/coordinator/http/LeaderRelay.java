@@ -23,6 +23,7 @@ import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
 import javax.net.ssl.X509TrustManager;
 import org.eclipse.jetty.http.HttpHeader;
 import org.eclipse.jetty.server.Request;
@@ -33,14 +34,13 @@ import org.eclipse.jetty.server.Request;
  * checked again; for a worker's certificate, this node's own vouches.
  */
 public final class LeaderRelay implements AutoCloseable {
-  /** On a relayed request: the address of whoever made it. */
-  static final String FOR = "Tidemark-Relayed-For";
 
   private static final int LONGEST_MILLIS = 30 * 60_000;
 
   private final CoordinatorConfig config;
   private final Supplier<Optional<Member>> leader;
   private final Transport transport;
+  final StreamRelay streams;
   private final ExecutorService threads =
       new ThreadPoolExecutor(
           0,
@@ -57,7 +57,9 @@ public final class LeaderRelay implements AutoCloseable {
       CoordinatorConfig config, X509TrustManager trust, Supplier<Optional<Member>> leader) {
     this.config = config;
     this.leader = leader;
-    transport = new Transport(Tls.context(config.identity(), trust), null, this::overdue);
+    SSLContext tls = Tls.context(config.identity(), trust);
+    transport = new Transport(tls, null, this::overdue);
+    streams = new StreamRelay(config, tls, leader);
   }
 
   private void overdue(String url) {
@@ -87,7 +89,7 @@ public final class LeaderRelay implements AutoCloseable {
   }
 
   private static Call call(Request request, Exchange exchange) {
-    Map<String, String> headers = new HashMap<>(Map.of(FOR, exchange.address()));
+    Map<String, String> headers = new HashMap<>(Map.of(Call.RELAYED_FOR, exchange.address()));
     String token = request.getHeaders().get(HttpHeader.AUTHORIZATION);
     if (token != null) {
       headers.put(HttpHeader.AUTHORIZATION.asString(), token);
@@ -127,5 +129,6 @@ public final class LeaderRelay implements AutoCloseable {
   public void close() {
     threads.shutdownNow();
     transport.close();
+    streams.close();
   }
 }

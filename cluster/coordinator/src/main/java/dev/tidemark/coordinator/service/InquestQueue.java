@@ -87,8 +87,7 @@ public final class InquestQueue implements Effects.Listener {
         });
     List<Map.Entry<TrialId, Entry>> dealt =
         entries.entrySet().stream()
-            .filter(each -> !each.getValue().closed && !isHeld(each.getValue()))
-            .filter(each -> each.getValue().harness.equals(request.worker().harness()))
+            .filter(each -> waitsFor(each.getValue(), request.worker().harness()))
             .sorted(Comparator.comparingInt(each -> each.getValue().rank))
             .limit(request.room())
             .toList();
@@ -97,6 +96,14 @@ public final class InquestQueue implements Effects.Listener {
       each.getValue().rank++;
     }
     return dealt.stream().map(Map.Entry::getKey).toList();
+  }
+
+  synchronized boolean hasAnyFor(String harness) {
+    return entries.values().stream().anyMatch(entry -> waitsFor(entry, harness));
+  }
+
+  private boolean waitsFor(Entry entry, String harness) {
+    return !entry.closed && !isHeld(entry) && entry.harness.equals(harness);
   }
 
   synchronized void close(TrialId id) {

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Account;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Section;
@@ -54,6 +55,10 @@ public final class InquestService {
     return CompletableFuture.allOf(
             request.ended().stream().map(this::save).toArray(CompletableFuture[]::new))
         .thenApply(saved -> new InquestRequest.Reply(deal(request)));
+  }
+
+  public boolean waitFor(WorkerInfo worker) {
+    return queue.hasAnyFor(worker.harness());
   }
 
   private CompletableFuture<?> save(InquestRequest.Ended ended) {

@@ -77,6 +77,10 @@ public final class NodeService {
     return log.leader().map(Members::fromLog).filter(member -> !peers.isSelf(member));
   }
 
+  public List<String> memberUrls() {
+    return Members.of(log).stream().map(Member::url).toList();
+  }
+
   /** Blocks. Calls the leader, which has heard from nobody, and so wants to know if anybody can. */
   public NodeStatus callLeader() {
     otherLeader()

@@ -47,6 +47,10 @@ public final class WorkService {
     groupCommit = new GroupCommit(proposer, leadership, executor);
   }
 
+  public boolean isServing() {
+    return leadership.scheduler().isPresent();
+  }
+
   private Scheduler scheduler() {
     return leadership.scheduler().orElseThrow(proposer::notLeading);
   }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.TestCluster;
 import dev.tidemark.coordinator.service.Keyring;
@@ -9,10 +10,12 @@ import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.protocol.http.Answer;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Transport;
+import dev.tidemark.protocol.http.TurnedAway;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.Tls;
+import dev.tidemark.protocol.stream.WebSockets;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.Socket;
@@ -27,6 +30,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.SSLSocket;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.SecureRequestCustomizer;
@@ -175,6 +180,26 @@ class OverloadTest {
 
     opened.pop().close();
     TestCluster.await(() -> Optional.of(send(Call.put("/echo", new byte[1]))).filter(Answer::ok));
+  }
+
+  @Test
+  void theLastTenthOfTheConnectionsIsKeptFromWorkersStreams() throws Exception {
+    start(10);
+    for (int i = 0; i < 9; i++) {
+      stallAnUpload();
+    }
+    SSLSocket stream =
+        (SSLSocket)
+            Tls.context(null, List.of(config.authority()))
+                .getSocketFactory()
+                .createSocket(config.self().host(), doorway.getLocalPort());
+    opened.push(stream);
+    SSLParameters parameters = stream.getSSLParameters();
+    parameters.setApplicationProtocols(new String[] {WebSockets.YIELDS});
+    stream.setSSLParameters(parameters);
+
+    assertThatThrownBy(stream::startHandshake).matches(TurnedAway::caused);
+    assertThat(send(Call.put("/echo", new byte[1])).ok()).isTrue();
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.tidemark.protocol.client;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.protocol.http.Call;
-import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.http.Transport;
 import dev.tidemark.protocol.jar.ChunkStore;
@@ -41,7 +40,7 @@ final class ChunkFetcher implements AutoCloseable {
   private static final int COORDINATOR_MILLIS = 20_000;
   private static final long SHUN_NANOS = TimeUnit.SECONDS.toNanos(20);
 
-  private final Failover failover;
+  private final Ways ways;
   private final ChunkStore store;
   private final @Nullable String worker;
   private final @Nullable Transport peers;
@@ -54,7 +53,7 @@ final class ChunkFetcher implements AutoCloseable {
 
   ChunkFetcher(ClusterClient client, ChunkStore store, @Nullable String worker, int port)
       throws IOException {
-    failover = client.failover();
+    ways = client.ways();
     this.store = store;
     this.worker = worker;
     ClusterFile file = client.file();
@@ -152,8 +151,7 @@ final class ChunkFetcher implements AutoCloseable {
     untold.drainTo(got);
     var request =
         new SourceRequest(worker, server.port(), digests, List.copyOf(failedAtNanos.keySet()), got);
-    return failover
-        .call(Call.post("/v1/chunks/sources", request))
+    return ways.call(Call.post("/v1/chunks/sources", request))
         .as(SourceRequest.Reply.class)
         .sources();
   }
@@ -172,7 +170,7 @@ final class ChunkFetcher implements AutoCloseable {
 
   private boolean fromCoordinator(String sha256) throws IOException {
     return store.put(
-        sha256, failover.call(Call.get("/v1/chunks/" + sha256).within(COORDINATOR_MILLIS)).body());
+        sha256, ways.apart(Call.get("/v1/chunks/" + sha256).within(COORDINATOR_MILLIS)).body());
   }
 
   @Override

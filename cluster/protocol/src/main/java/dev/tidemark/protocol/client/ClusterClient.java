@@ -16,7 +16,6 @@ import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
-import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.Problems;
@@ -31,17 +30,20 @@ import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.protocol.security.Tls;
+import dev.tidemark.protocol.stream.LiveStreams;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,6 +56,7 @@ import org.jspecify.annotations.Nullable;
 public final class ClusterClient implements AutoCloseable {
   private final ClusterFile file;
   private final Failover failover;
+  private final Ways ways;
 
   public ClusterClient(ClusterFile file, Duration patience) {
     this(file, patience, () -> {});
@@ -63,8 +66,22 @@ public final class ClusterClient implements AutoCloseable {
    * @param onLongWait told once in each outage that has lasted some seconds
    */
   public ClusterClient(ClusterFile file, Duration patience, Runnable onLongWait) {
+    this(file, new Failover(file, patience, onLongWait), null);
+  }
+
+  private ClusterClient(ClusterFile file, Failover failover, @Nullable LiveStreams streams) {
     this.file = file;
-    failover = new Failover(file, patience, onLongWait);
+    this.failover = failover;
+    ways = new Ways(failover, streams);
+  }
+
+  /** For a worker: it keeps a stream open to every coordinator, and makes its calls on those. */
+  public static ClusterClient streaming(ClusterFile file, Duration patience) {
+    SSLContext tls = Tls.context(file.identity(), List.of(file.authority()));
+    return new ClusterClient(
+        file,
+        new Failover(file, patience),
+        new LiveStreams(tls, file.coordinators(), true, patience));
   }
 
   /**
@@ -221,47 +238,29 @@ public final class ClusterClient implements AutoCloseable {
     }
   }
 
-  public Lease lease(LeaseRequest request) {
-    return failover
-        .call(Call.post("/v1/leases", request).heldFor(request.waitMillis()))
-        .as(Lease.class);
+  /** The worker's calls, without waiting for them. */
+  public LeaderCalls leaderCalls() {
+    return new WorkerCalls(ways::later);
   }
 
-  /** Returns once the results are safe. A report too large for one request is sent in halves. */
+  private LeaderCalls blocking() {
+    return new WorkerCalls(call -> CompletableFuture.completedFuture(ways.call(call)));
+  }
+
+  public Lease lease(LeaseRequest request) {
+    return Threads.await(blocking().lease(request));
+  }
+
   public Receipt report(Report report) {
-    List<Report.Result> results = report.results();
-    Call call = Call.post("/v1/reports", report);
-    boolean fits =
-        results.size() <= Limits.RESULTS_PER_REPORT
-            && call.body().length <= Limits.REQUEST_BYTES / 4;
-    if (fits || results.size() <= 1) {
-      return failover.call(call).as(Receipt.class);
-    }
-    int half = results.size() / 2;
-    Report first =
-        new Report(report.worker(), results.subList(0, half), report.loaded(), List.of());
-    Report second =
-        new Report(
-            report.worker(), results.subList(half, results.size()), List.of(), report.problems());
-    List<Receipt.Fate> fates = new ArrayList<>(report(first).fates());
-    fates.addAll(report(second).fates());
-    return new Receipt(fates);
+    return Threads.await(blocking().report(report));
   }
 
   public Heartbeat.Reply heartbeat(Heartbeat heartbeat) {
-    return failover.call(Call.post("/v1/heartbeats", heartbeat)).as(Heartbeat.Reply.class);
-  }
-
-  /** The worker's last heartbeat. What still runs there is cut short. */
-  public void goodbye(Heartbeat last) {
-    failover.call(Call.post("/v1/goodbyes", last));
+    return Threads.await(blocking().heartbeat(heartbeat));
   }
 
   public List<InquestRequest.Inquest> inquests(InquestRequest request) {
-    return failover
-        .call(Call.post("/v1/inquests", request))
-        .as(InquestRequest.Reply.class)
-        .inquests();
+    return ways.call(Call.post("/v1/inquests", request)).as(InquestRequest.Reply.class).inquests();
   }
 
   /** Sends the calls to come there, as a redirect would. */
@@ -278,12 +277,12 @@ public final class ClusterClient implements AutoCloseable {
     return file;
   }
 
-  Failover failover() {
-    return failover;
+  Ways ways() {
+    return ways;
   }
 
   private <T> T get(String path, Class<T> type) {
-    return failover.call(Call.get(path)).as(type);
+    return ways.call(Call.get(path)).as(type);
   }
 
   private static String runPath(String run) {
@@ -299,6 +298,6 @@ public final class ClusterClient implements AutoCloseable {
 
   @Override
   public void close() {
-    failover.close();
+    ways.close();
   }
 }

@@ -104,14 +104,19 @@ public final class Attempts {
     return troubles.size() >= routing.urls().size();
   }
 
+  /** From each coordinator's URL to why it did not serve. */
+  public static ApiException noneCanServe(Map<String, String> troubles) {
+    return new ApiException(
+        ApiError.Code.UNAVAILABLE,
+        troubles.entrySet().stream()
+            .map(trouble -> "\n  " + trouble.getKey() + ": " + trouble.getValue())
+            .collect(Collectors.joining("", "No coordinator can serve:", "")));
+  }
+
   /** After a failed attempt: how long to wait before the next. Throws if there is to be none. */
   public synchronized long pauseMillis(RandomGenerator random, long nowMillis) {
     if (waitedMillis(nowMillis) >= patienceMillis) {
-      throw new ApiException(
-          ApiError.Code.UNAVAILABLE,
-          troubles.entrySet().stream()
-              .map(trouble -> "\n  " + trouble.getKey() + ": " + trouble.getValue())
-              .collect(Collectors.joining("", "No coordinator can serve:", "")));
+      throw noneCanServe(troubles);
     }
     int millis = count <= 2 ? 0 : Math.min(LONGEST_PAUSE_MILLIS, 10 * count);
     if (overloadsInARow > 0) {

@@ -27,6 +27,9 @@ public record Call(
   /** The URLs of the coordinators that the caller cannot reach, with spaces between them. */
   public static final String UNREACHABLE = "Tidemark-Unreachable";
 
+  /** On a relayed request: the address of whoever made it. */
+  public static final String RELAYED_FOR = "Tidemark-Relayed-For";
+
   /** For how many milliseconds the caller waits, and so a relay should. */
   public static final String TIMEOUT = "Tidemark-Timeout-Millis";
 

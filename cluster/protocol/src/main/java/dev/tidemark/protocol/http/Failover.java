@@ -61,10 +61,21 @@ public final class Failover implements AutoCloseable {
 
   /** Returns a success, or throws {@link ApiException}. */
   public Answer call(Call call) {
+    return persist(call, true);
+  }
+
+  /** As {@link #call}, for a client that learns of the other coordinators from its streams. */
+  public Answer callAlone(Call call) {
+    return persist(call, false);
+  }
+
+  private Answer persist(Call call, boolean touches) {
     Attempts attempts = new Attempts(routing, patience.toMillis(), nowMillis());
     while (true) {
       Answer answer = attempt(call, attempts);
-      routing.toTouch(nowMillis()).forEach(url -> probe(url, status -> {}));
+      if (touches) {
+        routing.toTouch(nowMillis()).forEach(url -> probe(url, status -> {}));
+      }
       if (answer != null) {
         waitingLong.set(false);
         return answer;
@@ -110,7 +121,8 @@ public final class Failover implements AutoCloseable {
     }
   }
 
-  private static boolean untrusted(IOException e) {
+  /** Whether the server's certificate is of another authority. */
+  public static boolean untrusted(Throwable e) {
     Throwable cause = e instanceof SSLHandshakeException ? e.getCause() : null;
     Throwable root = cause == null ? null : cause.getCause();
     return root instanceof CertPathBuilderException || root instanceof CertPathValidatorException;

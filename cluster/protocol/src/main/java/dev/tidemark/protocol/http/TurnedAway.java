@@ -5,7 +5,6 @@ import dev.tidemark.verdict.Json;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import javax.net.ssl.SSLException;
 
 /**
  * How a server refuses a connection without paying for its handshake: by the TLS alert that stands
@@ -21,7 +20,7 @@ public final class TurnedAway {
     return ByteBuffer.wrap(FATAL_INTERNAL_ERROR).asReadOnlyBuffer();
   }
 
-  static boolean caused(SSLException failure) {
+  public static boolean caused(Throwable failure) {
     return String.valueOf(failure.getMessage()).contains("Received fatal alert: internal_error");
   }
 

@@ -39,8 +39,22 @@ public record Heartbeat(
    * @param drop the trials that nobody needs any more
    * @param setAside why the worker is set aside, if it is
    * @param upcoming the commits whose trials come next, so that their jars are worth fetching now
+   * @param inquests whether failures wait for an idle worker to ask for them
    */
-  public record Reply(List<TrialId> drop, @Nullable String setAside, List<String> upcoming) {
+  public record Reply(
+      List<TrialId> drop, @Nullable String setAside, List<String> upcoming, boolean inquests) {
+
+    @JsonCreator
+    public Reply {}
+
+    public Reply(List<TrialId> drop, @Nullable String setAside, List<String> upcoming) {
+      this(drop, setAside, upcoming, false);
+    }
+
+    public Reply withInquests(boolean waiting) {
+      return new Reply(drop, setAside, upcoming, waiting);
+    }
+
     /** For workers of the {@link PreviousRelease}. */
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
     boolean typedResults() {

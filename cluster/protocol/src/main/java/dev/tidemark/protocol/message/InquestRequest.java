@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An idle worker's offer to find the causes of failures, sent every second. An inquest is the
- * search for one seed's cause.
+ * An idle worker's offer to find the causes of failures, sent when a heartbeat's reply says that
+ * some wait, and every second while it holds one. An inquest is the search for one seed's cause.
  *
  * @param holding the inquests that it has not ended; any other of its own may go to another worker
  * @param room how many more it takes

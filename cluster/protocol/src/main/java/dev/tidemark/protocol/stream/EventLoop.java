@@ -1,4 +1,4 @@
-package dev.tidemark.worker;
+package dev.tidemark.protocol.stream;
 
 import java.util.concurrent.Executor;
 

@@ -1,4 +1,4 @@
-package dev.tidemark.worker;
+package dev.tidemark.protocol.stream;
 
 import dev.tidemark.protocol.http.Threads;
 import java.util.concurrent.Executors;
@@ -7,7 +7,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** An {@link EventLoop} on a real thread. */
-final class ThreadLoop implements EventLoop, AutoCloseable {
+public final class ThreadLoop implements EventLoop, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("agent"));
 
