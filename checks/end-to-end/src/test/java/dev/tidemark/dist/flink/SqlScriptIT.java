@@ -77,6 +77,26 @@ class SqlScriptIT {
   }
 
   @Test
+  void aWatermarkClauseIsHeldToTheSpec() throws IOException {
+    String windowed =
+        SCRIPT.replace(
+            "SELECT tier, COUNT(*) FROM cards GROUP BY tier",
+            "SELECT HOUR(window_start) * 60 + MINUTE(window_start), COUNT(*) FROM TABLE(TUMBLE(TABLE payments, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_start, window_end");
+    String[] sets = {
+      "pipeline.flink-version=2.2", "contract={inputs: {payments: {time: ts, watermarks: 5s}}}"
+    };
+    assertThat(verdicts(windowed, sets)).map(Verdict::outcome).containsOnly(Outcome.PASS);
+    assertThat(verdicts(windowed.replace("'5'", "'4'"), sets))
+        .anyMatch(each -> each.findings().toString().contains("is shorter than the input's"));
+    assertThat(
+            verdicts(
+                windowed.replace(
+                    "ts TIMESTAMP(3)", "ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp'"),
+                sets))
+        .anyMatch(each -> each.findings().toString().contains("does not hold the input's 'time'"));
+  }
+
+  @Test
   void updatesNeedAKey() {
     String keyless =
         SCRIPT

@@ -42,6 +42,7 @@ final class WatermarkLag {
 
   private final class Input {
     final OwnBound bound = new OwnBound();
+    final WatermarkLead lead = new WatermarkLead();
     final String name;
     final Contract.Input terms;
     long leastMillis = Long.MAX_VALUE;
@@ -124,6 +125,7 @@ final class WatermarkLag {
       long shift =
           Math.abs((double) timestamp - time) <= LONGEST_SHIFT_MILLIS ? timestamp - time : 0;
       shifts.merge(inputOf(id), shift, Math::min);
+      inputOf(id).lead.stamped(shift);
       shiftsOfAnyTask.merge(inputOf(id), shift, Math::min);
     }
 
@@ -156,7 +158,12 @@ final class WatermarkLag {
       }
       claimed = watermark;
       if (read.size() == 1) {
-        measureBound(read.get(0));
+        Input only = read.get(0);
+        measureBound(only);
+        if (isScript) {
+          long latest = newest.values().longStream().max().orElseThrow();
+          only.lead.sent(watermark, latest - only.terms.watermarks().disorderMillis() - 1);
+        }
       }
     }
 
@@ -181,6 +188,10 @@ final class WatermarkLag {
 
   private final List<Input> inputs;
   private final long endMillis;
+
+  /** Its watermarks then come from a WATERMARK clause, and from no code of the job's own. */
+  private final boolean isScript;
+
   private final long patienceMillis;
   private final long steadyPatienceMillis;
 
@@ -189,6 +200,7 @@ final class WatermarkLag {
 
   WatermarkLag(Spec spec, long endMillis) {
     this.endMillis = endMillis;
+    isScript = spec.pipeline().isScript();
     Long stated = Ledger.statedDelay(spec.contract());
     patienceMillis = Objects.requireNonNullElse(stated, PATIENCE_MILLIS);
     steadyPatienceMillis = Math.max(STEADY_PATIENCE_MILLIS, stated == null ? 0 : stated);
@@ -207,6 +219,22 @@ final class WatermarkLag {
     inputs.stream()
         .filter(Input::lags)
         .forEach(input -> findings.add(FindingKind.BAD_WATERMARK, () -> evidence(input)));
+    inputs.stream()
+        .filter(input -> input.lead.shows())
+        .forEach(input -> findings.add(FindingKind.BAD_WATERMARK, () -> ofLead(input)));
+  }
+
+  private Evidence ofLead(Input input) {
+    String cause =
+        input.lead.strays()
+            ? "The column of its WATERMARK clause does not hold the input's 'time'."
+            : "The interval of its WATERMARK clause is shorter than the input's 'disorder'.";
+    return new Evidence(
+            "The watermarks of '%s' ran ahead, so events that are on time are taken for late. %s"
+                .formatted(input.name, cause))
+        .at(endMillis)
+        .expected("none ahead of the input's 'watermarks'")
+        .actual("up to " + Quantities.spellDuration(input.lead.greatestMillis()) + " ahead");
   }
 
   private Evidence evidence(Input input) {
