@@ -74,7 +74,7 @@ public final class Harness implements AutoCloseable {
     List<Path> own = spec.pipeline().ownJars(jars);
     Sandbox sandbox = sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines);
     try {
-      if (own.size() < jars.size()) {
+      if (spec.pipeline().previous() != null) {
         List<Path> previous = jars.subList(own.size(), jars.size());
         PipelineSpec then = spec.pipeline().submittedAs(spec.pipeline().consumers().get(0));
         sandbox.addPreviousRelease(

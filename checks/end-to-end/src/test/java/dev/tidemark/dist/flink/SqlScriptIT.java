@@ -97,6 +97,13 @@ class SqlScriptIT {
   }
 
   @Test
+  void aPreviousScriptNeedsNoJar() throws IOException {
+    assertThat(verdicts(SCRIPT, "pipeline.previous.sql=job.sql"))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.PASS);
+  }
+
+  @Test
   void updatesNeedAKey() {
     String keyless =
         SCRIPT
