@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** The machines, commits and users of one history, all drawn from its seed. */
 final class Cluster {
@@ -31,23 +32,28 @@ final class Cluster {
 
   private final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, Commit> commits = new HashMap<>();
-  private final int soundHeapMebibytes;
+  private int soundHeapMebibytes;
   private int runners;
 
   Cluster(Events events) {
+    this(events, events.oneOf(List.of(1, 3, 3, 3, 5, 5)), List.of());
+    soundHeapMebibytes = drawWorkers();
+    workers.forEach(worker -> worker.start(false));
+  }
+
+  /** Only coordinators, whose log begins with these commands. */
+  Cluster(Events events, int size, List<Command> first) {
     this.events = events;
     network = new Network(events);
-    int size = events.oneOf(List.of(1, 3, 3, 3, 5, 5));
+
     log = new LogModel(events, network, size);
-    log.committed.add(
-        new LogModel.Entry(
-            Documents.write(new Command.Raise(ClusterVersion.CURRENT)), new CompletableFuture<>()));
+    Stream.concat(Stream.of(new Command.Raise(ClusterVersion.CURRENT)), first.stream())
+        .map(command -> new LogModel.Entry(Documents.write(command), new CompletableFuture<>()))
+        .forEach(log.committed::add);
     for (int i = 1; i <= size; i++) {
       coordinators.add(new CoordinatorNode("coordinator-" + i, this));
     }
     coordinators.forEach(node -> node.start(true));
-    soundHeapMebibytes = drawWorkers();
-    workers.forEach(worker -> worker.start(false));
   }
 
   /**

@@ -36,10 +36,11 @@ final class Ownership {
   }
 
   static CompletableFuture<RunStatus> submit(
-      CoordinatorNode.Services node, String team, Submission submission) {
+      CoordinatorNode.Services node, String team, Submission submission, long epochMillis) {
     return node.runs()
         .submit(
-            new Command.Submit(submission, node.queries().counters().epoch(), 0), tokenOf(team));
+            new Command.Submit(submission, node.queries().counters().epoch(), epochMillis),
+            tokenOf(team));
   }
 
   /** The owner has been told that the run was accepted. */
@@ -49,7 +50,7 @@ final class Ownership {
     }
     if (contested.add(run.run())) {
       expectRefusal("cancel " + run.run(), node -> node.runs().cancel(run.run(), tokenOf(RIVAL)));
-      expectRefusal("submit " + submission.label(), node -> submit(node, RIVAL, submission));
+      expectRefusal("submit " + submission.label(), node -> submit(node, RIVAL, submission, 0));
     }
   }
 

@@ -65,7 +65,7 @@ final class User {
             RunOptions.of(trials, 0L, RECHECK),
             0);
     call(
-        node -> Ownership.submit(node, Ownership.OWNER, submission),
+        node -> Ownership.submit(node, Ownership.OWNER, submission, 0),
         (run, askedAtMillis) -> {
           promises.accepted(submission, pipeline, run);
           ownership.contest(submission, run);

@@ -2,10 +2,6 @@ package dev.tidemark.simulation;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.protocol.client.LeaderCalls;
-import dev.tidemark.protocol.message.Heartbeat;
-import dev.tidemark.protocol.message.Lease;
-import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -22,7 +18,6 @@ import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -97,7 +92,8 @@ final class WorkerNode {
     loops =
         new LeaderLoops(
             held,
-            calls(new ModelWires(cluster, host, process, PATIENCE_MILLIS)),
+            new WorkerCalls(
+                new ModelWires(cluster, host, process, PATIENCE_MILLIS), this::acknowledged),
             process,
             this::fetch,
             fetchers);
@@ -136,46 +132,9 @@ final class WorkerNode {
     return new Subject(cluster.commit(commit).spec(), List.of());
   }
 
-  private LeaderCalls calls(ModelWires caller) {
-    return new LeaderCalls() {
-      @Override
-      public CompletableFuture<Lease> lease(LeaseRequest request) {
-        return caller.call(Lease.class, request.waitMillis(), node -> node.work().lease(request));
-      }
-
-      @Override
-      public CompletableFuture<Receipt> report(Report report) {
-        return caller
-            .call(Receipt.class, 0, node -> node.work().report(report))
-            .whenComplete(
-                (receipt, failure) -> {
-                  if (failure == null) {
-                    unacknowledged -=
-                        (int) report.results().stream().filter(each -> !each.locating()).count();
-                    cluster.guarded(() -> cluster.promises.acknowledged(report, receipt));
-                  }
-                });
-      }
-
-      @Override
-      public CompletableFuture<Heartbeat.Reply> heartbeat(Heartbeat heartbeat) {
-        return caller.call(
-            Heartbeat.Reply.class,
-            0,
-            node -> CompletableFuture.completedFuture(node.work().heartbeat(heartbeat)));
-      }
-
-      @Override
-      public CompletableFuture<?> goodbye(Heartbeat last) {
-        return caller.call(
-            Boolean.class,
-            0,
-            node -> {
-              node.work().goodbye(last);
-              return CompletableFuture.completedFuture(true);
-            });
-      }
-    };
+  private void acknowledged(Report report, Receipt receipt) {
+    unacknowledged -= (int) report.results().stream().filter(each -> !each.locating()).count();
+    cluster.guarded(() -> cluster.promises.acknowledged(report, receipt));
   }
 
   /** It holds a trial for the trial's time, and then executes it in an instant. */

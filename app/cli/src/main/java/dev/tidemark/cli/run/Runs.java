@@ -12,6 +12,7 @@ import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.report.text.ProgressText;
+import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
@@ -113,6 +114,9 @@ public final class Runs {
     if (run.waitingFor() != null) {
       return "waiting: " + run.waitingFor();
     }
-    return run.saved() == run.trials() ? "rechecking" : "";
+    if (run.saved() == run.trials()) {
+      return "rechecking";
+    }
+    return run.queue() == null ? "" : QueueText.of(run.team(), run.queue());
   }
 }

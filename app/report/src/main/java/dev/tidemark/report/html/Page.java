@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Standing;
+import dev.tidemark.report.text.QueueText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -102,6 +104,10 @@ final class Page {
 
   static Html link(String address, Object words) {
     return tag("a", words).with("href", address);
+  }
+
+  static Html badge(RunStatus.Result outcome, @Nullable Standing queue) {
+    return badge(queue == null ? outcome : QueueText.state(queue));
   }
 
   static Html badge(Object outcome) {

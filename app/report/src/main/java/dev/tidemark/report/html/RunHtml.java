@@ -5,9 +5,11 @@ import static dev.tidemark.report.html.Page.fact;
 
 import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.CoverageText;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.ProblemText;
+import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.report.text.Style;
@@ -35,7 +37,11 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
 
   List<Html> content() {
     List<Html> content = new ArrayList<>();
-    content.add(tag("h1", Page.badge(run.outcome()), " " + run.pipeline() + " at " + run.commit()));
+    content.add(
+        tag(
+            "h1",
+            Page.badge(run.outcome(), run.queue()),
+            " " + run.pipeline() + " at " + run.commit()));
     content.add(
         Page.bar(run.outcome(), run.trials(), run.passed(), run.failed(), run.inconclusive()));
     content.add(summary());
@@ -78,6 +84,8 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
     return facts.add(
         fact("shortcuts", RunText.shortcuts(run)),
         fact("waiting for", run.waitingFor()),
+        fact("queue", QueueText.unlessBlocked(run)),
+        fact("team", Team.DEFAULT.equals(run.team()) ? null : run.team()),
         fact("accepted", Figures.date(run.timing().acceptedAtMillis())),
         fact("run", run.run() + ", seeds from " + run.firstSeed() + ", harness " + run.harness()),
         fact("rechecks", run.rechecksDone() == 0 ? null : RunText.rechecks(run)),

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.Figures;
+import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.verdict.Scope;
 import java.net.URLEncoder;
@@ -48,10 +50,13 @@ final class RunTable {
         endedAtMillis == null ? "" : "took " + Figures.duration(endedAtMillis - acceptedAtMillis);
     int saved = run.passed() + run.failed() + run.inconclusive();
     return Page.row(
-            List.of(link(address, Page.badge(run.outcome())), tag("div.faint", scope(run))),
             List.of(
-                tag("div", link(historyOf(run.pipeline()), run.pipeline())),
-                tag("div", link(address, run.commit())),
+                link(address, Page.badge(run.outcome(), run.queue())),
+                tag("div.faint", scope(run))),
+            List.of(
+                tag("div.name", link(historyOf(run.pipeline()), run.pipeline())),
+                tag("div.name", link(address, run.commit())),
+                tag("div.faint", Team.DEFAULT.equals(run.team()) ? null : "team " + run.team()),
                 tag("div.faint", run.deployed() ? "deployed" : null)),
             List.of(
                 Figures.count(saved) + " of " + Figures.count(run.trials()),
@@ -75,6 +80,9 @@ final class RunTable {
 
   /** The start of what the run's own page says in full. */
   private static String why(RunPage.Summary run) {
+    if (run.queue() != null) {
+      return QueueText.of(run.team(), run.queue());
+    }
     if (run.reason() == null) {
       return "";
     }

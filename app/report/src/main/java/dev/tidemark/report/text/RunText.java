@@ -112,6 +112,7 @@ public final class RunText {
         + ScopeText.of(run.scope(), run.sets(), verdicts)
         + verdicts.line("shortcuts", shortcuts(run))
         + verdicts.line("waiting", run.waitingFor())
+        + verdicts.line("queue", QueueText.unlessBlocked(run))
         + verdicts.line("run", run.run() + ", seeds from " + run.firstSeed() + extras(run))
         + verdicts.line("rechecks", run.rechecksDone() == 0 ? null : rechecks(run))
         + verdicts.line("time", run.ended() ? time(run.timing()) : null);

@@ -75,6 +75,8 @@ public final class Metrics {
     gauges.put("disk.free.bytes", () -> node.status().freeDiskBytes());
     gauges.put("state.bytes", database::diskBytes);
     gauges.put("trials.left", () -> scheduled(Scheduler::trialsLeft));
+    gauges.put("queued.core.seconds", () -> scheduled(s -> s.queuedCoreSeconds(false)));
+    gauges.put("background.core.seconds", () -> scheduled(s -> s.queuedCoreSeconds(true)));
     gauges.put("workers", () -> scheduled(s -> s.workers().workers().size()));
     gauges.put(
         "workers.set.aside",

@@ -2,14 +2,15 @@ package dev.tidemark.coordinator.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,17 +23,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The runs that go on, and the one place where a worker takes or lets go of a trial. */
 final class ActiveRuns {
+  private static final long CHARGE_MILLIS = 500;
+
   final Claims claims = new Claims();
+  final Division foreground;
+  final Division background;
+  final UsualShares usualShares = new UsualShares();
 
   private final Fleet fleet;
   private final Queries queries;
   private final Map<Long, RunQueue> oldestFirst = new TreeMap<>();
   private final Map<String, List<RunQueue>> byCommit = new HashMap<>();
-  private final List<RunQueue> shortestFirst = new ArrayList<>();
-  private List<RunQueue> due = List.of();
+  private final Set<RunQueue> begun = new LinkedHashSet<>();
+  private final TrialCosts costs = new TrialCosts();
+  private long chargedAtMillis;
   private final Set<Long> endedUncounted = new TreeSet<>();
 
-  ActiveRuns(Fleet fleet, Queries queries) {
+  ActiveRuns(Fleet fleet, Queries queries, long nowMillis) {
+    foreground = new Division(fleet);
+    background = new Division(fleet);
+    chargedAtMillis = nowMillis;
     this.fleet = fleet;
     this.queries = queries;
   }
@@ -54,29 +64,28 @@ final class ActiveRuns {
     if (queue != null || !run.running()) {
       return false;
     }
-    queue = new RunQueue(run, fleet, claims, this::millisAhead, nowMillis);
+    queue = new RunQueue(run, lineOf(run.plan()), fleet, claims, this::millisAhead, nowMillis);
     queries.forEachCounted(run, queue::saw);
     oldestFirst.put(run.plan().number(), queue);
     byCommit.computeIfAbsent(run.plan().commit(), commit -> new ArrayList<>()).add(queue);
-    shortestFirst.add(queue);
-    sort();
+    queue.line.shortestFirst.add(queue);
     return true;
   }
 
   private double millisAhead(RunQueue queue) {
-    return shortestFirst.stream()
+    return queue.line.shortestFirst.stream()
             .takeWhile(other -> !other.equals(queue))
             .mapToDouble(other -> other.share.workMillis(other.freshLeft()))
             .sum()
-        / fleet.slots();
+        / queue.line.fairSlots;
   }
 
   private void remove(RunQueue queue) {
-    settle();
-    due = due.stream().filter(other -> !other.equals(queue)).toList();
+    Arrears.settle(queue.line.shortestFirst, fleet.slots());
+    costs.learn(queue);
     queue.share.end();
     oldestFirst.remove(queue.plan.number());
-    shortestFirst.remove(queue);
+    queue.line.shortestFirst.remove(queue);
     List<RunQueue> siblings = of(queue.plan.commit());
     siblings.remove(queue);
     if (siblings.isEmpty()) {
@@ -84,36 +93,95 @@ final class ActiveRuns {
     }
   }
 
-  void settle() {
-    Arrears.settle(shortestFirst, fleet.slots());
-    due =
-        oldestFirst().stream().filter(queue -> queue.arrears.isDue() && !queue.drained()).toList();
+  private TeamLine lineOf(Plan plan) {
+    TeamLine line =
+        (plan.options().background() ? background : foreground)
+            .lineOf(queries.teams().ownerOf(plan.pipeline()));
+    line.weight = queries.teams().weightOf(line.team);
+    return line;
   }
 
-  /** The runs that {@link Arrears} has made due, oldest first. */
-  List<RunQueue> due() {
-    return due;
+  Division divisionOf(RunQueue queue) {
+    return queue.plan.options().background() ? background : foreground;
   }
 
-  void sort() {
-    shortestFirst.sort(
-        Comparator.comparingInt(RunQueue::rankedTrials)
-            .thenComparingLong(RunQueue::submittedAtMillis)
-            .thenComparingLong(queue -> queue.plan.number()));
+  /** Takes in new weights, and pipelines that have changed hands. */
+  void readTeams() {
+    for (RunQueue queue : oldestFirst()) {
+      queue.line.shortestFirst.remove(queue);
+      queue.line = lineOf(queue.plan);
+      queue.line.shortestFirst.add(queue);
+    }
+  }
+
+  /** Puts the runs in order. It must follow any {@link #update} that began or ended one. */
+  void settle(long nowMillis) {
+    begun.forEach(costs::learn);
+    oldestFirst().forEach(queue -> queue.cost = costs.of(queue));
+    if (nowMillis - chargedAtMillis >= CHARGE_MILLIS) {
+      charge(Math.min(nowMillis - chargedAtMillis, Fleet.SILENCE_MILLIS));
+      chargedAtMillis = nowMillis;
+    }
+    foreground.divide();
+    background.divide();
+    begun.clear();
+    inOrder()
+        .filter(queue -> queue.hadTurn || queue.heldTrials() > 0 || !queue.isHungry())
+        .forEach(begun::add);
+  }
+
+  /** Goes by what heartbeats show, since the result of a long or hanging trial comes too late. */
+  private void charge(long elapsedMillis) {
+    Map<TeamLine, Double> usedMillis = new HashMap<>();
+    coresByCommit()
+        .forEach(
+            (commit, cores) ->
+                of(commit).stream()
+                    .map(queue -> queue.line)
+                    .distinct()
+                    .forEach(
+                        line ->
+                            usedMillis.merge(line, (double) cores * elapsedMillis, Double::sum)));
+    foreground.charge(usedMillis);
+    background.charge(usedMillis);
+    usualShares.observe(foreground.lines(), elapsedMillis);
+  }
+
+  Map<String, Integer> coresByCommit() {
+    Map<String, Integer> cores = new HashMap<>();
+    fleet
+        .all()
+        .forEach(
+            agent ->
+                agent.running.forEach(trial -> cores.merge(trial.id().commit(), 1, Integer::sum)));
+    return cores;
   }
 
   Collection<RunQueue> oldestFirst() {
     return oldestFirst.values();
   }
 
-  List<RunQueue> shortestFirst() {
-    return shortestFirst;
+  private Stream<RunQueue> inOrder() {
+    return Stream.concat(foreground.lines().stream(), background.lines().stream())
+        .flatMap(line -> line.shortestFirst.stream());
+  }
+
+  /** Leaves out the runs that merely wait, of which there may be thousands. */
+  Collection<RunQueue> begun() {
+    return begun;
+  }
+
+  /** Whether background runs need it, and no others. */
+  boolean isBackground(TrialId trial) {
+    return needs(trial)
+        && of(trial.commit()).stream()
+            .allMatch(queue -> queue.plan.options().background() || !queue.needs(trial.seed()));
   }
 
   /** The number of a run that has yet to count the verdicts that it reuses. */
   Optional<Long> nextToCount() {
     return Stream.concat(
-            shortestFirst.stream().filter(q -> q.run.isCounting()).map(q -> q.plan.number()),
+            inOrder().filter(q -> q.run.isCounting()).map(q -> q.plan.number()),
             endedUncounted.stream())
         .findFirst();
   }

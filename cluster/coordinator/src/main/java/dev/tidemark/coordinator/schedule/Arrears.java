@@ -3,9 +3,9 @@ package dev.tidemark.coordinator.schedule;
 import java.util.List;
 
 /**
- * The CPU time that a run has waited for, because runs that came after it went first. What such a
- * run uses is split among those that it overtook. Once a run is owed a few seconds of the whole
- * fleet it is <i>due</i>, and it stays so until it has had that time back.
+ * The CPU time that a run has waited for, because runs of its team that came after it went first.
+ * What such a run uses is split among those that it overtook. Once a run is owed a few seconds of
+ * the whole fleet it is <i>due</i>, and it stays so until it has had that time back.
  */
 final class Arrears {
   /** Less would not repay a worker's start on another commit. */
@@ -17,6 +17,10 @@ final class Arrears {
 
   void used(long trialMillis) {
     usedMillis += trialMillis;
+  }
+
+  double owedMillis() {
+    return owedMillis;
   }
 
   boolean isDue() {

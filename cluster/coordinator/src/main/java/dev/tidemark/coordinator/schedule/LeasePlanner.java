@@ -5,22 +5,20 @@ import dev.tidemark.protocol.message.Lease;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the trials of one lease.
  *
- * <p>The smallest run goes first, so a small run overtakes large ones, and equal runs finish in the
- * order of their submission. A run whose {@link WorkerShare} is full, or that loops and has its few
- * cores, is passed over, unless no other has work. Runs that were overtaken for long are {@link
- * Arrears due}, and share every second turn of each worker, so none starves in a fleet of any size.
- * A worker gets a trial for each slot, and a backlog that carries it through an election and
- * shrinks as the run ends.
+ * <p>Runs are tried in their {@link RunOrder}. One whose {@link WorkerShare} is full is passed over
+ * unless its team has no other work, and one that loops and has its few cores unless no team has.
+ * Background runs come last. A worker gets a trial for each slot, and a backlog that carries it
+ * through an election and shrinks as the run ends.
  */
 final class LeasePlanner {
 
-  private static final long TURN_MILLIS = 10_000;
   private static final double BACKLOG_MILLIS = 1_500;
 
   /** Or a large fleet would ask for quick trials one by one, just as it reports the last. */
@@ -45,6 +43,7 @@ final class LeasePlanner {
   private final ActiveRuns active;
   private final Fleet fleet;
   private final LoopLimit loopLimit;
+  final Probes probes = new Probes();
 
   LeasePlanner(ActiveRuns active, Fleet fleet, LoopLimit loopLimit) {
     this.loopLimit = loopLimit;
@@ -55,64 +54,70 @@ final class LeasePlanner {
   List<Lease.Trial> deal(WorkerState agent, long nowMillis, long epochMillis) {
     List<Lease.Trial> dealt = new ArrayList<>();
     probe(agent, dealt, nowMillis, epochMillis);
+    Yielding.around(
+        agent, active, () -> deal(agent, active.foreground, dealt, nowMillis, epochMillis));
+    if (dealt.isEmpty() && agent.toDrop.isEmpty() && !active.background.lines().isEmpty()) {
+      deal(agent, active.background, dealt, nowMillis, epochMillis);
+    }
+    return dealt;
+  }
+
+  private void deal(
+      WorkerState agent,
+      Division division,
+      List<Lease.Trial> dealt,
+      long nowMillis,
+      long epochMillis) {
     List<RunQueue> passedOver = new ArrayList<>();
     List<RunQueue> looping = new ArrayList<>();
-    for (RunQueue queue : order(agent, nowMillis)) {
-      if (queue.stopping || !queue.admits(agent, nowMillis)) {
-        continue;
-      }
-      if (queue.isLooping()) {
-        if (loopLimit.isAwaited(agent, nowMillis)) {
-          continue;
-        }
-        looping.add(queue);
-      }
-      if (!queue.wants(agent, nowMillis)) {
-        passedOver.add(queue);
-      } else if (fill(agent, queue, loopLimit.cap(queue), dealt, nowMillis, epochMillis)) {
-        return dealt;
-      }
-    }
-    passedOver.sort(Comparator.comparingDouble(RunQueue::freshMillis).reversed());
-    for (RunQueue queue : passedOver) {
-      if (fill(agent, queue, loopLimit.cap(queue), dealt, nowMillis, epochMillis)) {
-        return dealt;
-      }
+    Predicate<RunQueue> fills =
+        queue -> fill(agent, queue, loopLimit.cap(queue), dealt, nowMillis, epochMillis);
+    Predicate<RunQueue> inTurn =
+        queue -> {
+          if (queue.stopping || !queue.admits(agent, nowMillis)) {
+            return false;
+          }
+          if (queue.isLooping()) {
+            if (loopLimit.isAwaited(agent, nowMillis)) {
+              return false;
+            }
+            looping.add(queue);
+          }
+          if (!queue.wants(agent, nowMillis)) {
+            passedOver.add(queue);
+            return false;
+          }
+          return fills.test(queue);
+        };
+    BooleanSupplier outOfTurn =
+        () -> {
+          passedOver.sort(Comparator.comparingDouble(RunQueue::freshMillis).reversed());
+          boolean busy = passedOver.stream().anyMatch(fills);
+          passedOver.clear();
+          return busy;
+        };
+    if (RunOrder.offer(active, division, agent, nowMillis, inTurn, outOfTurn)) {
+      return;
     }
     looping.sort(Comparator.comparingInt(RunQueue::heldTrials));
     for (RunQueue queue : looping) {
       if (fill(agent, queue, LoopLimit.NO_CAP, dealt, nowMillis, epochMillis)) {
-        return dealt;
+        return;
       }
     }
-    fillIdleSlots(agent, dealt, nowMillis);
-    retryOnIdleSlots(agent, dealt, nowMillis);
-    return dealt;
-  }
-
-  private List<RunQueue> order(WorkerState agent, long nowMillis) {
-    long turn = agent.ordinal + Math.floorDiv(nowMillis, TURN_MILLIS);
-    List<RunQueue> due =
-        active.due().stream().filter(queue -> queue.admits(agent, nowMillis)).toList();
-    if (due.isEmpty() || turn % 2 != 0) {
-      return active.shortestFirst();
-    }
-    RunQueue first = due.get(Math.floorMod(turn / 2, due.size()));
-    return Stream.concat(
-            Stream.of(first), active.shortestFirst().stream().filter(other -> !other.equals(first)))
-        .toList();
+    List<RunQueue> begun =
+        active.begun().stream().filter(queue -> active.divisionOf(queue).equals(division)).toList();
+    fillIdleSlots(agent, begun, dealt, nowMillis);
+    retryOnIdleSlots(agent, begun, dealt, nowMillis);
   }
 
   /** Gives a sound worker one trial of a run that it has joined ahead of its turn. */
   private void probe(WorkerState agent, List<Lease.Trial> dealt, long nowMillis, long epochMillis) {
-    if (!agent.isCredible() || agent.holds.size() < agent.info.slots()) {
+    if (!agent.isCredible()) {
       return;
     }
-    for (RunQueue queue : active.shortestFirst()) {
-      if (!queue.hadTurn
-          && queue.share.has(agent)
-          && queue.loops.wantsProbe()
-          && !queue.stopping
+    for (RunQueue queue : probes.wanting(agent)) {
+      if (!queue.stopping
           && queue.admits(agent, nowMillis)
           && !agent.holdsAny(queue.plan.commit())) {
         Lease.Trial trial = queue.next(agent, nowMillis);
@@ -139,7 +144,10 @@ final class LeasePlanner {
       return false;
     }
     int slots = agent.info.slots();
-    int backlog = queue.isLooping() ? 0 : backlog(agent, queue);
+    boolean yields =
+        queue.plan.options().background()
+            && !agent.holds.keySet().stream().allMatch(active::isBackground);
+    int backlog = queue.isLooping() || yields ? 0 : backlog(agent, queue);
     // Topping up only once half of the backlog is gone saves a round trip for each trial.
     boolean wantsMore = !dealt.isEmpty() || agent.holds.size() < slots + (backlog + 1) / 2;
     while (wantsMore && agent.holds.size() < slots + backlog && queue.heldTrials() < cap) {
@@ -150,8 +158,12 @@ final class LeasePlanner {
       hand(agent, trial, dealt, nowMillis);
       queue.leased(epochMillis);
       queue.hadTurn = true;
+      if (queue.isHungry()) {
+        active.divisionOf(queue).serves(agent, queue.line);
+      }
     }
     if ((queue.drained() || queue.isLooping())
+        && !yields
         && agent.holds.size() > slots
         && queue.heldTrials() < cap
         && !agent.holdsAny(queue.plan.commit())) {
@@ -187,28 +199,35 @@ final class LeasePlanner {
    * ahead, so that it has the jars by then, and fetches none that it will not use.
    */
   List<String> upcoming(WorkerState agent, long nowMillis) {
-    List<String> commits = new ArrayList<>();
+    agent.upcoming.clear();
     double busyMillis = 0;
-    for (RunQueue queue : active.shortestFirst()) {
-      if (busyMillis > FETCH_AHEAD_MILLIS || commits.size() == UPCOMING_RUNS) {
+    List<RunQueue> line =
+        active.foreground.orderFor(agent).stream()
+            .filter(TeamLine::isHungry)
+            .findFirst()
+            .map(first -> first.shortestFirst)
+            .orElse(List.of());
+    for (RunQueue queue : line) {
+      if (busyMillis > FETCH_AHEAD_MILLIS || agent.upcoming.size() == UPCOMING_RUNS) {
         break;
       }
       if (queue.admits(agent, nowMillis) && queue.wants(agent, nowMillis) && !queue.isLooping()) {
         if (queue.freshLeft() >= fleet.slots()) {
           queue.join(agent, nowMillis);
-          commits.add(queue.plan.commit());
+          agent.upcoming.add(queue);
         }
         busyMillis += queue.freshMillis();
       }
     }
-    return commits;
+    return agent.upcoming.stream().map(queue -> queue.plan.commit()).toList();
   }
 
   /**
    * A core that would idle reruns what is merely late or slow, if it has the commit loaded already.
    */
-  private void fillIdleSlots(WorkerState agent, List<Lease.Trial> dealt, long nowMillis) {
-    for (RunQueue queue : active.shortestFirst()) {
+  private void fillIdleSlots(
+      WorkerState agent, List<RunQueue> begun, List<Lease.Trial> dealt, long nowMillis) {
+    for (RunQueue queue : begun) {
       while (agent.holds.size() < agent.info.slots()
           && queue.roster.proven(agent)
           && queue.admits(agent, nowMillis)) {
@@ -224,8 +243,9 @@ final class LeasePlanner {
     }
   }
 
-  private void retryOnIdleSlots(WorkerState agent, List<Lease.Trial> dealt, long nowMillis) {
-    for (RunQueue queue : active.shortestFirst()) {
+  private void retryOnIdleSlots(
+      WorkerState agent, List<RunQueue> begun, List<Lease.Trial> dealt, long nowMillis) {
+    for (RunQueue queue : begun) {
       while (agent.holds.size() < agent.info.slots()
           && !queue.stopping
           && queue.admits(agent, nowMillis)) {
@@ -245,7 +265,8 @@ final class LeasePlanner {
     }
     int slots = agent.info.slots();
     double trialMillis = Math.max(1, Math.max(queue.pace.meanMillis(), agent.trialMillis));
-    double perSlot = Math.min(BACKLOG_PER_SLOT, Math.ceil(BACKLOG_MILLIS / trialMillis));
+    double perSlot =
+        Math.min(BACKLOG_PER_SLOT, Math.ceil(slots * BACKLOG_MILLIS / trialMillis) / slots);
     double fairShare = queue.freshLeft() / (2.0 * Math.max(slots, queue.share.slots()));
     return (int)
         (slots

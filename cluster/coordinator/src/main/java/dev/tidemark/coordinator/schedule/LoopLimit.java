@@ -45,10 +45,7 @@ final class LoopLimit {
       return NO_CAP;
     }
     int allHeld =
-        active.shortestFirst().stream()
-            .filter(RunQueue::isLooping)
-            .mapToInt(RunQueue::heldTrials)
-            .sum();
+        active.begun().stream().filter(RunQueue::isLooping).mapToInt(RunQueue::heldTrials).sum();
     return allowance() - (allHeld - queue.heldTrials());
   }
 
@@ -66,7 +63,8 @@ final class LoopLimit {
 
   private boolean othersWait(WorkerState agent, long nowMillis) {
     return isAwaited(agent, nowMillis)
-        || soundRuns().anyMatch(queue -> !queue.drained() || agent.hasWaiting(queue.plan.commit()));
+        || active.foreground.lines().stream().anyMatch(TeamLine::isHungry)
+        || soundRuns().anyMatch(queue -> agent.hasWaiting(queue.plan.commit()));
   }
 
   /**
@@ -84,7 +82,8 @@ final class LoopLimit {
   }
 
   private Stream<RunQueue> soundRuns() {
-    return active.shortestFirst().stream().filter(queue -> !queue.isLooping());
+    return active.begun().stream()
+        .filter(queue -> !queue.isLooping() && !queue.plan.options().background());
   }
 
   private boolean spare(Copy copy) {

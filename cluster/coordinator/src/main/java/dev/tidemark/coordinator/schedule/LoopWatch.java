@@ -37,6 +37,10 @@ final class LoopWatch {
     return probes.size() < Math.max(FEWEST_PROBES, fleet.slots() / SLOTS_PER_PROBE);
   }
 
+  boolean wasProbed() {
+    return !probes.isEmpty();
+  }
+
   void probes(long seed) {
     probes.add(seed);
   }

@@ -60,6 +60,13 @@ final class RunQueue {
   final EarlyRechecks earlyRechecks;
 
   Run run;
+  TeamLine line;
+  TrialCosts.Cost cost = TrialCosts.Cost.UNKNOWN;
+
+  /** Of the last trial that ran cold, or 0. */
+  double probeMillis;
+
+  final long queuedAtMillis;
 
   /** Whether a command to end the run is on its way. */
   boolean stopping;
@@ -88,9 +95,16 @@ final class RunQueue {
   private final FreshSeeds fresh;
 
   RunQueue(
-      Run run, Fleet fleet, Claims claims, ToDoubleFunction<RunQueue> millisAhead, long nowMillis) {
+      Run run,
+      TeamLine line,
+      Fleet fleet,
+      Claims claims,
+      ToDoubleFunction<RunQueue> millisAhead,
+      long nowMillis) {
     this.run = run;
     this.claims = claims;
+    this.line = line;
+    queuedAtMillis = nowMillis;
     plan = run.plan();
     thrown = new ThrownFailures(plan.harness(), fleet);
     roster = new Roster(plan, fleet);
@@ -99,7 +113,13 @@ final class RunQueue {
     hopelessness = new Hopelessness(plan.commit(), fleet, roster, quorum);
     doubts = new RecentDoubts(quorum);
     harnessWait = new HarnessWait(plan.harness(), fleet, nowMillis);
-    share = new WorkerShare(fleet, pace, () -> millisAhead.applyAsDouble(this), nowMillis);
+    share =
+        new WorkerShare(
+            fleet,
+            pace,
+            () -> millisAhead.applyAsDouble(this),
+            () -> this.line.fairSlots,
+            nowMillis);
     firstRemaining = run.remaining();
     loops = new LoopWatch(fleet, pace);
     clean = new CleanRechecks(plan, () -> this.run.failedSeed());
@@ -117,10 +137,26 @@ final class RunQueue {
    * Its size in the queue. Until it is half done, a few trials must not move it past its equals.
    * After that, what is left counts for as long as it will take its share of the fleet.
    */
-  int rankedTrials() {
-    return run.remaining() > firstRemaining / 2
-        ? firstRemaining
-        : (int) Math.min(firstRemaining - 1, run.remaining() / share.ofFleet());
+  double rankedMillis() {
+    return cost.rankedMillis()
+        * (run.remaining() > firstRemaining / 2
+            ? firstRemaining
+            : (int) Math.min(firstRemaining - 1, run.remaining() / share.ofTeam()));
+  }
+
+  /** The CPU time that it needed when this leader first saw it. */
+  double wholeMillis() {
+    return cost.rankedMillis() * firstRemaining;
+  }
+
+  /** Never 0, so that a fleet which scales on it keeps a worker. A run that loops is soon ended. */
+  double neededMillis() {
+    return cost.millis() * (isLooping() ? 1 : Math.max(1, run.remaining() + rechecks.size()));
+  }
+
+  /** Whether it could use any number of workers. */
+  boolean isHungry() {
+    return !drained() && !isLooping() && !run.isCounting();
   }
 
   /** Epoch millis. A large jar's upload does not cost its run its place. */
@@ -188,7 +224,9 @@ final class RunQueue {
     arrears.used(wallMillis);
     if (!loops.isProbe(seed) && !isClean) {
       agent.compared(wallMillis, pace.expectedMillis(seed));
-      pace.timed(seed, wallMillis, !roster.proven(agent));
+      pace.timed(agent.info, seed, wallMillis, !roster.proven(agent));
+    } else {
+      probeMillis = wallMillis;
     }
     begunAtMillis = begunAtMillis == 0 ? epochMillis - wallMillis : begunAtMillis;
   }
@@ -216,7 +254,9 @@ final class RunQueue {
       handed.remove(seed);
       handed.put(seed, new Handed(nowMillis, turns, agent));
       fresh.remove(plan.seeds().indexOf(seed));
-      join(agent, nowMillis);
+      if (hadTurn || !loops.isProbe(seed)) {
+        join(agent, nowMillis);
+      }
       roster.leased(agent);
       if (agent.slowness > SLOW) {
         lagging.add(seed);

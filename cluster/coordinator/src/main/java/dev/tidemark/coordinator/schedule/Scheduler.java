@@ -59,11 +59,14 @@ public final class Scheduler {
   private final LeasePlanner planner;
   private boolean closed;
 
+  /** Made when it is asked for, and kept until the next tick. */
+  private @Nullable Forecast forecast;
+
   public Scheduler(Queries queries, NodeClock clock) {
     this.queries = queries;
     this.clock = clock;
     fleet = new Fleet(queries.counters().runs() > 0, queries.fleet(), clock.monotonicMillis());
-    active = new ActiveRuns(fleet, queries);
+    active = new ActiveRuns(fleet, queries, clock.monotonicMillis());
     loopLimit = new LoopLimit(active, fleet);
     planner = new LeasePlanner(active, fleet, loopLimit);
   }
@@ -72,10 +75,14 @@ public final class Scheduler {
   public synchronized void inherit() {
     queries.activeRuns().forEach(run -> active.update(run, clock.monotonicMillis()));
     active.oldestFirst().forEach(RunQueue::avoidEarlierLeases);
+    settle();
   }
 
   public synchronized void applied(Effects effects) {
-    boolean opened = false;
+    boolean opened = !effects.teams().isEmpty();
+    if (opened) {
+      active.readTeams();
+    }
     boolean ended = false;
     for (Run run : effects.runs()) {
       ended |= !run.running() && active.get(run.plan().number()) != null;
@@ -88,8 +95,15 @@ public final class Scheduler {
       fleet.all().forEach(agent -> agent.toDrop.addAll(active.letGoUnneeded(agent)));
     }
     if (opened || ended) {
+      settle();
       fleet.all().forEach(this::offer);
     }
+  }
+
+  private void settle() {
+    active.settle(clock.monotonicMillis());
+    planner.probes.choose(active.foreground, fleet.slots(), clock.monotonicMillis());
+    forecast = null;
   }
 
   /** Has the workers that are idle fetch these chunks now. */
@@ -325,11 +339,13 @@ public final class Scheduler {
       active.letGo(silent, trial -> true);
       silent.answer(List.of());
     }
-    active.settle();
-    active.sort();
+    settle();
     List<Command.Stop> stops = new ArrayList<>();
     for (RunQueue queue : active.oldestFirst()) {
-      queue.share.keepOnly(agent -> queue.roster.able(agent, nowMillis));
+      queue.share.keepOnly(
+          agent ->
+              queue.roster.able(agent, nowMillis)
+                  && !active.divisionOf(queue).hasLeft(agent, queue.line));
 
       Command.Stop stop =
           queue.stopping || queue.run.isCounting() ? null : reasonToStop(queue, nowMillis);
@@ -396,19 +412,24 @@ public final class Scheduler {
 
   /** Empty once the run has ended. */
   public synchronized Optional<Standing> standing(long run) {
-    return Optional.ofNullable(active.get(run))
-        .map(
-            queue -> {
-              Standing standing =
-                  new Standing(
-                      active.shortestFirst().indexOf(queue) + 1,
-                      false,
-                      queue.heldTrials(),
-                      null,
-                      false,
-                      null);
-              return obstacle(queue.run).map(standing::blockedBy).orElse(standing);
-            });
+    RunQueue queue = active.get(run);
+    if (queue == null) {
+      return Optional.empty();
+    }
+    if (forecast == null) {
+      forecast = new Forecast(active, fleet);
+    }
+    return Optional.ofNullable(forecast.of(queue))
+        .map(standing -> obstacle(queue.run).map(standing::blockedBy).orElse(standing));
+  }
+
+  /** The CPU time that unfinished runs still need, running trials included. */
+  public synchronized double queuedCoreSeconds(boolean background) {
+    return active.oldestFirst().stream()
+            .filter(queue -> queue.plan.options().background() == background)
+            .mapToDouble(RunQueue::neededMillis)
+            .sum()
+        / 1_000;
   }
 
   public synchronized Optional<String> obstacle(Run run) {

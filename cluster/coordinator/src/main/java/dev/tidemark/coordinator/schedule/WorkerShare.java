@@ -9,10 +9,10 @@ import java.util.function.Predicate;
  * The workers that serve one run, and how many it should have.
  *
  * <p>Each worker that joins a run pays for its jars and for compiling its classes. A run that did
- * not wait gets the whole fleet all the same. One that waited is <i>due</i> later than it would end
- * in strict order, by a share of that wait, and gets only the workers that it needs to end by then;
- * the rest go on to the next runs. So in a long queue a few runs overlap, each worker stays longer
- * with one, and they still end one after another.
+ * not wait gets all of its team's workers even so. One that waited is <i>due</i> later than it
+ * would end in strict order, by a share of that wait, and gets only the workers that it needs to
+ * end by then; the rest go on to the next runs. So in a long queue a few runs overlap, each worker
+ * stays longer with one, and they still end one after another.
  */
 final class WorkerShare {
   private static final double SHARE_OF_WAIT = 0.1;
@@ -43,6 +43,7 @@ final class WorkerShare {
   private final Fleet fleet;
   private final Pace pace;
   private final DoubleSupplier millisAhead;
+  private final DoubleSupplier teamSlots;
   private final long queuedAtMillis;
   private final Set<WorkerState> members = new HashSet<>();
   private int slots;
@@ -58,9 +59,15 @@ final class WorkerShare {
   private double dueAtMillis;
 
   /**
-   * @param millisAhead how long the whole fleet would take over the runs before this one
+   * @param millisAhead how long its team's slots would take over the runs before this one
    */
-  WorkerShare(Fleet fleet, Pace pace, DoubleSupplier millisAhead, long nowMillis) {
+  WorkerShare(
+      Fleet fleet,
+      Pace pace,
+      DoubleSupplier millisAhead,
+      DoubleSupplier teamSlots,
+      long nowMillis) {
+    this.teamSlots = teamSlots;
     this.fleet = fleet;
     this.pace = pace;
     this.millisAhead = millisAhead;
@@ -73,7 +80,8 @@ final class WorkerShare {
       guessedTrialMillis = fleet.typicalTrialMillis();
       double usefulMillis = Math.min(MOST_DELAY_MILLIS, MOST_DELAY_STARTS * fleet.startMillis());
       delayMillis = Math.min(usefulMillis, SHARE_OF_WAIT * (nowMillis - queuedAtMillis));
-      double inTurnMillis = millisAhead.getAsDouble() + workMillis(freshLeft) / fleet.slots();
+      double inTurnMillis =
+          millisAhead.getAsDouble() + workMillis(freshLeft) / teamSlots.getAsDouble();
       dueAtMillis = nowMillis + OVERHEAD * inTurnMillis + fleet.startMillis() + delayMillis;
     }
     if (members.add(agent)) {
@@ -121,13 +129,9 @@ final class WorkerShare {
     }
   }
 
-  boolean has(WorkerState agent) {
-    return members.contains(agent);
-  }
-
   /** 1 until a worker has joined. */
-  double ofFleet() {
-    return slots == 0 ? 1 : (double) slots / fleet.slots();
+  double ofTeam() {
+    return slots == 0 ? 1 : Math.min(1, slots / teamSlots.getAsDouble());
   }
 
   int slots() {

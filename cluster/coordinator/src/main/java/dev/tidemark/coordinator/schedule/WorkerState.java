@@ -38,6 +38,9 @@ final class WorkerState {
   /** What its next lease will say besides the trials. */
   final List<TrialId> toDrop = new ArrayList<>();
 
+  /** The runs that it has joined at its last heartbeat. */
+  final List<RunQueue> upcoming = new ArrayList<>();
+
   List<String> toPrefetch = List.of();
 
   WorkerInfo info;

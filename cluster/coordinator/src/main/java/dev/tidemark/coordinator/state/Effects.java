@@ -10,11 +10,13 @@ import java.util.Map;
  *
  * @param rows by commit id, the verdict rows that are new, newly marked, or given up on
  * @param chunks the chunks of a new commit
+ * @param teams those whose weight or pipelines were set
  */
-public record Effects(List<Run> runs, Map<String, List<Saved>> rows, List<String> chunks) {
+public record Effects(
+    List<Run> runs, Map<String, List<Saved>> rows, List<String> chunks, List<String> teams) {
 
   static Effects none() {
-    return new Effects(new ArrayList<>(), new HashMap<>(), new ArrayList<>());
+    return new Effects(new ArrayList<>(), new HashMap<>(), new ArrayList<>(), new ArrayList<>());
   }
 
   /** Told on the thread that applies the log, after the change can be read. Must not block. */

@@ -150,6 +150,7 @@ public final class Ledger implements ReplicatedState {
     }
     if (command instanceof Command.SetTeam set) {
       Teams.set(change, set.request());
+      effects.teams().add(set.request().name());
       return Command.Reply.ofRun(null);
     }
     if (command instanceof Command.SetCredentials set) {

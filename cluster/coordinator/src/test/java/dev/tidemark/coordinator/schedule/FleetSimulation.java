@@ -46,6 +46,9 @@ final class FleetSimulation implements AutoCloseable {
     final Map<String, Integer> begunByCommit = new HashMap<>();
     long trialMillis;
 
+    /** For the commits whose trials take another time. */
+    Map<String, Long> millisByCommit = Map.of();
+
     /** What a slot's first trial of a commit takes more, for the jars and the compiler. */
     long startMillis;
 
@@ -83,7 +86,7 @@ final class FleetSimulation implements AutoCloseable {
       boolean cold = begunByCommit.merge(trial.id().commit(), 1, Integer::sum) <= info.slots();
       double ofSeed = 1 + spread * new SplittableRandom(trial.id().seed()).nextGaussian();
       long millis =
-          Math.round(trialMillis * ofSeed)
+          Math.round(millisByCommit.getOrDefault(trial.id().commit(), trialMillis) * ofSeed)
                   * (Shortcuts.takenBy(trial.id().seed()) ? 1 : costlyFactor)
               + (cold ? startMillis : 0)
               + (trial.clean() ? coldMillis : 0);

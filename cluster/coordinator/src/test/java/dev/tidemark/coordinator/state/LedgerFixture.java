@@ -66,6 +66,28 @@ public final class LedgerFixture implements AutoCloseable {
     return submit(quick.withJars(quick.jars(), uploadMillis));
   }
 
+  /** To a pipeline that is named after the team. */
+  public RunStatus submitAs(String team, String label, RunOptions options) {
+    var submission =
+        new Submission(
+            team,
+            label,
+            TestCluster.HARNESS,
+            "{}",
+            submission(label, label, options).jars(),
+            options,
+            7);
+    return status(
+        apply(
+                new Command.OfTeam(
+                    team,
+                    team,
+                    new Command.Accept(
+                        new Command.Submit(submission, queries.counters().epoch(), 1_000),
+                        Command.SLICE_BYTES)))
+            .run());
+  }
+
   RunStatus submit(Submission submission) {
     return status(apply(new Command.Submit(submission, queries.counters().epoch(), 1_000)).run());
   }

@@ -1,0 +1,41 @@
+package dev.tidemark.simulation.traffic;
+
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.message.Team;
+import java.util.List;
+
+/** One run that a team submits. */
+public record Job(long atMillis, Kind kind, Team team, String label, int trials, int trialMillis) {
+  public static final String HARNESS = "model";
+  static final double RECHECK = 0.01;
+
+  enum Kind {
+    COMMIT,
+    BURST,
+    SMALL,
+    SOAK,
+    HANGS;
+
+    boolean isTimed() {
+      return this != SOAK && this != HANGS;
+    }
+  }
+
+  public Submission submission() {
+    RunOptions options = RunOptions.of(trials, 0L, RECHECK).inBackground(kind == Kind.SOAK);
+    return new Submission(
+        team.name() + "-job",
+        label,
+        HARNESS,
+        "{\"of\": \"" + label + "\"}",
+        List.of(),
+        options,
+        0,
+        label);
+  }
+
+  double cpuMillis() {
+    return (double) trials * trialMillis;
+  }
+}

@@ -1,0 +1,104 @@
+package dev.tidemark.simulation.traffic;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Grant;
+import dev.tidemark.protocol.client.AccessClient;
+import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.client.LeaderCalls;
+import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Token;
+import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.protocol.stream.EventLoop;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Coordinators that run as processes, called over TLS. The workers are stubs in this JVM. */
+@SuppressWarnings("FutureReturnValueIgnored") // The loop reports what its tasks throw.
+public final class RealSite implements Site, EventLoop {
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(Threads.named("traffic-timer"));
+  private final Executor thread = Executors.newSingleThreadExecutor(Threads.named("traffic"));
+  private final Executor calls = Executors.newCachedThreadPool(Threads.named("traffic-call"));
+  private final Map<Team, ClusterClient> clients = new HashMap<>();
+  private final ClusterFile worker;
+  private final ClusterClient admin;
+
+  /**
+   * @param folder of a new cluster, from {@code cluster up --workers 0}
+   */
+  public RealSite(Path folder) {
+    worker = ClusterFile.read(folder.resolve(ClusterSetup.WORKER));
+    admin = connect(ClusterFile.read(folder.resolve(ClusterSetup.ADMIN)));
+    AccessClient access = admin.administration().access();
+    for (Team team : Traffic.teams()) {
+      String secret = ClusterSetup.secret();
+      access.setTeam(new Team.Request(team.name(), team.weight(), List.of()));
+      access.grant(
+          new Token(
+              team.name(), team.name(), List.of("read", "submit"), Grant.digest(secret), false));
+      clients.put(
+          team,
+          connect(
+              new ClusterFile(
+                  worker.version(),
+                  worker.coordinators(),
+                  worker.authority(),
+                  secret,
+                  null,
+                  null)));
+    }
+  }
+
+  private static ClusterClient connect(ClusterFile file) {
+    return new ClusterClient(file, Duration.ofMinutes(1));
+  }
+
+  @Override
+  public EventLoop loop() {
+    return this;
+  }
+
+  @Override
+  public long nowMillis() {
+    return System.nanoTime() / 1_000_000;
+  }
+
+  @Override
+  public void after(long millis, Runnable task) {
+    timer.schedule(() -> thread.execute(task), millis, TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public LeaderCalls connectWorker() {
+    return connect(worker).leaderCalls();
+  }
+
+  @Override
+  public CompletableFuture<RunStatus> submit(Job job) {
+    Submission run = job.submission();
+    ClusterClient client = requireNonNull(clients.get(job.team()));
+    return CompletableFuture.supplyAsync(
+        () ->
+            client.submit(
+                run.pipeline(), run.label(), run.harness(), run.spec(), List.of(), run.options()),
+        calls);
+  }
+
+  @Override
+  public CompletableFuture<RunStatus> status(String run) {
+    return CompletableFuture.supplyAsync(() -> admin.status(run), calls);
+  }
+}

@@ -1,0 +1,136 @@
+package dev.tidemark.coordinator.schedule;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Divides the fleet among the teams that have work, by their weights.
+ *
+ * <p>It divides workers, and not trials. So a costly trial gains its team nothing, and a worker
+ * stays with one commit and keeps its code warm. Whole workers rarely make exact shares, and long
+ * trials delay a move, so each team's CPU time is also held against its share. One that is owed
+ * time gets more workers until it is repaid. That is also how teams take turns on a single worker.
+ *
+ * <p>A small run need not wait for its share to do the work: its team goes first on every worker,
+ * on credit, and repays that from its later runs.
+ */
+final class Division {
+  /** Sooner would move workers more often, and each move costs a cold start. */
+  private static final double REPAID_IN_MILLIS = 10_000;
+
+  /** Each of these is a time of the whole fleet. */
+  private static final double SMALL_RUN_MILLIS = 5_000;
+
+  private static final double CREDIT_MILLIS = 5_000;
+
+  /** A team that no worker could serve for an hour does not get that hour. */
+  private static final double MOST_OWED_MILLIS = 30_000;
+
+  private final Fleet fleet;
+  private final Map<String, TeamLine> lines = new TreeMap<>();
+  private final Map<WorkerState, TeamLine> homes = new HashMap<>();
+
+  Division(Fleet fleet) {
+    this.fleet = fleet;
+  }
+
+  TeamLine lineOf(String team) {
+    return lines.computeIfAbsent(team, TeamLine::new);
+  }
+
+  Collection<TeamLine> lines() {
+    return lines.values();
+  }
+
+  /** A worker leaves its team only if the move would not have to be undone. */
+  List<TeamLine> orderFor(WorkerState agent) {
+    TeamLine home = homes.get(agent);
+    List<TeamLine> order = new ArrayList<>(lines());
+    order.sort(
+        Comparator.comparing((TeamLine line) -> !line.express)
+            .thenComparingDouble(
+                line ->
+                    line.slots
+                        - line.wantedSlots
+                        - (line.equals(home) ? 2 * agent.info.slots() : 0)));
+    return order;
+  }
+
+  /** Whether the worker has gone over to another team. */
+  boolean hasLeft(WorkerState agent, TeamLine line) {
+    return !line.express && line.isHungry() && !homes.getOrDefault(agent, line).equals(line);
+  }
+
+  /** The worker has taken trials of that team's. */
+  void serves(WorkerState agent, TeamLine line) {
+    if (!line.express) {
+      TeamLine former = homes.put(agent, line);
+      line.slots += agent.info.slots();
+      if (former != null) {
+        former.slots -= agent.info.slots();
+      }
+    }
+  }
+
+  /** Books the CPU time that each team has used since the last call. */
+  void charge(Map<TeamLine, Double> usedMillis) {
+    homes
+        .entrySet()
+        .removeIf(
+            home ->
+                !fleet.has(home.getKey()) || home.getKey().leaving || !home.getValue().isHungry());
+    lines().forEach(line -> line.slots = 0);
+    homes.forEach((agent, line) -> line.slots += agent.info.slots());
+
+    boolean contested = lines().stream().anyMatch(TeamLine::isHungry);
+    for (TeamLine line : lines()) {
+      line.owedMillis = contested ? line.owedMillis - usedMillis.getOrDefault(line, 0.0) : 0;
+    }
+    List<TeamLine> claimants =
+        lines().stream().filter(line -> line.isHungry() || line.owedMillis < 0).toList();
+    // The sum is brought back to zero, which gives each team its share of what all have used.
+    double perWeight =
+        -claimants.stream().mapToDouble(line -> line.owedMillis).sum() / weightOf(claimants);
+    claimants.forEach(line -> line.owedMillis += perWeight * line.weight);
+    for (TeamLine line : lines()) {
+      line.owedMillis =
+          Math.min(line.owedMillis, line.isHungry() ? MOST_OWED_MILLIS * fleet.slots() : 0);
+    }
+    lines().removeIf(line -> line.shortestFirst.isEmpty() && line.owedMillis == 0);
+  }
+
+  /** Brings the lines' order, and the slots that each should have, up to date. */
+  void divide() {
+    for (TeamLine line : lines()) {
+      line.settle(fleet.slots());
+      line.wantedSlots = 0;
+      line.express =
+          line.owedMillis > -CREDIT_MILLIS * fleet.slots()
+              && line.head()
+                  .filter(queue -> queue.wholeMillis() <= SMALL_RUN_MILLIS * fleet.slots())
+                  .isPresent();
+    }
+    List<TeamLine> sharing =
+        lines().stream().filter(line -> line.isHungry() && !line.express).toList();
+    double repaidSlots =
+        sharing.stream().mapToDouble(line -> line.owedMillis).sum() / REPAID_IN_MILLIS;
+    double perWeight = (fleet.slots() - repaidSlots) / weightOf(sharing);
+    sharing.forEach(
+        line -> line.wantedSlots = perWeight * line.weight + line.owedMillis / REPAID_IN_MILLIS);
+    int busyWeight =
+        lines().stream().filter(TeamLine::isHungry).mapToInt(line -> line.weight).sum();
+    for (TeamLine line : lines()) {
+      line.fairSlots =
+          (double) fleet.slots() * line.weight / (busyWeight + (line.isHungry() ? 0 : line.weight));
+    }
+  }
+
+  private static int weightOf(List<TeamLine> lines) {
+    return Math.max(1, lines.stream().mapToInt(line -> line.weight).sum());
+  }
+}

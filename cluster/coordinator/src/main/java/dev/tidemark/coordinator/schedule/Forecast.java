@@ -1,0 +1,139 @@
+package dev.tidemark.coordinator.schedule;
+
+import dev.tidemark.coordinator.state.Plan;
+import dev.tidemark.protocol.message.Standing;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Each run's place, and when it should end. The teams' lines drain side by side, each at the pace
+ * of its weight, and one that is empty leaves its cores to the others. Other teams will submit more
+ * meanwhile, so the further off an end is, the more it goes by the team's {@link UsualShares usual
+ * share}.
+ */
+final class Forecast {
+  /** At this distance, the present queue and the usual share count alike. */
+  private static final double HORIZON_MILLIS = 300_000;
+
+  private record Backlog(int weight, double millis) {}
+
+  private final Map<RunQueue, Standing> standings = new HashMap<>();
+  private final Map<String, Integer> coresByCommit;
+  private final Fleet fleet;
+  private final UsualShares usualShares;
+
+  /** How long the trials that now have the cores take, on average. */
+  private final double turnoverMillis;
+
+  Forecast(ActiveRuns active, Fleet fleet) {
+    this.fleet = fleet;
+    coresByCommit = active.coresByCommit();
+    usualShares = active.usualShares;
+    turnoverMillis =
+        active.begun().stream()
+                .filter(queue -> !queue.plan.options().background())
+                .mapToDouble(
+                    queue ->
+                        queue.cost.millis() * coresByCommit.getOrDefault(queue.plan.commit(), 0))
+                .sum()
+            / fleet.slots();
+    add(active.background, add(active.foreground, 0));
+  }
+
+  @Nullable Standing of(RunQueue queue) {
+    return standings.get(queue);
+  }
+
+  /** Returns the CPU time that the division needs. */
+  private double add(Division division, double earlierMillis) {
+    Map<TeamLine, Backlog> backlogs = new LinkedHashMap<>();
+    for (TeamLine line : division.lines()) {
+      backlogs.put(
+          line,
+          new Backlog(
+              line.weight, line.shortestFirst.stream().mapToDouble(this::unbegunMillis).sum()));
+    }
+    for (TeamLine line : division.lines()) {
+      List<Backlog> others =
+          backlogs.entrySet().stream()
+              .filter(each -> !each.getKey().equals(line))
+              .map(Map.Entry::getValue)
+              .toList();
+      add(line, others, earlierMillis);
+    }
+    return backlogs.values().stream().mapToDouble(Backlog::millis).sum();
+  }
+
+  private void add(TeamLine line, List<Backlog> others, double earlierMillis) {
+    double aheadMillis = 0;
+    double dueBehindMillis = line.due().stream().mapToDouble(this::dueMillis).sum();
+    int place = 0;
+    for (RunQueue queue : line.shortestFirst) {
+      aheadMillis += unbegunMillis(queue);
+      dueBehindMillis = Math.max(0, dueBehindMillis - dueMillis(queue));
+      double ownMillis = aheadMillis + Math.min(aheadMillis, dueBehindMillis);
+      boolean express = line.express && line.head().equals(Optional.of(queue));
+      double perWeight = express ? 0 : Math.max(0, ownMillis - line.owedMillis) / line.weight;
+      double othersMillis =
+          others.stream()
+              .mapToDouble(other -> Math.min(other.millis, perWeight * other.weight))
+              .sum();
+      double untilLastTrial =
+          queue.drained() ? 0 : (earlierMillis + ownMillis + othersMillis) / fleet.slots();
+      double usually = express ? 0 : ownMillis / fleet.slots() / usualShares.of(line.team);
+      untilLastTrial +=
+          Math.max(0, usually - untilLastTrial)
+              * untilLastTrial
+              / (untilLastTrial + HORIZON_MILLIS);
+      standings.put(
+          queue, standing(queue, ++place, untilLastTrial, earlierMillis + othersMillis > 0));
+    }
+  }
+
+  private Standing standing(
+      RunQueue queue, int place, double untilLastTrialMillis, boolean othersHaveWork) {
+    int cores = coresByCommit.getOrDefault(queue.plan.commit(), 0);
+    boolean background = queue.plan.options().background();
+    String waitsFor;
+    if (queue.isLooping()) {
+      waitsFor = "Its trials stand still, so it gets few cores while others have work";
+    } else if (cores > 0 || queue.drained()) {
+      waitsFor = null;
+    } else if (place > 1) {
+      Plan first = queue.line.shortestFirst.get(0).plan;
+      waitsFor =
+          "Behind %s of %s%s"
+              .formatted(
+                  first.id(), first.pipeline(), place > 2 ? " and " + (place - 2) + " more" : "");
+    } else if (othersHaveWork) {
+      waitsFor = background ? "No core is idle" : "Other teams' trials have yet to free its cores";
+    } else {
+      waitsFor = "Workers are starting on it";
+    }
+    boolean foreseeable = queue.cost.known() && !queue.isLooping() && !fleet.all().isEmpty();
+    double millis =
+        untilLastTrialMillis
+            + queue.cost.millis()
+            + (queue.roster.anyProven() ? 0 : fleet.startMillis())
+            + (cores > 0 || queue.roster.anyProven() ? 0 : turnoverMillis / 2);
+    return new Standing(
+        place, background, cores, waitsFor, false, foreseeable ? Math.round(millis) : null);
+  }
+
+  private double dueMillis(RunQueue queue) {
+    return queue.arrears.isDue() ? Math.min(queue.arrears.owedMillis(), unbegunMillis(queue)) : 0;
+  }
+
+  private double unbegunMillis(RunQueue queue) {
+    int running = coresByCommit.getOrDefault(queue.plan.commit(), 0);
+    return queue.isLooping()
+        ? 0
+        : Math.max(0, queue.run.remaining() - running)
+            * queue.cost.millis()
+            * (1 + queue.plan.options().recheck());
+  }
+}
