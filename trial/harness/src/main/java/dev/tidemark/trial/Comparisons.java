@@ -49,14 +49,16 @@ final class Comparisons implements Comparison.Runs {
   private final Executor executor;
   private final Setup own;
   private final Spec spec;
+  private final ScratchFile scratch;
   private final RowTexts texts;
   private final SplittableRandom paces;
   private final Run faulty;
 
-  private Comparisons(Executor executor, Setup own, RowTexts texts, Recording shown) {
+  private Comparisons(Executor executor, Setup own, ScratchFile scratch, Recording shown) {
     this.executor = executor;
     this.own = own;
-    this.texts = texts;
+    this.scratch = scratch;
+    texts = new RowTexts(scratch);
     spec = own.spec();
     paces = new SplittableRandom(own.pace());
     faulty = execute(own, shown);
@@ -64,7 +66,7 @@ final class Comparisons implements Comparison.Runs {
 
   static Observations observe(Executor executor, Setup own, Recording shown) {
     try (ScratchFile scratch = new ScratchFile()) {
-      Comparisons runs = new Comparisons(executor, own, new RowTexts(scratch), shown);
+      Comparisons runs = new Comparisons(executor, own, scratch, shown);
       Run first = runs.faulty;
       Verdict verdict = first.seen.verdict();
       boolean lacksRules =
@@ -118,7 +120,8 @@ final class Comparisons implements Comparison.Runs {
                     spec.contract(),
                     own.input().apply(userCode).workload(),
                     executor.progress::step,
-                    withResends));
+                    withResends,
+                    scratch));
   }
 
   private Verdict conclude(List<Finding> findings, Ending compared) {

@@ -20,7 +20,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The queries of a contract's outputs. Calcite runs outside the trial, on the real JDK. */
+/** The queries of a contract's outputs. They run outside the trial, on the real JDK. */
 final class Queries {
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
 
@@ -102,8 +102,8 @@ final class Queries {
 
           @Override
           public Optional<RowTable> withoutTies(String name) {
-            try (Query untied = queryOf(name).withoutTies()) {
-              return Optional.of(rowsOf(untied, spec, name, events, texts));
+            try {
+              return Optional.of(rowsOf(queryOf(name).withoutTies(), spec, name, events, texts));
             } catch (SQLException e) {
               return Optional.empty();
             }
@@ -131,7 +131,7 @@ final class Queries {
 
   private static RowTable rowsOfPart(
       Query part, Spec spec, String name, TrueEvents events, RowTexts texts) {
-    try (part) {
+    try {
       return rowsOf(part, spec, name, events, texts);
     } catch (SQLException e) {
       throw new IllegalStateException("a query failed on some windows, and not on all", e);

@@ -1,5 +1,6 @@
 package dev.tidemark.query;
 
+import dev.tidemark.query.run.Shelf;
 import dev.tidemark.query.sql.Program;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
@@ -16,16 +17,16 @@ import org.apache.calcite.tools.RelBuilder;
 final class DueTimes {
   private DueTimes() {}
 
-  static NavigableSet<Long> of(RelNode plan) throws SQLException {
+  static NavigableSet<Long> of(RelNode plan, Shelf shelf) throws SQLException {
     NavigableSet<Long> times = new TreeSet<>();
-    try (Program program = new Program(boundsOf(plan))) {
-      program.run(
-          row -> {
-            if (row.get(0) instanceof LocalDateTime bound && row.get(1) instanceof Number wait) {
-              times.add(bound.toInstant(ZoneOffset.UTC).toEpochMilli() + wait.longValue());
-            }
-          });
-    }
+    new Program(boundsOf(plan))
+        .run(
+            shelf,
+            row -> {
+              if (row.get(0) instanceof LocalDateTime bound && row.get(1) instanceof Number wait) {
+                times.add(bound.toInstant(ZoneOffset.UTC).toEpochMilli() + wait.longValue());
+              }
+            });
     return times;
   }
 

@@ -1,31 +1,30 @@
 package dev.tidemark.query;
 
+import com.google.common.collect.Lists;
+import dev.tidemark.query.run.RowSink;
+import dev.tidemark.query.run.Scannable;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.workload.format.OpaqueFields.Content;
 import java.math.BigDecimal;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
-import org.apache.calcite.DataContext;
-import org.apache.calcite.linq4j.Enumerable;
-import org.apache.calcite.linq4j.Linq4j;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeField;
-import org.apache.calcite.schema.ScannableTable;
 import org.apache.calcite.schema.Table;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One input as a table: a row for each readable event, and a column for each true or opaque field.
  * A changelog is two: the rows that it ends with, and all its changes.
  */
-final class InputTable extends AbstractTable implements ScannableTable {
+final class InputTable extends AbstractTable implements Scannable {
   /** A column of an input that keeps its event time in no field. */
   private static final String EVENT_TIME = "event_time";
 
@@ -115,35 +114,39 @@ final class InputTable extends AbstractTable implements ScannableTable {
   }
 
   @Override
-  public Enumerable<@Nullable Object[]> scan(DataContext root) {
+  public void scan(ImmutableBitSet columns, RowSink out) {
     TrueEvents now = events.get();
-    return Linq4j.<@Nullable Object[]>asEnumerable(
-        () -> now.places(input, ofChanges).mapToObj(index -> row(now, index)).iterator());
-  }
-
-  /** Calcite holds a timestamp as its milliseconds since 1970. */
-  private @Nullable Object[] row(TrueEvents now, int index) {
-    Map<String, Object> values = now.fields(input, index);
-    int width = fields.size() + (addsTime ? 1 : 0) + opaque.size();
-    @Nullable Object[] row = new Object[width + (ofChanges ? 2 : 0)];
-    for (int column = 0; column < fields.size(); column++) {
-      Field field = fields.get(column);
-      Object value =
-          isEventTime(field.name()) ? (Object) now.time(input, index) : values.get(field.name());
-      row[column] =
-          field.wholeDecimal() && value instanceof Long whole ? BigDecimal.valueOf(whole) : value;
-    }
-    if (addsTime) {
-      row[fields.size()] = now.time(input, index);
-    }
-    if (ofChanges) {
-      row[width] = now.deletes(input, index);
-      row[width + 1] = (long) index;
-    }
-    int column = width - opaque.size();
-    for (Content content : opaque.isEmpty() ? List.<Content>of() : now.contents(input, index)) {
-      row[column++] = content.value() == null ? null : content;
-    }
-    return row;
+    int[] read = columns.intersect(ImmutableBitSet.range(fields.size())).toArray();
+    int time = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
+    int firstOpaque = fields.size() + (addsTime ? 1 : 0);
+    int width = firstOpaque + opaque.size();
+    boolean readsOpaque = columns.intersects(ImmutableBitSet.range(firstOpaque, width));
+    now.forEach(
+        input,
+        ofChanges,
+        (event, place) -> {
+          @Nullable Object[] row = new Object[width + (ofChanges ? 2 : 0)];
+          for (int column : read) {
+            Field field = fields.get(column);
+            Object value = now.workload.box(event.values[column], field.type());
+            row[column] =
+                field.wholeDecimal() && value instanceof Long whole
+                    ? BigDecimal.valueOf(whole)
+                    : value;
+          }
+          row[time] = columns.get(time) ? (Object) event.time : null;
+          if (readsOpaque && !event.deletes) {
+            int column = firstOpaque;
+            for (Content content :
+                now.workload.opaqueFields(input).of(event.version, event.values)) {
+              row[column++] = content.value() == null ? null : content;
+            }
+          }
+          if (ofChanges) {
+            row[width] = event.deletes;
+            row[width + 1] = (long) place;
+          }
+          out.accept(row);
+        });
   }
 }

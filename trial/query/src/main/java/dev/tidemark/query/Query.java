@@ -41,7 +41,7 @@ import org.apache.calcite.rel.type.RelDataTypeField;
 import org.jspecify.annotations.Nullable;
 
 /** One output's query, compiled once for a commit. It runs on one seed's events at a time. */
-public final class Query implements AutoCloseable {
+public final class Query {
   /** As Flink's JSON format writes them by default. */
   private static final DateTimeFormatter SQL_TIME =
       new DateTimeFormatterBuilder()
@@ -105,7 +105,7 @@ public final class Query implements AutoCloseable {
               && contract.inputs().values().stream().allMatch(input -> input.changelog() == null)
               && LastingRows.keepEachKey(plan, stated.key());
       program = new Program(narrowing.apply(plan));
-    } catch (SQLException | RuntimeException | AssertionError e) {
+    } catch (RuntimeException | AssertionError e) {
       throw new BadInputException(
           "contract.outputs.%s.query cannot be run: %s".formatted(name, Program.reason(e)), e);
     }
@@ -178,7 +178,9 @@ public final class Query implements AutoCloseable {
   public NavigableSet<Long> dueTimes(TrueEvents seed) throws SQLException {
     events = seed;
     try {
-      return byWindow ? DueTimes.of(freshPlan.get()) : Collections.emptyNavigableSet();
+      return byWindow
+          ? DueTimes.of(freshPlan.get(), seed.newShelf())
+          : Collections.emptyNavigableSet();
     } finally {
       events = null;
     }
@@ -187,11 +189,6 @@ public final class Query implements AutoCloseable {
   /** The rows that are the same however the ties of a top-N are broken. */
   public Query withoutTies() {
     return new Query(contract, name, Ties::leftOutOf);
-  }
-
-  @Override
-  public void close() throws SQLException {
-    program.close();
   }
 
   /**
@@ -205,6 +202,7 @@ public final class Query implements AutoCloseable {
     events = seed;
     try {
       program.run(
+          seed.newShelf(),
           values -> {
             Map<String, @Nullable Object> row = new HashMap<>();
             for (RelDataTypeField column : columns) {

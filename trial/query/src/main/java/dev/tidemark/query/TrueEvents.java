@@ -1,66 +1,84 @@
 package dev.tidemark.query;
 
+import com.google.common.collect.Lists;
+import dev.tidemark.query.run.Shelf;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.taps.Scratch;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
+import dev.tidemark.workload.EventRun;
 import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Workload;
-import dev.tidemark.workload.format.OpaqueFields;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The readable events of one seed, as longs. A user's generator can run only inside a trial, so
- * they are made there, and a query reads them afterwards.
+ * The readable events of one seed, as longs on a shelf. A user's generator can run only inside a
+ * trial, so they are made there, and a query reads them afterwards.
  */
 public final class TrueEvents {
-  private static final long DELETES = -1;
+  private static final byte DELETES = -1;
 
-  private final Workload workload;
+  /**
+   * One input's events. Each is its time, its version or {@link #DELETES}, and its values.
+   *
+   * @param width how many values it has
+   */
+  private record Log(Contract.Input rule, int width, int count, List<Shelf.Block> blocks) {}
+
+  final Workload workload;
   private final Runnable onStep;
-  private final Event event;
+  private final Shelf shelf;
+  private final @Nullable Scratch forQueries;
   private final boolean backwards;
+  private final List<Log> logs = new ArrayList<>();
 
-  /** By input: each event's time, its version or {@link #DELETES}, and then its values. */
-  private final List<long[]> rows = new ArrayList<>();
+  /** For each changelog, the events that are rows of its table in the end. */
+  private final Map<Integer, BitSet> current = new HashMap<>();
 
-  /** By input, the events that are rows of its table in the end. */
-  private final List<BitSet> current = new ArrayList<>();
-
-  private final List<OpaqueFields> opaque = new ArrayList<>();
+  /** Keeps them all on the heap. */
+  public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
+    this(contract, workload, onStep, true, null);
+  }
 
   /**
    * @param onStep tells a watchdog that the work is getting on
    */
-  public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
-    this(contract, workload, onStep, true);
-  }
-
-  public TrueEvents(Contract contract, Workload workload, Runnable onStep, boolean withResends) {
+  public TrueEvents(
+      Contract contract,
+      Workload workload,
+      Runnable onStep,
+      boolean withResends,
+      @Nullable Scratch scratch) {
     backwards = false;
     this.workload = workload;
     this.onStep = onStep;
-    event = workload.newEvent();
-    for (Contract.Input input : contract.inputs().values()) {
-      opaque.add(workload.opaqueFields(rows.size()));
-      rows.add(load(rows.size(), withResends));
-      current.add(rowsOf(current.size(), input));
+    shelf = new Shelf(scratch == null ? null : scratch.another(), onStep);
+    forQueries = scratch == null ? null : scratch.another();
+    for (Contract.Input rule : contract.inputs().values()) {
+      int input = logs.size();
+      logs.add(load(input, rule, withResends));
+      if (rule.changelog() != null) {
+        current.put(input, lastOfEachKey(input));
+      }
     }
   }
 
   private TrueEvents(TrueEvents forwards) {
     workload = forwards.workload;
     onStep = forwards.onStep;
-    event = forwards.event;
-    rows.addAll(forwards.rows);
-    current.addAll(forwards.current);
-    opaque.addAll(forwards.opaque);
+    shelf = forwards.shelf;
+    forQueries = forwards.forQueries;
+    logs.addAll(forwards.logs);
+    current.putAll(forwards.current);
     backwards = true;
   }
 
@@ -69,80 +87,79 @@ public final class TrueEvents {
     return new TrueEvents(this);
   }
 
-  /** In a changelog each key's last event, unless it deletes, and otherwise all. */
-  private BitSet rowsOf(int input, Contract.Input rule) {
-    BitSet kept = new BitSet();
-    Set<List<Long>> keys = new HashSet<>();
-    int[] key = rule.keySlots();
-    for (int index = count(input) - 1; index >= 0; index--) {
-      kept.set(
-          index,
-          rule.changelog() == null
-              || (keys.add(valuesAt(key, event(input, index))) && !deletes(input, index)));
-    }
-    return kept;
+  /** For one run of a query. It takes the place of the last one's. */
+  Shelf newShelf() {
+    return new Shelf(forQueries, onStep);
   }
 
-  private static List<Long> valuesAt(int[] slots, Event event) {
-    return IntStream.of(slots).mapToObj(slot -> event.values[slot]).toList();
-  }
-
-  private long[] load(int input, boolean withResends) {
-    LongStream.Builder longs = LongStream.builder();
-    for (int partition = 0; partition < workload.partitions(input); partition++) {
-      for (int offset = 0; offset < workload.length(input, partition); offset++) {
-        long id = EventIds.of(input, partition, offset);
-        workload.load(id, event);
-        onStep.run();
-        if (!event.corrupt && (withResends || !Relations.isResend(workload, id))) {
-          longs.add(event.time).add(event.deletes ? DELETES : event.version);
-          for (long value : event.values) {
-            longs.add(value);
+  /** Gives a table's events in the order in which they are read, each with its place as sent. */
+  void forEach(int input, boolean allChanges, ObjIntConsumer<Event> action) {
+    Log log = logs.get(input);
+    BitSet rows = allChanges ? null : current.get(input);
+    Event event = workload.newEvent();
+    event.id = EventIds.of(input, 0, 0);
+    int bytes = bytesOf(log.width);
+    int place = backwards ? log.count - 1 : 0;
+    for (Shelf.Block block : backwards ? Lists.reverse(log.blocks) : log.blocks) {
+      ByteBuffer in = shelf.get(block);
+      for (int at = 0; at < block.length(); at += bytes, place += backwards ? -1 : 1) {
+        if (rows == null || rows.get(place)) {
+          event.time = in.position(backwards ? block.length() - bytes - at : at).getLong();
+          event.version = in.get();
+          event.deletes = event.version == DELETES;
+          for (int slot = 0; slot < log.width; slot++) {
+            event.values[slot] = in.getLong();
           }
+          action.accept(event, place);
         }
       }
     }
-    return longs.build().toArray();
   }
 
-  int count(int input) {
-    return rows.get(input).length / width();
+  private BitSet lastOfEachKey(int input) {
+    int[] slots = logs.get(input).rule.keySlots();
+    Map<List<Long>, Integer> last = new HashMap<>();
+    forEach(
+        input,
+        true,
+        (event, place) ->
+            last.compute(
+                IntStream.of(slots).mapToObj(slot -> event.values[slot]).toList(),
+                (key, earlier) -> event.deletes ? null : place));
+    BitSet kept = new BitSet();
+    last.values().forEach(kept::set);
+    return kept;
   }
 
-  /** The places of a table's rows, in the order in which they are read. */
-  IntStream places(int input, boolean allChanges) {
-    int count = count(input);
-    return IntStream.range(0, count)
-        .map(place -> backwards ? count - 1 - place : place)
-        .filter(place -> allChanges || current.get(input).get(place));
+  private Log load(int input, Contract.Input rule, boolean withResends) {
+    int width = rule.fields().size() + (OpaqueField.of(rule).isEmpty() ? 0 : 1);
+    List<Shelf.Block> blocks = new ArrayList<>();
+    ByteBuffer out = ByteBuffer.allocate(EventRun.MOST * bytesOf(width));
+    EventRun run = new EventRun(workload.newEvent());
+    int count = 0;
+    for (int partition = 0; partition < workload.partitions(input); partition++) {
+      int length = workload.length(input, partition);
+      for (int offset = 0; offset < length; offset += EventRun.MOST) {
+        workload.load(
+            EventIds.of(input, partition, offset), Math.min(EventRun.MOST, length - offset), run);
+        onStep.run();
+        for (int index = 0; index < run.size; index++) {
+          if ((run.flaws[index] & EventRun.CORRUPT) == 0
+              && (withResends || !Relations.isResend(workload, run.firstId + index))) {
+            count++;
+            out.putLong(run.times[index]).put(run.deletes[index] ? DELETES : run.versions[index]);
+            for (int slot = 0; slot < width; slot++) {
+              out.putLong(run.values[slot][index]);
+            }
+          }
+        }
+        blocks.add(shelf.put(out));
+      }
+    }
+    return new Log(rule, width, count, blocks);
   }
 
-  boolean deletes(int input, int index) {
-    return rows.get(input)[index * width() + 1] == DELETES;
-  }
-
-  long time(int input, int index) {
-    return rows.get(input)[index * width()];
-  }
-
-  Map<String, Object> fields(int input, int index) {
-    onStep.run();
-    return workload.describe(event(input, index));
-  }
-
-  List<OpaqueFields.Content> contents(int input, int index) {
-    Event found = event(input, index);
-    return deletes(input, index) ? List.of() : opaque.get(input).of(found.version, found.values);
-  }
-
-  private Event event(int input, int index) {
-    event.id = EventIds.of(input, 0, 0);
-    event.version = (int) rows.get(input)[index * width() + 1];
-    System.arraycopy(rows.get(input), index * width() + 2, event.values, 0, event.values.length);
-    return event;
-  }
-
-  private int width() {
-    return 2 + event.values.length;
+  private static int bytesOf(int width) {
+    return Long.BYTES * (1 + width) + 1;
   }
 }

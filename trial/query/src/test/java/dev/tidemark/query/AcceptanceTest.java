@@ -45,9 +45,8 @@ class AcceptanceTest {
     Workload workload =
         Scenarios.of(spec).create(1, AcceptanceTest.class.getClassLoader()).workload();
     List<Map<String, Object>> rows = new ArrayList<>();
-    try (Query query = new Query(spec.contract(), "out")) {
-      query.run(new TrueEvents(spec.contract(), workload, () -> {}), false, rows::add);
-    }
+    Query query = new Query(spec.contract(), "out");
+    query.run(new TrueEvents(spec.contract(), workload, () -> {}), false, rows::add);
     return rows;
   }
 

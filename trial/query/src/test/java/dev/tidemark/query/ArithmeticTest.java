@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -51,7 +50,7 @@ class ArithmeticTest {
     Spec spec = SpecFile.parse(SPEC.formatted(query), Path.of("."), List.of());
     Workload workload = Scenarios.of(spec).create(1, getClass().getClassLoader()).workload();
     TrueEvents seed = new TrueEvents(spec.contract(), workload, () -> {});
-    IntStream.range(0, seed.count(0)).forEach(index -> events.add(seed.fields(0, index)));
+    seed.forEach(0, true, (event, place) -> events.add(workload.describe(event)));
     List<@Nullable BigDecimal> values = new ArrayList<>();
     new Query(spec.contract(), "out").run(seed, true, row -> values.add(number(row.get("v"))));
     return values;

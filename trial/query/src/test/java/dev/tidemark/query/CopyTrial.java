@@ -115,25 +115,23 @@ record CopyTrial(Path folder, long seed) {
                 SpecFile.parse(SPEC.formatted(input, query, output), folder, List.of())));
     List<String> expected = new ArrayList<>();
     List<String> actual = new ArrayList<>();
-    try (Query compiled = new Query(spec.contract(), "out")) {
-      Spec settled =
-          spec.withContract(spec.contract().withOutputs(Map.of("out", compiled.output())));
-      Scenario scenario =
-          Scenarios.of(settled, Map.of("out", compiled.copied()), Map.of())
-              .create(seed, getClass().getClassLoader());
-      compiled.run(
-          new TrueEvents(spec.contract(), scenario.workload(), () -> {}),
-          false,
-          row -> expected.add(text(row)));
-      Event event = scenario.workload().newEvent();
-      RowShape shape = scenario.rows().get(0);
-      byte[] buffer = new byte[scenario.encoder().maxLength()];
-      for (int offset = 0; offset < scenario.workload().length(0, 0); offset++) {
-        scenario.workload().load(EventIds.of(0, 0, offset), event);
-        byte[] row =
-            job.row(event.version, Arrays.copyOf(buffer, scenario.encoder().encode(event, buffer)));
-        actual.add(shape.read(row, 0, row.length) ? text(shape.actual()) : shape.problem());
-      }
+    Query compiled = new Query(spec.contract(), "out");
+    Spec settled = spec.withContract(spec.contract().withOutputs(Map.of("out", compiled.output())));
+    Scenario scenario =
+        Scenarios.of(settled, Map.of("out", compiled.copied()), Map.of())
+            .create(seed, getClass().getClassLoader());
+    compiled.run(
+        new TrueEvents(spec.contract(), scenario.workload(), () -> {}),
+        false,
+        row -> expected.add(text(row)));
+    Event event = scenario.workload().newEvent();
+    RowShape shape = scenario.rows().get(0);
+    byte[] buffer = new byte[scenario.encoder().maxLength()];
+    for (int offset = 0; offset < scenario.workload().length(0, 0); offset++) {
+      scenario.workload().load(EventIds.of(0, 0, offset), event);
+      byte[] row =
+          job.row(event.version, Arrays.copyOf(buffer, scenario.encoder().encode(event, buffer)));
+      actual.add(shape.read(row, 0, row.length) ? text(shape.actual()) : shape.problem());
     }
     List<String> missing = new ArrayList<>(expected);
     actual.forEach(missing::remove);

@@ -29,9 +29,8 @@ class DatesTest {
     Spec spec = SpecFile.parse(SPEC.formatted(format), Path.of("."), List.of());
     Workload workload = Scenarios.of(spec).create(1, getClass().getClassLoader()).workload();
     List<Map<String, Object>> rows = new ArrayList<>();
-    try (Query query = new Query(spec.contract(), "out")) {
-      query.run(new TrueEvents(spec.contract(), workload, () -> {}), false, rows::add);
-    }
+    Query query = new Query(spec.contract(), "out");
+    query.run(new TrueEvents(spec.contract(), workload, () -> {}), false, rows::add);
     return rows;
   }
 

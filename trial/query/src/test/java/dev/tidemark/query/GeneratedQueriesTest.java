@@ -17,7 +17,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.function.BinaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.assertj.core.api.SoftAssertions;
 import org.jspecify.annotations.Nullable;
@@ -127,8 +126,8 @@ class GeneratedQueriesTest {
               Scenarios.of(spec).create(seed, getClass().getClassLoader()).workload(),
               () -> {});
       List<@Nullable BigDecimal> each = new ArrayList<>();
-      IntStream.range(0, events.count(0))
-          .forEach(index -> each.add(term.value.of(events.fields(0, index))));
+      events.forEach(
+          0, true, (event, place) -> each.add(term.value.of(events.workload.describe(event))));
       List<@Nullable BigDecimal> rows = new ArrayList<>();
       try {
         new Query(spec.contract(), "out").run(events, true, row -> rows.add(number(row.get("v"))));

@@ -91,16 +91,15 @@ class QueryBoundariesTest {
   void aQueryThatIsWrongOnlyAtItsBoundaryGivesOtherRows(String sql, String part, String mistake)
       throws SQLException {
     Spec spec = spec(sql);
-    try (Query right = new Query(spec.contract(), "out");
-        Query wrong = new Query(spec(sql.replace(part, mistake)).contract(), "out")) {
-      for (int seed = 0; seed < SEEDS; seed++) {
-        Scenario scenario = scenario(spec, right, seed);
-        TrueEvents events = new TrueEvents(spec.contract(), scenario.workload(), () -> {});
+    Query right = new Query(spec.contract(), "out");
+    Query wrong = new Query(spec(sql.replace(part, mistake)).contract(), "out");
+    for (int seed = 0; seed < SEEDS; seed++) {
+      Scenario scenario = scenario(spec, right, seed);
+      TrueEvents events = new TrueEvents(spec.contract(), scenario.workload(), () -> {});
 
-        assertThat(rows(wrong, events).equals(rows(right, events))).as("seed %d", seed).isFalse();
-        assertThat(scenario.formulas().targets()).isNotEmpty().allMatch(Target::met);
-        assertThat(scenario.formulas().gaps()).isEmpty();
-      }
+      assertThat(rows(wrong, events).equals(rows(right, events))).as("seed %d", seed).isFalse();
+      assertThat(scenario.formulas().targets()).isNotEmpty().allMatch(Target::met);
+      assertThat(scenario.formulas().gaps()).isEmpty();
     }
   }
 
@@ -115,22 +114,20 @@ class QueryBoundariesTest {
           """)
   void whatTheSketchCannotDrawIsListed(String sql, String comparison) throws SQLException {
     Spec spec = spec(sql);
-    try (Query query = new Query(spec.contract(), "out")) {
-      assertThat(scenario(spec, query, 0).formulas().gaps())
-          .extracting(Scope.Gap::what)
-          .containsExactly(comparison + " in the query of out");
-    }
+    Query query = new Query(spec.contract(), "out");
+    assertThat(scenario(spec, query, 0).formulas().gaps())
+        .extracting(Scope.Gap::what)
+        .containsExactly(comparison + " in the query of out");
   }
 
   @Test
   void whatATrialIsTooSmallForIsOwed() throws SQLException {
     Spec spec = spec("SELECT k FROM MINUTES GROUP BY k, window_end HAVING COUNT(*) > 5000");
-    try (Query query = new Query(spec.contract(), "out")) {
-      assertThat(scenario(spec, query, 0).formulas().targets())
-          .singleElement()
-          .matches(target -> !target.met())
-          .extracting(Target::what)
-          .isEqualTo("count() > 5000 in the query of out");
-    }
+    Query query = new Query(spec.contract(), "out");
+    assertThat(scenario(spec, query, 0).formulas().targets())
+        .singleElement()
+        .matches(target -> !target.met())
+        .extracting(Target::what)
+        .isEqualTo("count() > 5000 in the query of out");
   }
 }

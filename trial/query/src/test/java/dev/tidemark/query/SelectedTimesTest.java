@@ -51,14 +51,13 @@ class SelectedTimesTest {
           """)
   void aColumnIsACopyOnlyIfNothingIsComputed(String sql, String fields) throws Exception {
     var contract = SpecFile.parse(SPEC.formatted(sql), Path.of("."), List.of()).contract();
-    try (Query query = new Query(contract, "out")) {
-      assertThat(
-              query.copiedTimes().values().stream()
-                  .flatMap(time -> time.origins().stream())
-                  .map(origin -> origin.field())
-                  .sorted()
-                  .collect(Collectors.joining(" ")))
-          .isEqualTo(fields);
-    }
+    Query query = new Query(contract, "out");
+    assertThat(
+            query.copiedTimes().values().stream()
+                .flatMap(time -> time.origins().stream())
+                .map(origin -> origin.field())
+                .sorted()
+                .collect(Collectors.joining(" ")))
+        .isEqualTo(fields);
   }
 }

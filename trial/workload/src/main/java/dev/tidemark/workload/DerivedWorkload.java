@@ -1,7 +1,9 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.format.OpaqueFields;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Another workload's partitions and values. A subclass decides which events come, and when. */
 abstract class DerivedWorkload implements Workload {
@@ -59,6 +61,11 @@ abstract class DerivedWorkload implements Workload {
   @Override
   public Map<String, Object> describe(Event event) {
     return whole.describe(event);
+  }
+
+  @Override
+  public @Nullable Object box(long value, Type type) {
+    return whole.box(value, type);
   }
 
   @Override

@@ -8,6 +8,7 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.aim.Aimer;
 import dev.tidemark.workload.draw.KeyParts;
@@ -294,7 +295,7 @@ final class SeededWorkload implements Workload {
     Map<String, Object> values = new LinkedHashMap<>();
     List<Field> fields = models.get(EventIds.input(event.id)).input().fields();
     for (int slot = 0; slot < fields.size(); slot++) {
-      Object value = Boxing.box(event.values[slot], fields.get(slot).type(), texts);
+      Object value = box(event.values[slot], fields.get(slot).type());
       if (value != null) {
         values.put(fields.get(slot).name(), value);
       }
@@ -303,6 +304,11 @@ final class SeededWorkload implements Workload {
       values.put(SequentialModel.Outputs.TOMBSTONE, true);
     }
     return values;
+  }
+
+  @Override
+  public @Nullable Object box(long value, Type type) {
+    return Boxing.box(value, type, texts);
   }
 
   /** For each changelog, that its last state shows a delete. */

@@ -1,8 +1,10 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.format.OpaqueFields;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The input of one trial. Every event is a pure function of the spec, the seed and its id, so any
@@ -89,6 +91,9 @@ public interface Workload {
 
   /** An event's true values by field name, as numbers, strings and booleans. */
   Map<String, Object> describe(Event event);
+
+  /** One of those. */
+  @Nullable Object box(long value, Type type);
 
   /** Tells what an input's events hold in their arrays, maps and bytes. */
   OpaqueFields opaqueFields(int input);

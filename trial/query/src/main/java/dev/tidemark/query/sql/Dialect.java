@@ -11,13 +11,11 @@ import org.apache.calcite.jdbc.CalciteSchema;
 import org.apache.calcite.plan.Contexts;
 import org.apache.calcite.plan.ConventionTraitDef;
 import org.apache.calcite.plan.RelOptCluster;
-import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.plan.volcano.VolcanoPlanner;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelCollationTraitDef;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
-import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.schema.Table;
@@ -103,9 +101,7 @@ public final class Dialect {
                         || call.getKind() == SqlKind.BETWEEN
                     ? usual.get(call)
                     : Conversions.of(call));
-    return RelDecorrelator.decorrelateQuery(
-        Program.withoutSubqueries(plan),
-        RelFactories.LOGICAL_BUILDER.create(plan.getCluster(), null));
+    return Program.decorrelated(Program.withoutSubqueries(plan));
   }
 
   private RelNode plan(String sql, UnaryOperator<SqlNode> edit, SqlRexConvertletTable conversions) {
@@ -113,7 +109,7 @@ public final class Dialect {
     SqlNode valid = validator.validate(edit.apply(parse(sql)));
     UsedForms.of(valid, validator).forEach(Accepted::require);
     VolcanoPlanner planner = new VolcanoPlanner(Contexts.of(SETTINGS));
-    RelOptUtil.registerDefaultRules(planner, false, false);
+
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
     planner.addRelTraitDef(RelCollationTraitDef.INSTANCE);
     RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(types));

@@ -1,9 +1,8 @@
 package dev.tidemark.query.sql;
 
 import com.google.common.base.Throwables;
-import java.sql.DriverManager;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
+import dev.tidemark.query.run.Rows;
+import dev.tidemark.query.run.Shelf;
 import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -13,46 +12,55 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.apache.calcite.jdbc.Driver;
+import org.apache.calcite.plan.RelOptRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
-import org.apache.calcite.rel.logical.LogicalAsofJoin;
+import org.apache.calcite.rel.core.RelFactories;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.rules.CoreRules;
+import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.sql.type.SqlTypeName;
-import org.apache.calcite.tools.RelRunners;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.apache.calcite.sql2rel.RelDecorrelator;
 import org.jspecify.annotations.Nullable;
 
 /** A plan of the {@link Dialect}, compiled so that it computes what Flink would. */
-public final class Program implements AutoCloseable {
-  private static final Driver DRIVER = new Driver();
-
+public final class Program {
   private final List<RelDataTypeField> columns;
-  private final PreparedStatement statement;
+  private final Rows rows;
 
-  public Program(RelNode plan) throws SQLException {
+  public Program(RelNode plan) {
     columns = plan.getRowType().getFieldList();
-    // Calcite looks itself up there, and a trial whose job used JDBC leaves it empty.
-    DriverManager.registerDriver(DRIVER);
-    statement = RelRunners.run(mended(withoutSubqueries(plan)));
+    RelNode flat = decorrelated(mended(withoutSubqueries(plan)));
+    rows = Rows.of(rewritten(flat, CoreRules.FILTER_INTO_JOIN, CoreRules.JOIN_CONDITION_PUSH));
   }
 
   /** They become joins, so that no expression is hidden from the mending. */
   static RelNode withoutSubqueries(RelNode plan) {
+    return rewritten(
+        plan,
+        CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
+        CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
+        CoreRules.JOIN_SUB_QUERY_TO_CORRELATE);
+  }
+
+  static RelNode decorrelated(RelNode plan) {
+    return RelDecorrelator.decorrelateQuery(
+        plan, RelFactories.LOGICAL_BUILDER.create(plan.getCluster(), null));
+  }
+
+  private static RelNode rewritten(RelNode plan, RelOptRule... rules) {
     HepPlanner planner =
-        new HepPlanner(
-            HepProgram.builder()
-                .addRuleCollection(
-                    List.of(
-                        CoreRules.FILTER_SUB_QUERY_TO_CORRELATE,
-                        CoreRules.PROJECT_SUB_QUERY_TO_CORRELATE,
-                        CoreRules.JOIN_SUB_QUERY_TO_CORRELATE))
-                .build());
+        new HepPlanner(HepProgram.builder().addRuleCollection(List.of(rules)).build());
     planner.setRoot(plan);
     return planner.findBestExp();
   }
@@ -61,12 +69,27 @@ public final class Program implements AutoCloseable {
     RexBuilder rex = plan.getCluster().getRexBuilder();
     List<RelNode> inputs = plan.getInputs().stream().map(Program::mended).toList();
     RelNode step = inputs.isEmpty() ? plan : plan.copy(plan.getTraitSet(), inputs);
-    if (step instanceof LogicalAsofJoin join) {
-      return AsOfJoins.mend(join);
+    if (step instanceof SetOp) {
+      return step.copy(
+          step.getTraitSet(),
+          inputs.stream().map(input -> cast(input, step.getRowType())).toList());
     }
     return step instanceof Aggregate totals
         ? new Totals(new Calls(rex)).mend(totals)
-        : Hops.mend(step.accept(new Expressions(rex)));
+        : step.accept(new Expressions(rex));
+  }
+
+  private static RelNode cast(RelNode rows, RelDataType type) {
+    Calls calls = new Calls(rows.getCluster().getRexBuilder());
+    List<RexNode> values = new ArrayList<>();
+    for (RelDataTypeField column : type.getFieldList()) {
+      RexNode own = calls.rex().makeInputRef(rows, column.getIndex());
+      values.add(
+          SqlTypeUtil.equalSansNullability(own.getType(), column.getType())
+              ? own
+              : calls.cast(column.getType(), own));
+    }
+    return LogicalProject.create(rows, List.of(), values, type.getFieldNames(), Set.of());
   }
 
   /**
@@ -74,30 +97,28 @@ public final class Program implements AutoCloseable {
    *
    * @throws SQLException if the query fails on its tables' rows, as by dividing by zero
    */
-  public void run(Consumer<List<@Nullable Object>> rows) throws SQLException {
-    try (ResultSet result = statement.executeQuery()) {
-      while (result.next()) {
-        List<@Nullable Object> row = new ArrayList<>();
-        for (RelDataTypeField column : columns) {
-          row.add(value(result, column.getIndex() + 1, column.getType().getSqlTypeName()));
-        }
-        rows.accept(row);
-      }
-    } catch (SQLException | RuntimeException | LinkageError e) {
+  public void run(Shelf shelf, Consumer<List<@Nullable Object>> out) throws SQLException {
+    try {
+      rows.forEach(
+          shelf,
+          held -> {
+            List<@Nullable Object> row = new ArrayList<>(held.length);
+            for (RelDataTypeField column : columns) {
+              row.add(value(held[column.getIndex()], column.getType().getSqlTypeName()));
+            }
+            out.accept(row);
+          });
+    } catch (RuntimeException | LinkageError e) {
       // A constant is computed when its class is loaded.
       throw new SQLException(reason(e), e);
     }
   }
 
-  private static @Nullable Object value(ResultSet result, int place, SqlTypeName type)
-      throws SQLException {
-    if (!SqlTypeName.DATETIME_TYPES.contains(type)) {
-      return result.getObject(place);
+  private static @Nullable Object value(@Nullable Object held, SqlTypeName type) {
+    if (held == null || !SqlTypeName.DATETIME_TYPES.contains(type)) {
+      return held;
     }
-    long number = result.getLong(place);
-    if (result.wasNull()) {
-      return null;
-    }
+    long number = ((Number) held).longValue();
     if (type == SqlTypeName.DATE) {
       return LocalDate.ofEpochDay(number);
     }
@@ -122,10 +143,5 @@ public final class Program implements AutoCloseable {
         .flatMap(String::lines)
         .findFirst()
         .orElse(Throwables.getRootCause(thrown).toString());
-  }
-
-  @Override
-  public void close() throws SQLException {
-    statement.close();
   }
 }

@@ -2,7 +2,6 @@ package dev.tidemark.query.sql;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.rel.RelNode;
@@ -10,19 +9,18 @@ import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.logical.LogicalProject;
 import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexWindow;
-import org.apache.calcite.schema.impl.AggregateFunctionImpl;
 import org.apache.calcite.sql.SqlAggFunction;
-import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.sql.fun.SqlBasicAggFunction;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.sql.type.SqlTypeUtil;
-import org.apache.calcite.sql.validate.SqlUserDefinedAggFunction;
-import org.apache.calcite.util.Optionality;
 
 /** Computes sums, averages and variances in a wide type, and casts them back as Flink does. */
 record Totals(Calls calls) {
@@ -70,8 +68,10 @@ record Totals(Calls calls) {
     for (int place = totals.getGroupCount(); place < results.size(); place++) {
       int call = place - totals.getGroupCount();
       if (!widened.get(call).equals(totals.getAggCallList().get(call))) {
+        AggregateCall written = totals.getAggCallList().get(call);
         results.set(
-            place, calls.cast(totals.getAggCallList().get(call).getType(), results.get(place)));
+            place,
+            narrow(written.getAggregation().getKind(), written.getType(), results.get(place)));
       }
     }
     return LogicalProject.create(wide, List.of(), results, totals.getRowType(), Set.of());
@@ -92,22 +92,14 @@ record Totals(Calls calls) {
           over.getType(),
           List.of(terms.get(0), terms.get(1), calls.cast(type, terms.get(2))));
     }
-    // Calcite would overlook a DISTINCT here, and take a null for the first or last value.
-    Class<?> statistic =
-        switch (over.getKind()) {
-          case COUNT -> over.isDistinct() ? Statistics.DistinctCount.class : null;
-          case FIRST_VALUE -> Statistics.First.class;
-          case LAST_VALUE -> Statistics.Last.class;
-          default -> null;
-        };
-    if (statistic != null) {
-      return over(over, declared(statistic, over.getType()), over.getType(), terms);
-    }
+
     return widen(over.getAggOperator(), over.getType(), terms)
         .map(
             wide ->
-                calls.cast(
-                    over.getType(), over(over, wide.function, wide.type, List.of(wide.term))))
+                narrow(
+                    over.getKind(),
+                    over.getType(),
+                    over(over, wide.function, wide.type, List.of(wide.term))))
         .orElse(over);
   }
 
@@ -132,44 +124,31 @@ record Totals(Calls calls) {
             false);
   }
 
+  private RexNode narrow(SqlKind kind, RelDataType type, RexNode total) {
+    RexBuilder rex = calls.rex();
+    return calls.cast(
+        type,
+        kind == SqlKind.SUM0
+            ? rex.makeCall(
+                total.getType(),
+                SqlStdOperatorTable.COALESCE,
+                List.of(total, rex.makeZeroLiteral(total.getType())))
+            : total);
+  }
+
   private Optional<Wide> widen(SqlAggFunction function, RelDataType type, List<RexNode> terms) {
-    SqlKind kind = function.getKind();
-    if ((kind == SqlKind.SUM || kind == SqlKind.SUM0) && SqlTypeUtil.isIntType(type)) {
-      return Optional.of(
-          new Wide(
-              function,
-              calls.type(SqlTypeName.DECIMAL, type),
-              calls.as(SqlTypeName.DECIMAL, terms.get(0))));
-    }
-    boolean exact = kind == SqlKind.AVG && SqlTypeUtil.isExactNumeric(type);
-    Class<?> statistic =
-        switch (kind) {
-          case AVG -> exact ? Statistics.ExactMean.class : Statistics.Mean.class;
-          case VAR_POP -> Statistics.Variance.class;
-          case VAR_SAMP -> Statistics.SampleVariance.class;
-          case STDDEV_POP -> Statistics.Deviation.class;
-          case STDDEV_SAMP -> Statistics.SampleDeviation.class;
-          default -> null;
-        };
-    if (statistic == null) {
+    SqlKind kind = function.getKind() == SqlKind.SUM0 ? SqlKind.SUM : function.getKind();
+    if (kind != SqlKind.SUM && !kind.belongsTo(SqlKind.AVG_AGG_FUNCTIONS)) {
       return Optional.empty();
     }
+    boolean exact =
+        (kind == SqlKind.SUM || kind == SqlKind.AVG) && SqlTypeUtil.isExactNumeric(type);
     SqlTypeName name = exact ? SqlTypeName.DECIMAL : SqlTypeName.DOUBLE;
     RelDataType result =
         calls.rex().getTypeFactory().createTypeWithNullability(calls.type(name, type), true);
-    return Optional.of(new Wide(declared(statistic, result), result, calls.as(name, terms.get(0))));
-  }
-
-  private static SqlAggFunction declared(Class<?> statistic, RelDataType result) {
-    return new SqlUserDefinedAggFunction(
-        new SqlIdentifier(statistic.getSimpleName() + "_" + result, SqlParserPos.ZERO),
-        SqlKind.OTHER_FUNCTION,
-        ReturnTypes.explicit(result),
-        null,
-        null,
-        Objects.requireNonNull(AggregateFunctionImpl.create(statistic)),
-        false,
-        false,
-        Optionality.FORBIDDEN);
+    SqlAggFunction wide =
+        SqlBasicAggFunction.create(
+            kind + "_" + name, kind, ReturnTypes.explicit(result), OperandTypes.ANY);
+    return Optional.of(new Wide(wide, result, calls.as(name, terms.get(0))));
   }
 }

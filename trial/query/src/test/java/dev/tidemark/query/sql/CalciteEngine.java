@@ -1,6 +1,12 @@
 package dev.tidemark.query.sql;
 
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multiset;
+import dev.tidemark.query.run.RowSink;
+import dev.tidemark.query.run.Scannable;
+import dev.tidemark.query.run.Shelf;
+import dev.tidemark.query.sql.Engine.Answer;
 import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -12,20 +18,18 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.apache.calcite.DataContext;
-import org.apache.calcite.linq4j.Enumerable;
-import org.apache.calcite.linq4j.Linq4j;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.schema.ScannableTable;
+import org.apache.calcite.schema.Table;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
+import org.apache.calcite.util.ImmutableBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The engine of a contract's query. */
 final class CalciteEngine implements Engine {
-  private static final class Rows extends AbstractTable implements ScannableTable {
+  private static final class Rows extends AbstractTable implements Scannable {
     private final Map<String, String> columns;
     private List<List<@Nullable Object>> shown;
 
@@ -43,9 +47,12 @@ final class CalciteEngine implements Engine {
     }
 
     @Override
-    public Enumerable<@Nullable Object[]> scan(DataContext root) {
-      return Linq4j.asEnumerable(shown)
-          .select(row -> row.stream().map(CalciteEngine::asHeld).toArray());
+    public void scan(ImmutableBitSet read, RowSink out) {
+      for (List<@Nullable Object> values : shown) {
+        @Nullable Object[] row = new Object[values.size()];
+        read.forEach(column -> row[column] = asHeld(values.get(column)));
+        out.accept(row);
+      }
     }
   }
 
@@ -60,12 +67,12 @@ final class CalciteEngine implements Engine {
     Map<Integer, String> failed = new HashMap<>();
     try {
       RelNode plan = new Dialect(tables, tables).plan(question.sql());
-      try (Program program = new Program(plan)) {
-        if (question.rowByRow()) {
-          runEachRow(program, tables.get("t"), rows, failed);
-        } else {
-          program.run(rows::add);
-        }
+      Program program = new Program(plan);
+      if (question.rowByRow()) {
+        runEachRow(program, tables.get("t"), rows, failed);
+      } else {
+        program.run(new Shelf(null, () -> {}), rows::add);
+        requireTheSameInBuckets(program, rows);
       }
       List<String> types =
           plan.getRowType().getFieldList().stream()
@@ -77,13 +84,22 @@ final class CalciteEngine implements Engine {
     }
   }
 
+  private static void requireTheSameInBuckets(Program program, List<List<@Nullable Object>> rows)
+      throws SQLException {
+    Multiset<List<@Nullable Object>> cramped = HashMultiset.create();
+    program.run(new Shelf(null, () -> {}, 0, 2), cramped::add);
+    if (!cramped.equals(HashMultiset.create(rows))) {
+      throw new IllegalStateException("with room for two rows, it gives " + cramped);
+    }
+  }
+
   private static void runEachRow(
       Program program, Rows table, List<List<@Nullable Object>> rows, Map<Integer, String> failed) {
     List<List<@Nullable Object>> all = table.shown;
     for (int place = 0; place < all.size(); place++) {
       table.shown = all.subList(place, place + 1);
       try {
-        program.run(rows::add);
+        program.run(new Shelf(null, () -> {}), rows::add);
       } catch (SQLException e) {
         failed.put(place, e.getMessage());
       }

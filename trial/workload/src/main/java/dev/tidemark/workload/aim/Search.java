@@ -87,7 +87,7 @@ final class Search {
   boolean findOne(Slice slice) {
     List<Computed> order = candidates(slice.recordsOf(goal.aim().step));
     // To thin a window out, an attempt may have to move a good part of the slice.
-    long allowed = goal.isOwed() ? Math.max(workInASlice, 8L * slice.size) : workInASlice;
+    long allowed = goal.isOwed() ? Math.max(workInASlice, 8L * slice.movable) : workInASlice;
     long limit = work + allowed;
     int idle = 0;
     for (int number = 0; number < ATTEMPTS && work < limit && !order.isEmpty(); number++) {

@@ -13,6 +13,11 @@ final class Slice {
   /** About 200 MB. If an input would give more records, it takes only some of the keys. */
   private static final int MOST_RECORDS = 1_500_000;
 
+  /** Of more events than that it takes only a sample, if that changes no record. */
+  private static final int MANY_EVENTS = 200_000;
+
+  private static final int SAMPLED_EVENTS = 30_000;
+
   /** A step after the boundaries only tells whether a record matters, so it takes no more. */
   private static final int MOST_DOWNSTREAM = 20_000;
 
@@ -22,6 +27,10 @@ final class Slice {
   /** How many events it has gone through. */
   int size;
 
+  /** How many of those a search may have to move. */
+  int movable;
+
+  private final boolean keysApart;
   private final Drafts drafts;
   private final int mostEvents;
   private final long from;
@@ -41,6 +50,7 @@ final class Slice {
                 .takeWhile(step -> !(aims.steps.get(step) instanceof Step.Window))
                 .count();
     mostEvents = MOST_RECORDS / Math.max(1, firstWindow - drafts.events.inputs().size() + 1);
+    keysApart = KeyPlaces.keepKeysApart(aims, upstream, drafts.events);
     this.drafts = drafts;
     this.from = from;
     this.to = to;
@@ -118,7 +128,8 @@ final class Slice {
             .toArray();
     hasAllPartners &= earlier == 0 || IntStream.of(firsts).sum() == 0;
     int count = IntStream.of(ends).sum() - IntStream.of(firsts).sum();
-    int sample = input.isTable() ? 1 : 1 + count / mostEvents;
+    boolean thinned = keysApart && count > MANY_EVENTS;
+    int sample = input.isTable() ? 1 : 1 + count / (thinned ? SAMPLED_EVENTS : mostEvents);
     List<Leaf> leaves = new ArrayList<>();
     for (int partition : Steps.firstPlaces(firsts.length)) {
       drafts.events.forEach(
@@ -127,12 +138,13 @@ final class Slice {
           firsts[partition],
           ends[partition],
           (event, offset) -> {
-            if (event.key % sample == 0) {
+            if (event.key % sample == (thinned ? sample - 1 : 0)) {
               leaves.add(new Leaf(event, source, partition, offset, drafts));
             }
           });
     }
     size += count;
+    movable += thinned ? leaves.size() : count;
     leaves.sort(Comparator.comparingLong(leaf -> leaf.nominalTime));
     return List.copyOf(leaves);
   }

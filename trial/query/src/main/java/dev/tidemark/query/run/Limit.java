@@ -1,0 +1,40 @@
+package dev.tidemark.query.run;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code ORDER BY} with {@code LIMIT} or {@code OFFSET}. Without those, an order changes no row.
+ */
+final class Limit {
+  private Limit() {}
+
+  static Rows of(Sort sort, ImmutableBitSet read, Steps steps) {
+    Rows rows =
+        steps.of(sort.getInput(), read.union(ImmutableBitSet.of(sort.getCollation().getKeys())));
+    if (sort.fetch == null && sort.offset == null) {
+      return rows;
+    }
+    long first = sort.offset == null ? 0 : RexLiteral.intValue(sort.offset);
+    long end = first + (sort.fetch == null ? Integer.MAX_VALUE : RexLiteral.intValue(sort.fetch));
+    Comparator<@Nullable Object[]> order = Order.by(sort.getCollation().getFieldCollations());
+    return (shelf, out) -> {
+      List<@Nullable Object[]> best = new ArrayList<>();
+      rows.forEach(
+          shelf,
+          row -> {
+            best.add(row);
+            if (best.size() > 2 * end) {
+              best.sort(order);
+              best.subList((int) end, best.size()).clear();
+            }
+          });
+      best.stream().sorted(order).limit(end).skip(first).forEach(out::accept);
+    };
+  }
+}

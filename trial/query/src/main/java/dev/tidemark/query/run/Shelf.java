@@ -1,0 +1,63 @@
+package dev.tidemark.query.run;
+
+import dev.tidemark.taps.Scratch;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps blocks of bytes: the first on the heap, and the rest in a file. */
+public final class Shelf {
+  private static final long BUDGET_BYTES = 64 << 20;
+
+  /** It has no bytes if it is in the file. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  public record Block(byte @Nullable [] bytes, long position, int length) {}
+
+  /** How many rows or groups a step may hold as objects. */
+  final int mostRows;
+
+  private final @Nullable Scratch file;
+  private final Runnable onStep;
+  private final long budgetBytes;
+  private long heldBytes;
+  private long fileBytes;
+
+  /**
+   * @param file null if everything is to stay on the heap
+   * @param onStep tells a watchdog that the work is getting on
+   */
+  public Shelf(@Nullable Scratch file, Runnable onStep) {
+    this(file, onStep, BUDGET_BYTES, 1 << 17);
+  }
+
+  public Shelf(@Nullable Scratch file, Runnable onStep, long budgetBytes, int mostRows) {
+    this.file = file;
+    this.onStep = onStep;
+    this.budgetBytes = budgetBytes;
+    this.mostRows = mostRows;
+  }
+
+  /** Keeps what has been written to a buffer, and clears that. */
+  public Block put(ByteBuffer written) {
+    int length = written.position();
+    byte[] bytes = new byte[length];
+    written.get(0, bytes).clear();
+    if (file == null || heldBytes + length <= budgetBytes) {
+      heldBytes += length;
+      return new Block(bytes, 0, length);
+    }
+    file.write(fileBytes, ByteBuffer.wrap(bytes));
+    fileBytes += length;
+    return new Block(null, fileBytes - length, length);
+  }
+
+  public ByteBuffer get(Block block) {
+    onStep.run();
+    if (block.bytes != null) {
+      return ByteBuffer.wrap(block.bytes);
+    }
+    ByteBuffer bytes = ByteBuffer.allocate(block.length);
+    Objects.requireNonNull(file).read(block.position, bytes);
+    return bytes.clear();
+  }
+}
