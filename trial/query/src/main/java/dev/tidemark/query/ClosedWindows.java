@@ -32,6 +32,7 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.rex.RexVisitorImpl;
 import org.apache.calcite.sql.SqlHopTableFunction;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSessionTableFunction;
 import org.apache.calcite.sql.SqlWindowTableFunction;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -39,8 +40,9 @@ import org.apache.calcite.util.TimestampString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the plans whose every row stems from {@code TUMBLE} or {@code HOP} windows of event time,
- * and so is final when those close. Any other plan may rightly wait for as long as it likes.
+ * Knows the plans whose every row stems from {@code TUMBLE}, {@code HOP} or {@code CUMULATE}
+ * windows of event time, and so is final when those close. Any other plan may rightly wait for as
+ * long as it likes.
  *
  * <p>A step's <em>bounds</em> are the columns that say when: a row is final once the watermark is
  * at the column's time plus some milliseconds. For a window's end those are 0, and for its start
@@ -108,6 +110,7 @@ final class ClosedWindows {
   private static Optional<Map<Integer, Long>> ofWindows(TableFunctionScan windows) {
     if (!(windows.getCall() instanceof RexCall call
         && call.getOperator() instanceof SqlWindowTableFunction
+        && !(call.getOperator() instanceof SqlSessionTableFunction)
         && call.getOperands().get(0) instanceof RexCall descriptor)) {
       return Optional.empty();
     }
@@ -117,8 +120,12 @@ final class ClosedWindows {
         column instanceof RexLiteral name
             ? rows.getRowType().getFieldNames().indexOf(name.getValueAs(String.class))
             : source(column);
+    // The start of a cumulating window does not tell its end.
     Long size =
-        millis(call.getOperands().get(call.getOperator() instanceof SqlHopTableFunction ? 2 : 1));
+        !List.of("TUMBLE", "HOP").contains(call.getOperator().getName())
+            ? null
+            : millis(
+                call.getOperands().get(call.getOperator() instanceof SqlHopTableFunction ? 2 : 1));
     int end = width(windows) - 1;
     return (isEventTime(rows, time) ? Optional.of(0L) : bounds(rows).map(below -> below.get(time)))
         .map(wait -> Math.max(0, wait))

@@ -3,6 +3,7 @@ package dev.tidemark.query;
 import com.google.common.collect.Lists;
 import dev.tidemark.query.run.RowSink;
 import dev.tidemark.query.run.Scannable;
+import dev.tidemark.query.sql.Changes;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.OpaqueField;
@@ -24,12 +25,9 @@ import org.jspecify.annotations.Nullable;
  * One input as a table: a row for each readable event, and a column for each true or opaque field.
  * A changelog is two: the rows that it ends with, and all its changes.
  */
-final class InputTable extends AbstractTable implements Scannable {
+final class InputTable extends AbstractTable implements Scannable, Changes {
   /** A column of an input that keeps its event time in no field. */
   private static final String EVENT_TIME = "event_time";
-
-  /** Ends the name of a changelog's second table. */
-  static final String CHANGES = "_changes";
 
   private static final int DIGITS_OF_A_LONG = 19;
 
@@ -37,6 +35,7 @@ final class InputTable extends AbstractTable implements Scannable {
 
   private final List<Field> fields;
   private final List<OpaqueField> opaque;
+  private final List<String> primaryKey;
   private final boolean addsTime;
   private final boolean ofChanges;
   private final String timeColumn;
@@ -47,9 +46,23 @@ final class InputTable extends AbstractTable implements Scannable {
     this.input = input;
     this.events = events;
     fields = rule.fields();
+    primaryKey =
+        rule.changelog() == null || ofChanges
+            ? List.of()
+            : Lists.transform(rule.keyFields(), Field::name);
     opaque = OpaqueField.of(rule);
     addsTime = rule.time() == null;
     timeColumn = Objects.requireNonNullElse(rule.time(), EVENT_TIME);
+  }
+
+  @Override
+  public List<String> primaryKey() {
+    return primaryKey;
+  }
+
+  @Override
+  public String timeColumn() {
+    return timeColumn;
   }
 
   boolean isEventTime(String column) {
@@ -68,7 +81,7 @@ final class InputTable extends AbstractTable implements Scannable {
     }
     opaque.forEach(field -> row.add(field.name(), SqlTypeName.ANY).nullable(true));
     if (ofChanges) {
-      row.add("is_delete", SqlTypeName.BOOLEAN).add("change_order", SqlTypeName.BIGINT);
+      row.add(IS_DELETE, SqlTypeName.BOOLEAN).add("change_order", SqlTypeName.BIGINT);
     }
     return row.build();
   }

@@ -27,7 +27,7 @@ public final class Intervals {
           SqlKind.LESS_THAN_OR_EQUAL,
           SqlKind.GREATER_THAN,
           SqlKind.GREATER_THAN_OR_EQUAL);
-  private static final Set<String> WINDOWS = Set.of("TUMBLE", "HOP", "CUMULATE");
+  private static final Set<String> WINDOWS = Set.of("TUMBLE", "$TUMBLE", "HOP", "CUMULATE");
 
   private static final Set<String> OF_NEIGHBOURS = Set.of("LAG", "LEAD", "LAST_VALUE");
 
@@ -89,6 +89,9 @@ public final class Intervals {
   private static Stated.@Nullable Kind kindWithin(SqlCall call, Stated.@Nullable Kind outside) {
     if (call.isA(COMPARISONS) || call.getKind() == SqlKind.WINDOW) {
       return Stated.Kind.BOUND;
+    }
+    if (nameOf(call).equals("SESSION")) {
+      return Stated.Kind.GAP;
     }
     if (WINDOWS.contains(nameOf(call))) {
       return Stated.Kind.WINDOW;

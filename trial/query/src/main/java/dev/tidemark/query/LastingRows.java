@@ -67,7 +67,7 @@ final class LastingRows {
                 && goesByItsRow(join.getCondition()))
             || (step instanceof TableFunctionScan windows
                 && windows.getCall() instanceof RexCall call
-                && List.of("TUMBLE", "HOP").contains(call.getOperator().getName()));
+                && List.of("TUMBLE", "HOP", "CUMULATE").contains(call.getOperator().getName()));
     return grows ? Optional.of(ImmutableBitSet.of()) : Optional.empty();
   }
 

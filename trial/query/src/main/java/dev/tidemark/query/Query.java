@@ -2,6 +2,7 @@ package dev.tidemark.query;
 
 import com.google.common.collect.Maps;
 import dev.tidemark.query.sketch.Sketch;
+import dev.tidemark.query.sql.Changes;
 import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.query.sql.Program;
 import dev.tidemark.spec.Cell;
@@ -86,8 +87,7 @@ public final class Query {
       tables.put(input.getKey(), new InputTable(number, input.getValue(), false, now));
       if (input.getValue().changelog() != null) {
         tables.putIfAbsent(
-            input.getKey() + InputTable.CHANGES,
-            new InputTable(number, input.getValue(), true, now));
+            input.getKey() + Changes.SUFFIX, new InputTable(number, input.getValue(), true, now));
       }
       number++;
     }

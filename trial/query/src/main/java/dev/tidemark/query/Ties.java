@@ -1,26 +1,36 @@
 package dev.tidemark.query;
 
 import com.google.common.collect.ImmutableList;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.rel.RelHomogeneousShuttle;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.rel.core.Sort;
+import org.apache.calcite.rel.core.TableFunctionScan;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexWindowBounds;
+import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlSessionTableFunction;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.parser.SqlParserPos;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.tools.RelBuilder;
 
 /**
  * Takes the rows that tie out of each top-N of a plan. Whatever is then missing from its result
  * depends on how a job breaks ties. Equal rows do not tie, since either is as good.
+ *
+ * <p>It also parts the rows of a session that are just the gap apart. Flink does, if the watermark
+ * is 1 ms before the later one when that arrives.
  */
 final class Ties extends RelHomogeneousShuttle {
   private final RexBuilder rex;
@@ -36,6 +46,21 @@ final class Ties extends RelHomogeneousShuttle {
   @Override
   public RelNode visit(RelNode original) {
     RelNode step = super.visit(original);
+    if (step instanceof TableFunctionScan scan
+        && scan.getCall() instanceof RexCall call
+        && call.getOperator() instanceof SqlSessionTableFunction) {
+      List<RexNode> operands = new ArrayList<>(call.getOperands());
+      operands.add(
+          rex.makeIntervalLiteral(
+              BigDecimal.ONE, new SqlIntervalQualifier(TimeUnit.SECOND, null, SqlParserPos.ZERO)));
+      return scan.copy(
+          scan.getTraitSet(),
+          scan.getInputs(),
+          call.clone(call.getType(), operands),
+          scan.getElementType(),
+          scan.getRowType(),
+          scan.getColumnMappings());
+    }
     if (step instanceof Sort sort && sort.fetch != null) {
       RelBuilder rows = RelFactories.LOGICAL_BUILDER.create(step.getCluster(), null);
       List<RexNode> columns = rows.push(sort.getInput()).fields();

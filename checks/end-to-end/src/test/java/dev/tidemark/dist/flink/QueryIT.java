@@ -242,7 +242,7 @@ class QueryIT {
         "INSERT INTO payments SELECT * FROM payments | no INSERT",
         "SELECT CURRENT_TIMESTAMP AS tier FROM payments | does not follow from the events",
         "SELECT card FROM payments WHERE cents > (SELECT RAND() FROM payments) | RAND",
-        "SELECT card FROM TABLE(SESSION(TABLE payments, DESCRIPTOR(ts), DESCRIPTOR(card), INTERVAL '1' MINUTE)) | SESSION"
+        "SELECT p.card FROM payments p JOIN payments FOR SYSTEM_TIME AS OF p.ts q ON p.card = q.card | needs a changelog"
       })
   void aQueryThatCannotBeTheTruthIsRefused(String query, String advice) {
     assertThatThrownBy(() -> open("contract.outputs.tiers.query=" + query).close())

@@ -90,12 +90,12 @@ final class TimeWindows {
     }
   }
 
-  /** Two rows that are just the gap apart share a session. */
+  /** Two rows that are just the gap apart share a session, unless there is a second length. */
   private void sessions(List<@Nullable Object[]> rows, RowSink out) {
     rows.sort(Comparator.comparingLong(this::timeOf));
     for (int first = 0, next = 1; next <= rows.size(); next++) {
       long end = timeOf(rows.get(next - 1)) + lengths[0];
-      if (next == rows.size() || timeOf(rows.get(next)) > end) {
+      if (next == rows.size() || timeOf(rows.get(next)) + lengths[1] > end) {
         long start = timeOf(rows.get(first));
         rows.subList(first, next).forEach(row -> out.accept(within(row, start, end)));
         first = next;

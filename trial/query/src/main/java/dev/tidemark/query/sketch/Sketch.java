@@ -190,6 +190,11 @@ public final class Sketch {
         unseen.draw(project, column);
       } else if (column.isA(List.of(SqlKind.ROW_NUMBER, SqlKind.RANK, SqlKind.DENSE_RANK))) {
         name = RANK;
+      } else if (column instanceof RexCall moved
+          && moved.isA(SqlKind.MINUS)
+          && moved.getOperands().get(0) instanceof RexInputRef end
+          && BOUNDS.get(1).equals(rows.columns.get(end.getIndex()))) {
+        name = BOUNDS.get(2);
       } else {
         rows = withPartsOf(column, rows, project);
       }
@@ -276,8 +281,8 @@ public final class Sketch {
             .filter(Objects::nonNull)
             .toList();
     String name = function.getOperator().getName();
-    int lengths = name.equals("HOP") ? 2 : 1;
-    if (!List.of("TUMBLE", "HOP", "SESSION").contains(name) || millis.size() < lengths) {
+    int lengths = List.of("HOP", "CUMULATE").contains(name) ? 2 : 1;
+    if (millis.size() < lengths) {
       return null;
     }
     Stage.Shape shape = name.equals("SESSION") ? Stage.Shape.SESSION : Stage.Shape.SLIDING;
@@ -287,7 +292,11 @@ public final class Sketch {
     return new Rows(
         rows.stream,
         columns,
-        Drawing.window(shape, millis.get(lengths - 1), millis.get(0), offset));
+        Drawing.window(
+            shape,
+            millis.get(lengths - 1),
+            millis.get(name.equals("HOP") ? 0 : lengths - 1),
+            offset));
   }
 
   private @Nullable Rows grouped(Aggregate totals, Rows rows) {

@@ -1,7 +1,9 @@
 package dev.tidemark.query.sql;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -40,6 +42,7 @@ public final class Dialect {
       SqlParser.config().withLex(Lex.JAVA).withConformance(SqlConformanceEnum.LENIENT);
 
   private final RelDataTypeFactory types = Types.factory();
+  private final Set<String> columns = new HashSet<>();
   private final CalciteCatalogReader catalog;
 
   private final CalciteCatalogReader narrowest;
@@ -49,6 +52,7 @@ public final class Dialect {
    */
   public Dialect(Map<String, ? extends Table> tables, Map<String, ? extends Table> narrowest) {
     catalog = catalogOf(tables);
+    tables.values().forEach(table -> columns.addAll(table.getRowType(types).getFieldNames()));
     this.narrowest = catalogOf(narrowest);
   }
 
@@ -72,6 +76,13 @@ public final class Dialect {
       throw new IllegalArgumentException("it must be a SELECT, with no INSERT");
     }
     return parsed;
+  }
+
+  /** With what is only Flink's syntax put in Calcite's. */
+  private SqlNode read(String sql) {
+    SqlNode query = TemporalJoins.marked(parse(sql));
+    query = Objects.requireNonNull(query.accept(new NestedNames(columns)));
+    return Objects.requireNonNull(query.accept(new WindowSyntax(sql)));
   }
 
   public RelNode plan(String sql) {
@@ -106,7 +117,7 @@ public final class Dialect {
 
   private RelNode plan(String sql, UnaryOperator<SqlNode> edit, SqlRexConvertletTable conversions) {
     SqlValidator validator = validator(sql);
-    SqlNode valid = validator.validate(edit.apply(parse(sql)));
+    SqlNode valid = validator.validate(edit.apply(read(sql)));
     UsedForms.of(valid, validator).forEach(Accepted::require);
     VolcanoPlanner planner = new VolcanoPlanner(Contexts.of(SETTINGS));
 
@@ -117,7 +128,7 @@ public final class Dialect {
     SqlToRelConverter converter =
         new SqlToRelConverter(null, validator, catalog, cluster, conversions, config);
     RelRoot root = converter.convertQuery(valid, false, true);
-    RelNode flat = converter.flattenTypes(root.rel, true);
+    RelNode flat = converter.flattenTypes(root.rel, true).accept(new TemporalJoins());
     return root.withRel(
             RelDecorrelator.decorrelateQuery(
                 flat, config.getRelBuilderFactory().create(cluster, null)))
@@ -126,10 +137,10 @@ public final class Dialect {
 
   Set<String> formsIn(String sql) {
     SqlValidator validator = validator(sql);
-    return UsedForms.of(validator.validate(parse(sql)), validator);
+    return UsedForms.of(validator.validate(read(sql)), validator);
   }
 
   private SqlValidator validator(String sql) {
-    return new Validator(catalog, () -> Validator.roundedProducts(narrowest, parse(sql)));
+    return new Validator(catalog, () -> Validator.roundedProducts(narrowest, read(sql)));
   }
 }

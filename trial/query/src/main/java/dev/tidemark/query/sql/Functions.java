@@ -15,11 +15,13 @@ import java.util.stream.Stream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.sql.SqlBasicFunction;
 import org.apache.calcite.sql.SqlFunctionCategory;
+import org.apache.calcite.sql.SqlHopTableFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlOperatorBinding;
 import org.apache.calcite.sql.SqlOperatorTable;
 import org.apache.calcite.sql.SqlSyntax;
+import org.apache.calcite.sql.SqlWindowTableFunction;
 import org.apache.calcite.sql.fun.SqlLibrary;
 import org.apache.calcite.sql.fun.SqlLibraryOperatorTableFactory;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
@@ -72,7 +74,14 @@ final class Functions implements SqlOperatorTable {
   private static final Map<String, SqlOperator> OWN =
       Stream.concat(
               METHODS.keySet().stream().map(Functions::declared),
-              Stream.of(rounding("ROUND"), rounding("TRUNCATE"), SqlLibraryOperators.CONCAT_WS))
+              Stream.of(
+                  rounding("ROUND"),
+                  rounding("TRUNCATE"),
+                  SqlLibraryOperators.CONCAT_WS,
+                  TemporalJoins.MARK,
+                  new SqlWindowTableFunction(
+                      "CUMULATE",
+                      Objects.requireNonNull(new SqlHopTableFunction().getOperandTypeChecker()))))
           .collect(Collectors.toMap(SqlOperator::getName, function -> function));
 
   private static SqlOperator declared(String name) {

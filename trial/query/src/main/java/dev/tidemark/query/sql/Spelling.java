@@ -90,10 +90,10 @@ record Spelling(SqlCall call, Function<SqlNode, String> kinds) {
     String name = call.getOperator().getName().toUpperCase(Locale.ROOT);
     List<SqlNode> operands = call.getOperandList().stream().filter(Objects::nonNull).toList();
     if (call.getOperator() instanceof SqlWindowTableFunction) {
-      int lengths = name.equals("HOP") ? 2 : 1;
+      int lengths = name.equals("TUMBLE") ? 1 : 2;
       return List.of(operands.size() > 2 + lengths ? name + " WITH AN OFFSET" : name);
     }
-    if (call.isA(CLAUSES)) {
+    if (call.isA(CLAUSES) || call.getOperator().equals(TemporalJoins.MARK)) {
       return List.of(name);
     }
     if (call.getKind() == SqlKind.SCALAR_QUERY) {

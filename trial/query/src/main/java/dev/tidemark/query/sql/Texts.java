@@ -3,6 +3,7 @@ package dev.tidemark.query.sql;
 import com.google.common.hash.HashFunction;
 import com.google.common.hash.Hashing;
 import java.nio.charset.StandardCharsets;
+import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.apache.calcite.linq4j.function.Strict;
@@ -120,6 +121,27 @@ public final class Texts {
   @SuppressWarnings("deprecation")
   public static String md5(String text) {
     return digest(Hashing.md5(), text);
+  }
+
+  @SuppressWarnings("deprecation")
+  public static String sha1(String text) {
+    return digest(Hashing.sha1(), text);
+  }
+
+  public static String sha512(String text) {
+    return digest(Hashing.sha512(), text);
+  }
+
+  public static String toBase64(String text) {
+    return Base64.getEncoder().encodeToString(text.getBytes(StandardCharsets.UTF_8));
+  }
+
+  public static boolean startswith(String text, String part) {
+    return text.startsWith(part);
+  }
+
+  public static boolean endswith(String text, String part) {
+    return text.endsWith(part);
   }
 
   public static String sha256(String text) {

@@ -1,6 +1,9 @@
 package dev.tidemark.query.sql;
 
 import com.google.common.base.Splitter;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
@@ -24,10 +27,16 @@ public final class Times {
               "Y=yyyy y=yy m=MM b=MMM B=MMMM d=dd j=DDD a=EEE A=EEEE H=HH I=hh p=a M=mm S=ss"
                   + " E3S=ss.SSS E6S=ss.SSSSSS F=yyyy-MM-dd T=HH:mm:ss R=HH:mm");
 
+  private static final LoadingCache<String, DateTimeFormatter> FORMATS =
+      CacheBuilder.newBuilder()
+          .maximumSize(64)
+          .build(CacheLoader.from(pattern -> DateTimeFormatter.ofPattern(pattern, Locale.US)));
+
   private Times() {}
 
   public static String dateFormat(Long time, String pattern) {
-    return DateTimeFormatter.ofPattern(pattern, Locale.US)
+    return FORMATS
+        .getUnchecked(pattern)
         .format(Instant.ofEpochMilli(time).atOffset(ZoneOffset.UTC).toLocalDateTime());
   }
 
@@ -55,7 +64,11 @@ public final class Times {
   }
 
   public static String fromUnixtime(long seconds) {
-    return dateFormat(Math.multiplyExact(seconds, 1_000), "yyyy-MM-dd HH:mm:ss");
+    return fromUnixtime(seconds, "yyyy-MM-dd HH:mm:ss");
+  }
+
+  public static String fromUnixtime(long seconds, String pattern) {
+    return dateFormat(Math.multiplyExact(seconds, 1_000), pattern);
   }
 
   public static long unixTimestamp(String text) {

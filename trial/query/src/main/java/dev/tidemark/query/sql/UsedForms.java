@@ -15,7 +15,6 @@ import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlOperator;
 import org.apache.calcite.sql.SqlSelect;
-import org.apache.calcite.sql.SqlSessionTableFunction;
 import org.apache.calcite.sql.SqlWindow;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParserPos;
@@ -92,10 +91,6 @@ final class UsedForms {
       throw new IllegalArgumentException(
           function.getName()
               + " does not follow from the events. Leave that column out, and mark its field 'ignored'");
-    }
-    if (function instanceof SqlSessionTableFunction) {
-      throw new IllegalArgumentException(
-          "Calcite's SESSION does not give Flink's sessions. Use 'window' with 'session', or LAG and a running SUM");
     }
   }
 

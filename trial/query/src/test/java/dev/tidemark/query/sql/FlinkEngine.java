@@ -89,7 +89,8 @@ final class FlinkEngine implements Engine {
               .startNewChain();
       Schema.Builder schema = Schema.newBuilder();
       if (!asked.get(question).rowByRow()) {
-        schema.watermark("ts", "ts - INTERVAL '0.001' SECOND");
+        // With 1 ms, a session could fire just before an event that touches it.
+        schema.watermark("ts", "ts - INTERVAL '0.002' SECOND");
       }
       tables.dropTemporaryView(name);
       tables.createTemporaryView(name, rows, schema.build());

@@ -30,10 +30,11 @@ public final class ImpliedSpec {
     ImpliedSpec implied = new ImpliedSpec(script, spec.at("pipeline"));
     Draft contract = spec.at("contract");
     Draft keys = spec.at("workload").at("keys");
-    implied.inputs(
-        contract.at("inputs"),
-        keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
-    implied.outputs(contract);
+    Map<Table, Draft> inputs =
+        implied.inputs(
+            contract.at("inputs"),
+            keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
+    implied.outputs(contract, new ImpliedQuery(implied.catalog, inputs));
     // SQL's watermarks start at 0, so every event before 1970 is late.
     spec.at("workload").at("edges").spelledOut("all").at("negative-time").fill("never");
     if (contract.at("window").given()) {
@@ -54,7 +55,7 @@ public final class ImpliedSpec {
             .toList();
   }
 
-  private void inputs(Draft inputs, long keyCount) {
+  private Map<Table, Draft> inputs(Draft inputs, long keyCount) {
     if (catalog.sources().isEmpty()) {
       throw catalog.script.error(
           catalog.queries.iterator().next().line(), "this reads no table that the script declares");
@@ -81,15 +82,17 @@ public final class ImpliedSpec {
           new ImpliedInput(catalog, table, input, keyCount)
               .fill(inputs.keys().indexOf(input.key()) == 0);
         });
+    return ends;
   }
 
-  private void outputs(Draft contract) {
+  private void outputs(Draft contract, ImpliedQuery queries) {
     ends(catalog.sinks(), contract.at("outputs"))
         .forEach(
             (table, output) -> {
               if (catalog.sources().contains(table)) {
                 throw catalog.refusal(table, "a job cannot read what it writes. Split the script");
               }
+              queries.fill(table, output.at("query"));
               new Formats(catalog, table)
                   .fill(output, Formats.describedBy(output.spelledOut("schema")));
               if (!table.primaryKey.isEmpty() && !output.at("holds").given()) {

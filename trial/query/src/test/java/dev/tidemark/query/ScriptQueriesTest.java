@@ -1,0 +1,86 @@
+package dev.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.HashMultiset;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.Workload;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A query in the words of Flink and of the job's script gives the rows of one in plain words. */
+class ScriptQueriesTest {
+  private static final String SCRIPT =
+      """
+      CREATE TABLE fills (
+        k STRING, fill ROW<qty BIGINT, price BIGINT>, ts BIGINT, at_time AS TO_TIMESTAMP_LTZ(ts, 3),
+        worth AS fill.qty * fill.price, WATERMARK FOR at_time AS at_time - INTERVAL '5' SECOND
+      ) WITH ('connector' = 'kafka', 'topic' = 'fills', 'format' = 'json');
+      CREATE TABLE rates (
+        k STRING PRIMARY KEY NOT ENFORCED, rate BIGINT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '5' SECOND
+      ) WITH ('connector' = 'upsert-kafka', 'topic' = 'rates', 'key.format' = 'raw', 'value.format' = 'json');
+      CREATE TABLE sink (a STRING, b BIGINT) WITH ('connector' = 'kafka', 'topic' = 'sink', 'format' = 'json');
+      CREATE VIEW fill AS SELECT k, fill.qty, -- in lots
+        worth, at_time FROM fills WHERE fill.qty <> 7;
+      CREATE VIEW big (name, amount) AS SELECT k, fill.qty FROM fill WHERE worth >= 2.5e3;
+      INSERT INTO sink SELECT f.k, rate FROM fill f JOIN rates FOR SYSTEM_TIME AS OF f.at_time r ON f.k = r.k;
+      """;
+
+  private static final String SPEC =
+      """
+      pipeline: {sql: job.sql}
+      workload: {events: 2000, keys: 9, inputs: {rates: {share: 30%%}}}
+      contract: {outputs: {sink: {query: "%s"}}}
+      """;
+
+  @TempDir private Path folder;
+
+  private List<Map<String, Object>> rows(String sql, long seed) throws Exception {
+    Files.writeString(folder.resolve("job.sql"), SCRIPT);
+    Spec spec = SpecFile.parse(SPEC.formatted(sql), folder, List.of());
+    Workload events = Scenarios.of(spec).create(seed, getClass().getClassLoader()).workload();
+    List<Map<String, Object>> rows = new ArrayList<>();
+    Query query = new Query(spec.contract(), "sink");
+    assertThat(query.sketch().unseen()).isEmpty();
+    query.run(new TrueEvents(spec.contract(), events, () -> {}), false, rows::add);
+    return rows;
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          INSERT INTO sink SELECT * FROM big; | SELECT k AS a, `fill.qty` AS b FROM fills WHERE `fill.qty` <> 7 AND `fill.qty` * `fill.price` >= 2500
+          INSERT INTO sink (b, a) SELECT f.fill.qty AS k, k FROM fills f | SELECT k AS a, `fill.qty` AS b FROM fills
+          WITH big AS (SELECT k, qty FROM fill) SELECT * FROM big | SELECT k, `fill.qty` AS qty FROM fills WHERE `fill.qty` <> 7
+          SELECT f.ts, r.rate FROM fills f JOIN rates FOR SYSTEM_TIME AS OF f.at_time r ON f.k = r.k AND rate > 500 \
+            | SELECT f.ts, rate FROM fills f ASOF JOIN rates_changes r MATCH_CONDITION f.ts >= r.ts ON f.k = r.k WHERE NOT is_delete AND rate > 500
+          SELECT f.ts, r.k FROM fills f LEFT JOIN rates FOR SYSTEM_TIME AS OF f.ts AS r ON f.k = r.k \
+            | SELECT f.ts, CASE WHEN NOT is_delete THEN r.k END AS k FROM fills f LEFT ASOF JOIN rates_changes r MATCH_CONDITION f.ts >= r.ts ON f.k = r.k
+          """)
+  void bothGiveTheSameRows(String flinks, String plain) throws Exception {
+    for (int seed = 0; seed < 2; seed++) {
+      assertThat(HashMultiset.create(rows(flinks, seed)))
+          .isNotEmpty()
+          .isEqualTo(HashMultiset.create(rows(plain, seed)));
+    }
+  }
+
+  @Test
+  void anInsertIntoAnotherTableIsRefused() {
+    assertThatThrownBy(() -> rows("INSERT INTO rates SELECT * FROM big", 0))
+        .hasMessageContaining("this output's table is sink");
+  }
+}
