@@ -38,7 +38,7 @@ record DeployedRelease(ClusterClient client, Path folder) {
           "No commit of " + pipeline.name() + " is marked as deployed, so no upgrade is tested.");
       return alone(current, "no commit of the pipeline was marked by 'tidemark deployed'");
     }
-    Commit deployed = client.commit(mark.get().commitId());
+    Commit deployed = client.commit(mark.get().commitId()).under(mark.get().commit());
     if (deployed.label().equals(label)) {
       return asBefore(current, deployed);
     }

@@ -88,6 +88,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
         fact("team", Team.DEFAULT.equals(run.team()) ? null : run.team()),
         fact("accepted", Figures.date(run.timing().acceptedAtMillis())),
         fact("run", run.run() + ", seeds from " + run.firstSeed() + ", harness " + run.harness()),
+        fact("shared", RunText.shared(run)),
         fact("rechecks", run.rechecksDone() == 0 ? null : RunText.rechecks(run)),
         fact("time", run.ended() ? RunText.time(run.timing()) : null));
   }

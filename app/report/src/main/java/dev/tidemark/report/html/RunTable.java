@@ -56,6 +56,9 @@ final class RunTable {
             List.of(
                 tag("div.name", link(historyOf(run.pipeline()), run.pipeline())),
                 tag("div.name", link(address, run.commit())),
+                tag(
+                    "div.faint",
+                    run.sharedWith() == null ? null : "shared with " + run.sharedWith()),
                 tag("div.faint", Team.DEFAULT.equals(run.team()) ? null : "team " + run.team()),
                 tag("div.faint", run.deployed() ? "deployed" : null)),
             List.of(

@@ -114,6 +114,7 @@ public final class RunText {
         + verdicts.line("waiting", run.waitingFor())
         + verdicts.line("queue", QueueText.unlessBlocked(run))
         + verdicts.line("run", run.run() + ", seeds from " + run.firstSeed() + extras(run))
+        + verdicts.line("shared", shared(run))
         + verdicts.line("rechecks", run.rechecksDone() == 0 ? null : rechecks(run))
         + verdicts.line("time", run.ended() ? time(run.timing()) : null);
   }
@@ -156,6 +157,12 @@ public final class RunText {
     addIfAny(parts, run.extraSeeds().size(), "more that failed on earlier commits");
     addIfAny(parts, run.reused(), "already had a verdict");
     return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
+  }
+
+  public static @Nullable String shared(RunStatus run) {
+    return run.sharedWith() == null
+        ? null
+        : "the seeds and verdicts of " + run.sharedWith() + ", which has the same content";
   }
 
   public static String rechecks(RunStatus run) {

@@ -54,7 +54,13 @@ public final class RunService {
         as(
             caller,
             admitted.submission().pipeline(),
-            new Command.Accept(admitted, Command.SLICE_BYTES)));
+            accepting(admitted)));
+  }
+
+  /** No verdicts are shared until every coordinator knows how. */
+  private Command accepting(Command.Submit admitted) {
+    Command.Share share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
+    return proposer.allows(share.needs()) ? share : share.accept();
   }
 
   public CompletableFuture<RunStatus> cancel(String run, Caller caller) {

@@ -8,7 +8,7 @@ import java.util.List;
  *
  * @param content the digest of its spec and its jars' content
  * @param usedAtAgeMillis the cluster's age when its last run was accepted, or its deployment ended
- * @param runs the numbers of its runs
+ * @param runs the numbers of its runs, under any label, but for the echoes of {@link Sharing}
  * @param cells the coverage names that its verdicts' bitmaps refer to
  */
 record Book(

@@ -35,6 +35,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Agree.class, name = "agree-1"),
   @JsonSubTypes.Type(value = Command.Seal.class, name = "agree-2"),
   @JsonSubTypes.Type(value = Command.Accept.class, name = "submit-2"),
+  @JsonSubTypes.Type(value = Command.Share.class, name = "submit-3"),
   @JsonSubTypes.Type(value = Command.Count.class, name = "count-1"),
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
   @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
@@ -69,6 +70,14 @@ public sealed interface Command {
    * supersede by, and counts only one slice of the verdicts that it reuses.
    */
   record Accept(Submit submit, int sliceBytes) implements Command {}
+
+  /** An {@link Accept} whose label, if it is new, shares a commit that has the same content. */
+  record Share(Accept accept) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return new ClusterVersion(0, 7);
+    }
+  }
 
   /** Has a run count the next slice of the verdicts that were saved before it. */
   record Count(long run, int sliceBytes, long nowMillis) implements Command {}

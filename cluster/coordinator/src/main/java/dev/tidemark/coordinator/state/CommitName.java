@@ -8,7 +8,8 @@ import java.util.List;
 /**
  * What a submission's commit is called.
  *
- * @param content the digest of its spec and jars
+ * @param content the digest of its spec and jars. Labels share verdicts by it, so whatever else a
+ *     trial comes to read must join one of the two
  */
 record CommitName(String id, String label, String content) {
   private static final int ID_CHARACTERS = 20;
@@ -26,7 +27,7 @@ record CommitName(String id, String label, String content) {
     return new CommitName(id.substring(0, ID_CHARACTERS), label, content);
   }
 
-  long hash() {
+  static long hashOf(String id) {
     return Long.parseLong(id.substring(0, 15), 16);
   }
 }

@@ -38,6 +38,14 @@ final class Deployments {
     return deployment != null && deployment.commitId().equals(commit);
   }
 
+  /** Not so for the other labels that share the deployed one's verdicts. */
+  static boolean isDeployed(Rows rows, Plan run) {
+    Deployment deployment = of(rows, run.pipeline());
+    return deployment != null
+        && deployment.commitId().equals(run.commit())
+        && deployment.commit().equals(run.label());
+  }
+
   static void mark(Change change, Command.Deploy command) {
     Deployment.Request request = command.request();
     String commit = Labels.holder(change, request.pipeline(), request.commit());
@@ -58,7 +66,7 @@ final class Deployments {
     }
     Deployment former = of(change, request.pipeline());
     if (former != null) {
-      if (former.commitId().equals(commit)) {
+      if (former.commitId().equals(commit) && former.commit().equals(request.commit())) {
         return;
       }
       RetentionRule.renew(

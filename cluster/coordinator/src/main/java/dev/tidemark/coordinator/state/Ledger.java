@@ -92,6 +92,9 @@ public final class Ledger implements ReplicatedState {
     if (command instanceof Command.Accept accept) {
       return Command.Reply.ofRun(new SubmitRule(change, effects, accept).apply(true));
     }
+    if (command instanceof Command.Share share) {
+      return Command.Reply.ofRun(new SubmitRule(change, effects, share).apply(true));
+    }
     if (command instanceof Command.Count count) {
       Run run = Run.load(change, count.run());
       if (run != null && run.isCounting()) {

@@ -17,7 +17,6 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -237,8 +236,13 @@ public final class Queries {
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
           Book book = run == null ? null : rows.get(Key.book(run.plan.commit()), Book.class);
-          if (book != null && book.runs().get(0) == Key.lastNumber(key)) {
-            found.addAll(runsBelow(pipeline, Collections.max(book.runs()) + 1, 1).runs());
+          List<Run> ofLabel =
+              run == null || book == null
+                  ? List.of()
+                  : Sharing.runsOf(rows, book, run.plan.label());
+          if (!ofLabel.isEmpty() && ofLabel.get(0).plan.number() == Key.lastNumber(key)) {
+            found.addAll(
+                runsBelow(pipeline, ofLabel.get(ofLabel.size() - 1).plan.number() + 1, 1).runs());
           }
           return found.isEmpty();
         });

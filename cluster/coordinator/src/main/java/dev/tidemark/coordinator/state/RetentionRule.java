@@ -7,12 +7,14 @@ import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its label, so
- * that it can never be run again. Age is time under a leader by monotonic clocks, so a wall clock
- * that jumps expires nothing. A deployed commit stays.
+ * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its labels,
+ * so that they can never be run again. Age is time under a leader by monotonic clocks, so a wall
+ * clock that jumps expires nothing. A new run under any of its labels renews a commit, and a
+ * deployed one stays.
  */
 final class RetentionRule {
 
@@ -58,7 +60,9 @@ final class RetentionRule {
       return;
     }
     Jar.digests(commit.jars()).forEach(sha256 -> addUsers(change, sha256, -1));
-    for (long run : book.runs()) {
+    List<Long> runs = Sharing.withdraw(change, commit, book);
+    runs.addAll(book.runs());
+    for (long run : runs) {
       change.delete(Key.run(run));
       change.delete(Key.then(Key.runsOf(commit.pipeline()), run));
     }

@@ -39,6 +39,14 @@ public final class Run {
   long revision;
   int reused;
 
+  /** The other label whose verdicts it shares. */
+  @Nullable String sharedWith;
+
+  /**
+   * For an echo, the number of the run that holds its counts and its state. See {@link Sharing}.
+   */
+  @Nullable Long echoOf;
+
   /** The index of the first seed that may have a verdict which it has not counted, if any may. */
   @Nullable Integer uncountedFrom;
 
@@ -270,7 +278,24 @@ public final class Run {
   }
 
   static @Nullable Run load(Rows rows, long number) {
-    return rows.get(Key.run(number), Run.class);
+    Run run = rows.get(Key.run(number), Run.class);
+    if (run == null || run.echoOf == null) {
+      return run;
+    }
+    Run origin = rows.get(Key.run(run.echoOf), Run.class);
+    return origin == null ? null : run.echo(origin);
+  }
+
+  /** The origin has ended, but may have counted a disagreement since. */
+  private Run echo(Run origin) {
+    tally = origin.tally;
+    revision = origin.revision;
+    rechecksDue = origin.rechecksDue;
+    rechecksDone = origin.rechecksDone;
+    unverified = origin.unverified;
+    reused = origin.saved();
+    end(origin.state, origin.reason, plan.acceptedAtMillis());
+    return this;
   }
 
   static Run find(Rows rows, String id) {

@@ -52,6 +52,7 @@ final class RunView {
         plan.id(),
         plan.pipeline(),
         plan.label(),
+        run.sharedWith,
         run.state,
         outcome(),
         reasonInList(),
@@ -65,7 +66,7 @@ final class RunView {
         scope.notChecked(),
         scope.size(),
         plan.options().sets(),
-        Deployments.isDeployed(rows, plan.pipeline(), plan.commit()),
+        Deployments.isDeployed(rows, plan),
         new Teams(rows).ownerOf(plan.pipeline()),
         null);
   }
@@ -89,6 +90,7 @@ final class RunView {
         plan.pipeline(),
         plan.label(),
         plan.commit(),
+        run.sharedWith,
         plan.harness(),
         run.state,
         outcome(),

@@ -18,8 +18,8 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Binds a label to its content, as {@link Labels} allows, and finds or makes the run that is asked
- * for.
+ * Binds a label to its content, as {@link Labels} and {@link Sharing} allow, and finds or makes the
+ * run that is asked for.
  */
 final class SubmitRule {
   private final Change change;
@@ -35,16 +35,27 @@ final class SubmitRule {
   /** Null for the commands of releases before 0.6.0, which are applied as they were then. */
   private final Command.@Nullable Accept accept;
 
+  private final boolean shares;
+
   SubmitRule(Change change, Effects effects, Command.Submit command) {
-    this(change, effects, command, null);
+    this(change, effects, command, null, false);
   }
 
   SubmitRule(Change change, Effects effects, Command.Accept accept) {
-    this(change, effects, accept.submit(), accept);
+    this(change, effects, accept.submit(), accept, false);
+  }
+
+  SubmitRule(Change change, Effects effects, Command.Share share) {
+    this(change, effects, share.accept().submit(), share.accept(), true);
   }
 
   private SubmitRule(
-      Change change, Effects effects, Command.Submit command, Command.@Nullable Accept accept) {
+      Change change,
+      Effects effects,
+      Command.Submit command,
+      Command.@Nullable Accept accept,
+      boolean shares) {
+    this.shares = shares;
     this.accept = accept;
     this.change = change;
     this.effects = effects;
@@ -75,16 +86,23 @@ final class SubmitRule {
   }
 
   private Run findOrBegin(boolean mayRebind) {
-    String commit = name.id();
     String holder = Labels.holder(change, submission.pipeline(), label);
-    Book book =
-        holder == null || (mayRebind && Labels.wasOnlyRefused(change, holder))
-            ? bind(commit)
-            : bookOf(holder);
+    if (holder == null || (mayRebind && Labels.wasOnlyRefused(change, holder))) {
+      holder =
+          shares
+              ? Sharing.find(change, submission.pipeline(), submission.harness(), content)
+              : null;
+      change.put(
+          Key.label(submission.pipeline(), label),
+          Objects.requireNonNullElse(holder, name.id()).getBytes(UTF_8));
+    }
+    String commit = holder == null ? name.id() : holder;
+    Book book = holder == null ? create(commit) : bookOf(commit);
     Long chosen = submission.options().firstSeed();
-    long firstSeed = chosen != null ? chosen : defaultFirstSeed(book);
-    for (int i = book.runs().size() - 1; i >= 0; i--) {
-      Run run = requireNonNull(Run.load(change, book.runs().get(i)));
+    long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
+    List<Run> own = Sharing.runsOf(change, book, label);
+    for (int i = own.size() - 1; i >= 0; i--) {
+      Run run = own.get(i);
       if (answers(run, firstSeed)) {
         if (accept != null) {
           cancelSuperseded(run.plan);
@@ -100,7 +118,7 @@ final class SubmitRule {
    * commit keeps what it had. In the log, a submit before the members' first agreement is not
    * lowered.
    */
-  private long defaultFirstSeed(Book book) {
+  private long defaultFirstSeed(String commit, Book book) {
     for (long number : book.runs()) {
       Plan earlier = requireNonNull(Run.load(change, number)).plan;
       if (earlier.options().firstSeed() == null) {
@@ -108,7 +126,8 @@ final class SubmitRule {
       }
     }
     boolean agreed = Versions.hasAgreed(change, "agree-1");
-    return agreed ? name.hash() - name.hash() % settings.seedPeriod() : name.hash();
+    long hash = CommitName.hashOf(commit);
+    return agreed ? hash - hash % settings.seedPeriod() : hash;
   }
 
   private Book bookOf(String commit) {
@@ -136,22 +155,24 @@ final class SubmitRule {
             .formatted(label, submission.pipeline(), why));
   }
 
-  private Book bind(String id) {
+  private Book create(String id) {
     Settings.requireVouched(change, command.epoch(), "The jars must be checked again");
-    change.put(Key.label(submission.pipeline(), label), id.getBytes(UTF_8));
     Book refused = change.get(Key.book(id), Book.class);
     if (refused != null) {
       return refused;
     }
-    change.putJson(
-        Key.commit(id),
+    Commit commit =
         new Commit(
             id,
             submission.pipeline(),
             label,
             submission.harness(),
             submission.spec(),
-            submission.jars()));
+            submission.jars());
+    change.putJson(Key.commit(id), commit);
+    if (shares) {
+      Sharing.offer(change, commit, content);
+    }
     effects.chunks().addAll(Jar.digests(submission.jars()));
     effects.chunks().forEach(sha256 -> RetentionRule.addUsers(change, sha256, 1));
     return new Book(
@@ -188,10 +209,6 @@ final class SubmitRule {
   }
 
   private Run begin(String commit, Book book, long firstSeed) {
-    if (book.runs().size() >= settings.runsPerCommit()) {
-      throw refusal(
-          ApiError.Code.CONFLICT, "has " + settings.runsPerCommit() + " runs, which is the limit");
-    }
     RunOptions options = submission.options();
     History history = History.load(change, submission.pipeline());
     Seeds range = new Seeds(firstSeed, options.trials(), List.of());
@@ -213,18 +230,15 @@ final class SubmitRule {
                 options,
                 command.nowMillis(),
                 submission.uploadMillis()));
-    run.countSlice(change, accept == null ? Long.MAX_VALUE : accept.sliceBytes(), saved -> {});
-    if (run.remaining() > 0 && !book.harness().equals(submission.harness())) {
-      run.reason =
-          "The commit began on harness version %s and stays on it. To use %s, give it a new label with --commit."
-              .formatted(book.harness(), submission.harness());
+    Run origin = endedWithTheAnswer(book, run.plan.seeds());
+    if (origin == null) {
+      start(run, book);
+    } else {
+      run.sharedWith = origin.plan.label();
+      run.echoOf = origin.plan.number();
+      Sharing.storeEcho(change, run);
     }
-    change.put(Key.activeRun(number), new byte[0]);
     change.put(Key.then(Key.runsOf(submission.pipeline()), number), new byte[0]);
-    run.store(change, command.nowMillis());
-    effects.runs().add(run);
-
-    book.runs().add(number);
     RetentionRule.renew(change, commit, book);
     change.putJson(Key.pipeline(submission.pipeline()), history);
     change.putJson(
@@ -238,6 +252,37 @@ final class SubmitRule {
     return run;
   }
 
+  /** Another label's run that needs no more work to do all that this submission asks. */
+  private @Nullable Run endedWithTheAnswer(Book book, Seeds seeds) {
+    return book.runs().stream()
+        .map(number -> requireNonNull(Run.load(change, number)))
+        .filter(run -> !run.isActive() && run.unverified.isEmpty() && answers(run, seeds.first()))
+        .filter(run -> run.plan.seeds().equals(seeds))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void start(Run run, Book book) {
+    if (book.runs().size() >= settings.runsPerCommit()) {
+      throw refusal(
+          ApiError.Code.CONFLICT, "has " + settings.runsPerCommit() + " runs, which is the limit");
+    }
+    if (!book.runs().isEmpty()) {
+      String first = requireNonNull(Run.load(change, book.runs().get(0))).plan.label();
+      run.sharedWith = first.equals(label) ? null : first;
+    }
+    run.countSlice(change, accept == null ? Long.MAX_VALUE : accept.sliceBytes(), saved -> {});
+    if (run.remaining() > 0 && !book.harness().equals(submission.harness())) {
+      run.reason =
+          "The commit began on harness version %s and stays on it. To use %s, give it a new label with --commit."
+              .formatted(book.harness(), submission.harness());
+    }
+    change.put(Key.activeRun(run.plan.number()), new byte[0]);
+    run.store(change, command.nowMillis());
+    effects.runs().add(run);
+    book.runs().add(run.plan.number());
+  }
+
   private void cancelSuperseded(Plan newer) {
     String supersedes = submission.options().supersedes();
     if (supersedes == null) {
@@ -249,7 +294,8 @@ final class SubmitRule {
         (key, nothing) -> {
           Run older = requireNonNull(Run.load(change, Key.lastNumber(key)));
           if (older.plan.pipeline().equals(newer.pipeline())
-              && older.plan.commitNumber() != newer.commitNumber()
+              && (older.plan.commitNumber() != newer.commitNumber()
+                  || !older.plan.label().equals(label))
               && supersedes.equals(older.plan.options().supersedes())) {
             older.end(
                 RunStatus.State.CANCELLED,

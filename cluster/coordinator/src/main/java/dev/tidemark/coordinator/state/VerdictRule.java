@@ -51,8 +51,11 @@ final class VerdictRule {
 
   Receipt.Fate save(Command.Execution execution) {
     long seed = execution.seed();
-    List<Run> concerned = runs.stream().filter(run -> run.plan.seeds().indexOf(seed) >= 0).toList();
-    if (concerned.isEmpty() || Labels.wasGivenUp(change, concerned.get(0))) {
+    List<Run> concerned =
+        runs.stream()
+            .filter(run -> run.plan.seeds().indexOf(seed) >= 0 && !Labels.wasGivenUp(change, run))
+            .toList();
+    if (concerned.isEmpty()) {
       return Receipt.Fate.UNWANTED;
     }
     Verdict verdict = VerdictCodec.decode(seed, execution.verdict());

@@ -124,6 +124,21 @@ public final class Key {
     return text('k', id);
   }
 
+  /** To the id of the commit that a new label with this content shares. */
+  public static byte[] content(String digest) {
+    return text('n', digest);
+  }
+
+  /** Under it lie the runs of a commit that only point to another's answer. */
+  public static byte[] echoesOf(long commitNumber) {
+    return then(new byte[] {'s'}, commitNumber);
+  }
+
+  /** Followed by a run's number. */
+  public static byte[] echoesOf(long commitNumber, String label) {
+    return thenText(echoesOf(commitNumber), label + '\0');
+  }
+
   public static byte[] pipeline(String name) {
     return text('p', name);
   }
@@ -173,8 +188,11 @@ public final class Key {
 
   /** To the id of the run that answered it. */
   public static byte[] submission(long commitNumber, String id) {
-    byte[] prefix = submissionsOf(commitNumber);
-    byte[] text = id.getBytes(UTF_8);
+    return thenText(submissionsOf(commitNumber), id);
+  }
+
+  private static byte[] thenText(byte[] prefix, String suffix) {
+    byte[] text = suffix.getBytes(UTF_8);
     return ByteBuffer.allocate(prefix.length + text.length).put(prefix).put(text).array();
   }
 

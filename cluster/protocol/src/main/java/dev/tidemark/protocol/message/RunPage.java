@@ -24,6 +24,7 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       String run,
       String pipeline,
       String commit,
+      @Nullable String sharedWith,
       RunStatus.State state,
       RunStatus.Result outcome,
       @Nullable String reason,

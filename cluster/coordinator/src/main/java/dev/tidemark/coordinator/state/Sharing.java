@@ -1,0 +1,99 @@
+package dev.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.jar.Digests;
+import dev.tidemark.protocol.message.Commit;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Labels with equal content are bound to one stored commit, so they have one verdict for each seed,
+ * and one lease.
+ *
+ * <p>Each label has runs of its own, so cancelling one leaves the others alone. Where another
+ * label's run has ended with the answer, the new one is an <i>echo</i>: a plan and a pointer to
+ * that run. The commit's book does not list echoes, so no verdict costs more for their number.
+ */
+final class Sharing {
+  private Sharing() {}
+
+  /** All that a trial depends on but its seed. */
+  private static byte[] key(String pipeline, String harness, String content) {
+    return Key.content(Digests.of(List.of(pipeline, harness, content)));
+  }
+
+  /** Makes a new commit the one that later labels of its content share. */
+  static void offer(Change change, Commit commit, String content) {
+    change.putJson(key(commit.pipeline(), commit.harness(), content), commit.id());
+  }
+
+  /**
+   * The commit that a new label of this content shares, if any. One that has used half of its runs
+   * keeps the rest for the labels that it has.
+   */
+  static @Nullable String find(Rows rows, String pipeline, String harness, String content) {
+    String commit = rows.get(key(pipeline, harness, content), String.class);
+    if (commit == null || Labels.wasOnlyRefused(rows, commit)) {
+      return null;
+    }
+    Book book = requireNonNull(rows.get(Key.book(commit), Book.class));
+    boolean crowded = book.runs().size() >= Settings.load(rows).runsPerCommit() / 2;
+    return crowded || deservesAnotherTry(load(rows, book.runs()).toList()) ? null : commit;
+  }
+
+  /**
+   * A lack of heap or time is saved for good, and a new label is the only way to try larger
+   * workers. It is no way to be rid of a failure or an alarm.
+   */
+  private static boolean deservesAnotherTry(List<Run> runs) {
+    return runs.stream().anyMatch(run -> run.unfinished() > 0)
+        && runs.stream()
+            .allMatch(run -> run.failedSeed().isEmpty() && run.tally.alarms.trials == 0);
+  }
+
+  /** The label's runs of that commit, with its echoes, oldest first. */
+  static List<Run> runsOf(Rows rows, Book book, String label) {
+    List<Long> numbers = echoes(rows, Key.echoesOf(book.number(), label));
+    numbers.addAll(book.runs());
+    return load(rows, numbers)
+        .filter(run -> run.plan.label().equals(label))
+        .sorted(Comparator.comparingLong(run -> run.plan.number()))
+        .toList();
+  }
+
+  static void storeEcho(Change change, Run echo) {
+    Plan plan = echo.plan;
+    change.putJson(Key.run(plan.number()), echo);
+    change.put(
+        Key.then(Key.echoesOf(plan.commitNumber(), plan.label()), plan.number()), new byte[0]);
+  }
+
+  /** Ends the sharing of a commit that expires, and returns the numbers of its echoes. */
+  static List<Long> withdraw(Change change, Commit commit, Book book) {
+    byte[] key = key(commit.pipeline(), book.harness(), book.content());
+    if (commit.id().equals(change.get(key, String.class))) {
+      change.delete(key);
+    }
+    change.deleteRange(Key.echoesOf(book.number()), Key.echoesOf(book.number() + 1));
+    return echoes(change, Key.echoesOf(book.number()));
+  }
+
+  private static List<Long> echoes(Rows rows, byte[] prefix) {
+    List<Long> numbers = new ArrayList<>();
+    rows.scan(prefix, prefix, (key, nothing) -> numbers.add(Key.lastNumber(key)));
+    return numbers;
+  }
+
+  /** A reader may meet a commit that is just expiring. */
+  private static Stream<Run> load(Rows rows, List<Long> numbers) {
+    return numbers.stream().map(number -> Run.load(rows, number)).filter(Objects::nonNull);
+  }
+}
