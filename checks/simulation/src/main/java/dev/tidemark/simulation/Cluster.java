@@ -30,7 +30,7 @@ final class Cluster {
   /** By when every fault is over. */
   long calmAtMillis = Long.MAX_VALUE;
 
-  private final Map<String, Pipeline> pipelines = new HashMap<>();
+  final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, Commit> commits = new HashMap<>();
   private int soundHeapMebibytes;
   private int runners;

@@ -36,6 +36,9 @@ public record History(
         WARM_UP_MILLIS);
     int faultyMillis = events.between(2_000, 15_000);
     cluster.addUsers(faultyMillis / 2);
+    if (Sharers.areIn(seed)) {
+      Sharers.add(cluster, faultyMillis);
+    }
     Faults.plan(cluster, faultyMillis);
     run(
         cluster,

@@ -177,6 +177,9 @@ final class Promises {
         "A label took other content",
         run.commit());
     accepted.put(run.run(), submission);
+    if (run.sharedWith() != null) {
+      cluster.count("shared runs accepted as " + run.outcome());
+    }
   }
 
   void refused(String label, Pipeline pipeline, ApiException refusal) {
@@ -308,7 +311,7 @@ final class Promises {
               commit);
           require(
               run.state() != RunStatus.State.COMPLETE
-                  || standing.put(List.of(run.commitId(), run.trials()), id) == null,
+                  || standing.put(List.of(run.commit(), run.trials()), id) == null,
               Promise.ONE_VERDICT_PER_SEED,
               "One submission completed as two runs",
               id);

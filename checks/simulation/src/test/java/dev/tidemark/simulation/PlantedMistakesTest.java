@@ -9,7 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +40,13 @@ class PlantedMistakesTest {
         "worker/HeldTrials",
         "subjectsByLastUse.put(commit, subject);",
         "subjectsByLastUse.put(commit, subject); subjectsByLastUse.replaceAll((id, old) -> subject);"),
+    SHARING_NO_VERDICT_WITH_A_NEW_LABEL(
+        Promise.ONE_VERDICT_PER_SEED, "coordinator/state/Sharing", "commit == null ||", "true ||"),
+    SHARING_A_PASS_BUT_NOT_ITS_LATER_ALARM(
+        Promise.NO_FALSE_PASS,
+        "coordinator/state/Run",
+        "tally = origin.tally;",
+        "tally = origin.tally; tally.alarms.trials = 0;"),
     ENDING_A_RUN_BEFORE_ITS_RECHECKS(
         Promise.NO_FALSE_PASS,
         "coordinator/state/Run",
@@ -81,6 +88,10 @@ class PlantedMistakesTest {
       this.wrong = wrong;
     }
 
+    long firstSeed() {
+      return name().startsWith("SHARING") ? Sharers.FIRST_SEED : 0;
+    }
+
     Path source() {
       String module = file.substring(0, file.indexOf('/'));
       return Path.of("../../cluster", module, "src/main/java/dev/tidemark", file + ".java");
@@ -88,10 +99,10 @@ class PlantedMistakesTest {
   }
 
   /** Runs among the classes that hold the mistake. */
-  public static final class Search implements Function<String, String> {
+  public static final class Search implements BiFunction<String, Long, String> {
     @Override
-    public String apply(String promise) {
-      return LongStream.range(0, MOST_HISTORIES)
+    public String apply(String promise, Long firstSeed) {
+      return LongStream.range(firstSeed, firstSeed + MOST_HISTORIES)
           .mapToObj(seed -> History.of(seed, null))
           .filter(
               history ->
@@ -134,9 +145,9 @@ class PlantedMistakesTest {
     try (var loader =
         new URLClassLoader(urls.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
       var search =
-          (Function<String, String>)
+          (BiFunction<String, Long, String>)
               loader.loadClass(Search.class.getName()).getConstructor().newInstance();
-      String result = search.apply(mistake.promise.name());
+      String result = search.apply(mistake.promise.name(), mistake.firstSeed());
       System.out.printf("%s: %.100s%n", mistake, result);
       assertThat(result).startsWith("caught");
     }

@@ -36,8 +36,10 @@ final class Sharing {
   }
 
   /**
-   * The commit that a new label of this content shares, if any. One that has used half of its runs
-   * keeps the rest for the labels that it has.
+   * The commit that a new label of this content shares, if any. A lack of heap or time is saved for
+   * good, so a new label tries that content anew. So it does if the commit has used half of its
+   * runs, and needs the rest for its own labels. Neither is a way to be rid of a failure or an
+   * alarm.
    */
   static @Nullable String find(Rows rows, String pipeline, String harness, String content) {
     String commit = rows.get(key(pipeline, harness, content), String.class);
@@ -45,18 +47,13 @@ final class Sharing {
       return null;
     }
     Book book = requireNonNull(rows.get(Key.book(commit), Book.class));
-    boolean crowded = book.runs().size() >= Settings.load(rows).runsPerCommit() / 2;
-    return crowded || deservesAnotherTry(load(rows, book.runs()).toList()) ? null : commit;
-  }
-
-  /**
-   * A lack of heap or time is saved for good, and a new label is the only way to try larger
-   * workers. It is no way to be rid of a failure or an alarm.
-   */
-  private static boolean deservesAnotherTry(List<Run> runs) {
-    return runs.stream().anyMatch(run -> run.unfinished() > 0)
-        && runs.stream()
-            .allMatch(run -> run.failedSeed().isEmpty() && run.tally.alarms.trials == 0);
+    List<Run> runs = load(rows, book.runs()).toList();
+    if (runs.stream()
+        .anyMatch(run -> run.failedSeed().isPresent() || run.tally.alarms.trials > 0)) {
+      return commit;
+    }
+    boolean crowded = runs.size() >= Settings.load(rows).runsPerCommit() / 2;
+    return crowded || runs.stream().anyMatch(run -> run.unfinished() > 0) ? null : commit;
   }
 
   /** The label's runs of that commit, with its echoes, oldest first. */
