@@ -204,6 +204,11 @@ def sets(*settings):
     return [word for setting in settings for word in ("--set", setting)]
 
 
+def own_commit(label):
+    """A label with content of its own, so that it shares no other's verdicts."""
+    return ["--commit", label, *sets(f"pipeline.environment.COMMIT={label}")]
+
+
 def path(text):
     return pathlib.Path(text).resolve()
 

@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.cli.local.EmbeddedCluster;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.trial.KeptRelease;
@@ -59,6 +60,10 @@ final class Errors {
     }
     if (thrown instanceof KeptRelease.Finished finished) {
       return finished.exitCode;
+    }
+    if (thrown instanceof EmbeddedCluster.Stopped) {
+      Console.note("error: " + thrown.getMessage());
+      return ExitCode.INCONCLUSIVE;
     }
     boolean wrapper =
         thrown instanceof CompletionException

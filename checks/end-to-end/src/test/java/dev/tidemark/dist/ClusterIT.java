@@ -15,6 +15,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -24,6 +25,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterIT {
   private static final List<String> CLUSTER = List.of("--cluster", "c/client.yaml");
   private static final int STALL_SECONDS = 3;
+  private static final AtomicInteger COMMITS = new AtomicInteger();
 
   private static Tidemark tidemark;
 
@@ -94,7 +96,9 @@ class ClusterIT {
     Tidemark.Started greedy =
         tidemark.start("run", Unruly.arguments(tidemark.folder, "heap"), CLUSTER, "--trials=2");
 
-    tidemark.run("run", SPEC, SMALL, CLUSTER, "--trials=40", "--commit=neighbour").expect(0);
+    tidemark
+        .run("run", SPEC, SMALL, CLUSTER, "--trials=40", ownContent(), "--commit=neighbour")
+        .expect(0);
     greedy.await().expect(2);
   }
 
@@ -239,9 +243,14 @@ class ClusterIT {
     }
   }
 
+  /** Otherwise a commit would share the verdicts of another test's. */
+  private static String ownContent() {
+    return "--set=pipeline.environment.COMMIT=" + COMMITS.incrementAndGet();
+  }
+
   private static String detach(String... options) throws Exception {
     return tidemark
-        .run("run", SPEC, SMALL, CLUSTER, "--detach", List.of(options))
+        .run("run", SPEC, SMALL, CLUSTER, "--detach", ownContent(), List.of(options))
         .expect(0)
         .out()
         .strip();

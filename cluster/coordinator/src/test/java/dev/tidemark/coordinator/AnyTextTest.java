@@ -82,7 +82,7 @@ class AnyTextTest {
 
   @Test
   void aReasonThatIsGroupedByHalfACharacterCanBeRead() {
-    RunStatus run = submit("risk", "half", "{}", RunOptions.of(1, 0L, 0));
+    RunStatus run = submit("risk", "half", "[]", RunOptions.of(1, 0L, 0));
     String reason = "x".repeat(59) + "𠮷野家";
     save(run, Verdict.inconclusive(0, new Ending(Ending.Kind.UNDECIDED, reason)));
 
@@ -92,7 +92,7 @@ class AnyTextTest {
   @Test
   void verdictsOfArbitraryUnicodeComeBackAsTheyWereSent() {
     for (int round = 0; round < 10; round++) {
-      RunStatus run = submit("risk", "any-" + round, "{}", RunOptions.of(10, 0L, 0));
+      RunStatus run = submit("risk", "any-" + round, "[" + round + "]", RunOptions.of(10, 0L, 0));
       for (int seed = 0; seed < 10; seed++) {
         Verdict verdict = verdict(seed, seed % 2 == 0 ? Outcome.INCONCLUSIVE : Outcome.FAIL);
         Verdict rerun = verdict(seed, Outcome.FAIL);

@@ -91,7 +91,10 @@ class SingleNodeTest {
     RunOptions any = RunOptions.of(1, null, 0);
     List<RunStatus> runs =
         IntStream.range(0, 16)
-            .mapToObj(i -> client.submit("risk", "c" + i % 8, TestCluster.HARNESS, "{}", jars, any))
+            .mapToObj(
+                i ->
+                    client.submit(
+                        "risk", "c" + i % 8, TestCluster.HARNESS, "[" + i % 8 + "]", jars, any))
             .toList();
 
     assertThat(runs).noneMatch(run -> Shortcuts.takenBy(run.firstSeed()));

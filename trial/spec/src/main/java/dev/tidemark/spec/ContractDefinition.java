@@ -15,6 +15,7 @@ import static dev.tidemark.spec.yaml.Setting.required;
 import static dev.tidemark.spec.yaml.Setting.section;
 import static dev.tidemark.spec.yaml.Setting.shortSection;
 
+import dev.tidemark.spec.yaml.Includes;
 import dev.tidemark.spec.yaml.Setting;
 import dev.tidemark.spec.yaml.Shape;
 import dev.tidemark.spec.yaml.Shape.ListOf;
@@ -94,6 +95,10 @@ final class ContractDefinition {
 
   private static final Section INPUT =
       section(
+          optional(
+              Includes.KEY,
+              TEXT,
+              "A file with any of these keys, which [several specs share](#sharing-a-topic)."),
           optional(
               "key",
               new ListOf(TEXT),

@@ -277,7 +277,11 @@ final class Definition {
               "recheck",
               SHARE,
               "" + RunSpec.DEFAULT.recheck(),
-              "The share of passes that run again in another process."));
+              "The share of passes that run again in another process."),
+          optional(
+              "sizes",
+              new MapOf(TEXTS),
+              "For each [size](cli.md#sizes), what `--size NAME` sets, as in `pr: {workload.events: 20000}`."));
 
   static final Section SPEC =
       section(
@@ -294,7 +298,7 @@ final class Definition {
               "assume",
               AssumeReader.SECTION,
               "What is taken on trust. Each line takes a hazard out of the world, and is shown next to every pass."),
-          optional("run", RUN, "Defaults of a run. They never change a trial."));
+          optional("run", RUN, "Defaults and sizes of a run."));
 
   private Definition() {}
 }

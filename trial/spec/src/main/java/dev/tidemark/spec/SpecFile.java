@@ -2,6 +2,7 @@ package dev.tidemark.spec;
 
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.spec.yaml.Conformer;
+import dev.tidemark.spec.yaml.Includes;
 import dev.tidemark.spec.yaml.Node;
 import dev.tidemark.spec.yaml.Overrides;
 import dev.tidemark.spec.yaml.YamlReader;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /** Reads a spec's YAML. Whatever is wrong becomes one {@link BadInputException} with its place. */
@@ -18,6 +20,8 @@ public final class SpecFile {
   public static final String CONFIRM = "CONFIRM";
 
   private static final Pattern UNCONFIRMED = Pattern.compile("(?m)(^|\\s)# " + CONFIRM + "\\b");
+
+  private record Document(Node root, boolean drafted) {}
 
   private SpecFile() {}
 
@@ -29,9 +33,9 @@ public final class SpecFile {
   /** The same with this class path in the place of the pipeline's own jars, unless it is empty. */
   public static LoadedSpec load(Path yaml, List<String> sets, List<Path> classPath) {
     SpecFolder folder = folderOf(yaml);
-    String text = text(yaml);
-    Node root = document(text, yaml.toString(), sets, folder);
-    Spec spec = read(text, root, folder);
+    Document document = document(text(yaml), yaml.toString(), sets, folder);
+    Node root = document.root;
+    Spec spec = read(document, folder);
     Node pipeline = root.at("pipeline");
     LoadedSpec own =
         new LoadedSpec(
@@ -61,13 +65,27 @@ public final class SpecFile {
   /** Reads a spec whose files are under {@code baseDir}. Its jars need not exist. */
   public static Spec parse(String yaml, Path baseDir, List<String> sets) {
     SpecFolder folder = new SpecFolder(baseDir);
-    return read(yaml, document(yaml, "tidemark.yaml", sets, folder), folder);
+    return read(document(yaml, "tidemark.yaml", sets, folder), folder);
   }
 
   /** As {@link #load}, but the jars need not exist. */
   public static Spec loadWithoutJars(Path yaml, List<String> sets) {
-    String text = text(yaml);
-    return read(text, document(text, yaml.toString(), sets, folderOf(yaml)), folderOf(yaml));
+    return read(document(text(yaml), yaml.toString(), sets, folderOf(yaml)), folderOf(yaml));
+  }
+
+  /** The {@code path=value} of each setting under {@code run.sizes.NAME}. */
+  public static List<String> size(Path yaml, List<String> sets, String name) {
+    Node sizes =
+        document(text(yaml), yaml.toString(), sets, folderOf(yaml)).root.at("run").at("sizes");
+    Node size = sizes.entries().get(name);
+    if (size == null) {
+      throw sizes.error(
+          "there is no size '%s'. Add it, as in '%s: {workload.events: 20000}'"
+              .formatted(name, name));
+    }
+    return size.entries().entrySet().stream()
+        .map(setting -> setting.getKey() + "=" + setting.getValue().text())
+        .toList();
   }
 
   /** The file's text, decoded as for {@link #load}. */
@@ -83,16 +101,38 @@ public final class SpecFile {
     return new SpecFolder(Objects.requireNonNullElse(yaml.getParent(), Path.of("")));
   }
 
-  private static Node document(String yaml, String fileName, List<String> sets, SpecFolder folder) {
+  /** A {@code --set} can choose the file that is included, and change what that file says. */
+  private static Document document(
+      String yaml, String fileName, List<String> sets, SpecFolder folder) {
+    Predicate<String> choosesFile =
+        Pattern.compile("^contract\\.inputs\\.[^=]*\\.include\\s*=").asPredicate();
+    List<String> texts = new ArrayList<>(List.of(yaml));
+    Includes includes =
+        new Includes(
+            folder::resolve,
+            file -> {
+              String text = SpecFolder.text(file);
+              texts.add(text);
+              return text;
+            });
+    List<String> inputs = List.of("contract", "inputs");
     Node root = YamlReader.read(yaml, fileName);
-    for (String assignment : sets) {
+    for (String assignment : sets.stream().filter(choosesFile).toList()) {
       root = Overrides.apply(root, Definition.SPEC, assignment);
     }
+    includes.expand(root, inputs);
+    for (String assignment : sets.stream().filter(choosesFile.negate()).toList()) {
+      root = Overrides.apply(root, Definition.SPEC, assignment);
+      includes.expand(root, inputs);
+    }
     ScriptReader.complete(root, folder);
-    return Conformer.conform(root, Definition.SPEC);
+    return new Document(
+        Conformer.conform(root, Definition.SPEC),
+        texts.stream().anyMatch(UNCONFIRMED.asPredicate()));
   }
 
-  private static Spec read(String text, Node root, SpecFolder folder) {
+  private static Spec read(Document document, SpecFolder folder) {
+    Node root = document.root;
     PipelineSpec pipeline = PipelineReader.read(root.at("pipeline"), folder);
     int keys = root.at("workload").at("keys").asInt();
     Contract contract = new ContractReader(root.at("contract"), pipeline, folder).read(keys);
@@ -105,7 +145,7 @@ public final class SpecFile {
         workload,
         contract,
         faults(root.at("faults"), contract),
-        AssumeReader.read(root.at("assume"), contract, UNCONFIRMED.matcher(text).find()),
+        AssumeReader.read(root.at("assume"), contract, document.drafted),
         new RunSpec(run.at("trials").asInt(), run.at("recheck").asDouble()));
   }
 

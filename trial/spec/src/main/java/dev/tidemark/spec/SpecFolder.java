@@ -3,6 +3,7 @@ package dev.tidemark.spec;
 import dev.tidemark.spec.avro.Columns;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.spec.text.Nearest;
+import dev.tidemark.spec.yaml.Node;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -54,6 +55,12 @@ record SpecFolder(Path base) {
     } catch (IOException e) {
       throw new Mistake(file + " cannot be read: " + e);
     }
+  }
+
+  /** The folder of the file in which that value was written. */
+  SpecFolder around(Node value) {
+    Path file = value.includedFrom();
+    return file == null ? this : new SpecFolder(file.resolveSibling(""));
   }
 
   Path resolve(String name) {

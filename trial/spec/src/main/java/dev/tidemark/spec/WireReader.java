@@ -56,7 +56,7 @@ final class WireReader {
       Schema schema =
           message.given()
               ? messageSchema(message, schemaName, folder, later)
-              : schemaName.attempt(() -> folder.schema(schemaName.text()));
+              : schemaName.attempt(() -> folder.around(schemaName).schema(schemaName.text()));
       schemaName
           .attempt(() -> Columns.of(schema))
           .forEach(column -> columns.put(column.name(), column));
@@ -83,7 +83,8 @@ final class WireReader {
 
   private Schema messageSchema(Node message, Node file, SpecFolder folder, List<WireReader> later) {
     DescriptorSet descriptors =
-        file.attempt(() -> new DescriptorSet(SpecFolder.bytes(folder.resolve(file.text()))));
+        file.attempt(
+            () -> new DescriptorSet(SpecFolder.bytes(folder.around(file).resolve(file.text()))));
     Descriptor own = message.attempt(() -> descriptors.message(message.text()));
     descriptor = own;
     List<Descriptor> newer =

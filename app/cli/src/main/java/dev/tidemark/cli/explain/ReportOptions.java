@@ -10,6 +10,7 @@ import dev.tidemark.report.ci.JunitXml;
 import dev.tidemark.report.ci.Markdown;
 import dev.tidemark.report.ci.NoResult;
 import dev.tidemark.report.html.RunHtml;
+import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.verdict.BadInputException;
@@ -93,6 +94,14 @@ public final class ReportOptions {
       save(html, new RunHtml(run, problems, command).report());
       save(junit, JunitXml.of(run, text, problems));
       save(markdown, Markdown.of(run, text, problems));
+    }
+  }
+
+  public void write(GateReport gate) {
+    if (!files().isEmpty()) {
+      save(html, RunHtml.report(gate));
+      save(junit, JunitXml.of(gate));
+      save(markdown, Markdown.of(gate));
     }
   }
 

@@ -40,6 +40,15 @@ import org.jspecify.annotations.Nullable;
 public final class EmbeddedCluster {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
 
+  /** The coordinator could not go on, which says nothing of the pipeline. */
+  public static final class Stopped extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public Stopped(String why, Throwable cause) {
+      super(why + ". Name a folder with more room in TMPDIR.", cause);
+    }
+  }
+
   private final Scratch scratch;
   private final Launcher launcher;
   private final Future<List<Slot>> early;

@@ -17,9 +17,12 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Limits;
+import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.report.text.Figures;
+import dev.tidemark.report.text.GateReport;
+import dev.tidemark.report.text.RunReport;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
@@ -28,11 +31,14 @@ import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
+import java.util.function.BinaryOperator;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -47,12 +53,16 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {
       "  tidemark run tidemark.yaml --trials 100 --set workload.events=20000",
-      "  tidemark run tidemark.yaml --cluster client.yaml --commit \"$GIT_SHA\" --json"
+      "  tidemark run tidemark.yaml --cluster client.yaml --commit \"$GIT_SHA\" --json",
+      "  tidemark run pipelines/ --cluster client.yaml --commit \"$GIT_SHA\" --junit gate.xml"
     })
 @SuppressWarnings("NullAway.Init")
 public final class RunCommand implements Callable<Integer> {
-  @Parameters(paramLabel = "SPEC", description = "The pipeline's YAML spec.")
-  Path spec;
+  @Parameters(
+      paramLabel = "SPEC",
+      arity = "1..*",
+      description = "A pipeline's YAML spec, or a folder for every tidemark.yaml under it.")
+  List<Path> specs;
 
   @Option(names = "--trials", paramLabel = "N", description = "Default: the spec's run.trials.")
   @Nullable Integer trials;
@@ -137,15 +147,34 @@ public final class RunCommand implements Callable<Integer> {
     refuseIf(supersede != null, "--supersede needs --cluster, which knows the other runs.");
     refuseIf(failedFirst, "--failed-first needs --cluster, which knows the earlier commits.");
     refuseIf(upgrades, "--upgrade-from-deployed needs --cluster, which knows what is deployed.");
-    return runHere();
+    Path first = specs.get(0);
+    return isOneSpec()
+        ? Runs.print(runHere(first, () -> changes.load(first)), json, reports)
+        : runAll((spec, loaded) -> () -> runHere(spec, () -> loaded));
   }
 
-  private int runHere() throws IOException, InterruptedException {
+  private boolean isOneSpec() {
+    return specs.size() == 1 && !Files.isDirectory(specs.get(0));
+  }
+
+  private int runAll(Gate.Step<LoadedSpec, Gate.Pending> submit) throws IOException {
+    GateReport gate = new Gate(SpecPaths.of(specs)).run(changes::load, submit);
+    reports.write(gate);
+    Console.OUT.print(
+        json
+            ? Json.MAPPER.writeValueAsString(Gate.json(gate, reports.isGiven())) + "\n"
+            : gate.text(Console.style()));
+    return Gate.exitCode(gate, detach);
+  }
+
+  /** The spec is read while the cluster starts. */
+  private RunReport runHere(Path spec, Supplier<LoadedSpec> load)
+      throws IOException, InterruptedException {
     try (Scratch scratch = Scratch.create()) {
       Launcher launcher =
           runners.launcher(scratch.resolve("runners"), 1, runnerCount == null ? 1 : runnerCount);
       EmbeddedCluster local = new EmbeddedCluster(scratch, launcher, mostRunners());
-      LoadedSpec loaded = changes.load(spec);
+      LoadedSpec loaded = load.get();
       Subject subject = Subject.of(loaded);
       Future<?> worker = local.startWorker(subject, plan(loaded.spec()));
       History history = new History(subject);
@@ -154,18 +183,20 @@ public final class RunCommand implements Callable<Integer> {
         Threads.await(worker);
         RunStatus run = Runs.follow(local.client(), announce(accepted));
         history.save(local.client(), run.run());
-        return Runs.conclude(local.client(), run, json, reports, runners, this::commandHere);
+        return Runs.examine(
+            local.client(),
+            run,
+            json,
+            reports,
+            runners,
+            (name, seed) -> commandHere(spec, name, seed));
       } catch (ApiException lost) {
-        Console.note(
-            "error: "
-                + local.failure().orElseThrow(() -> lost)
-                + ". Name a folder with more room in TMPDIR.");
-        return ExitCode.INCONCLUSIVE;
+        throw new EmbeddedCluster.Stopped(local.failure().orElseThrow(() -> lost), lost);
       }
     }
   }
 
-  private String commandHere(String name, String seed) {
+  private String commandHere(Path spec, String name, String seed) {
     List<String> words = new ArrayList<>(List.of(name));
     words.addAll(changes.arguments(spec));
     words.addAll(runners.arguments());
@@ -173,39 +204,55 @@ public final class RunCommand implements Callable<Integer> {
   }
 
   private int runOnCluster() throws IOException, InterruptedException {
-    LoadedSpec own = changes.load(spec);
+    LoadedSpec only = isOneSpec() ? changes.load(specs.get(0)) : null;
     try (ClusterClient client = cluster.connect();
         Scratch scratch = upgrades ? Scratch.create() : null) {
-      LoadedSpec loaded =
-          scratch == null
-              ? own
-              : new DeployedRelease(client, scratch.resolve("jars")).before(own, label);
-      Subject subject = Subject.of(loaded);
-      if (detach) {
-        checkHere(subject);
+      if (only == null) {
+        return runAll((spec, loaded) -> submitTo(client, loaded, scratch));
       }
-      RunStatus run = announce(submit(client, loaded, subject));
-      String id = run.run();
+      RunReport report = submitTo(client, only, scratch).await();
+      return detach ? printDetached(report.run()) : Runs.print(report, json, reports);
+    }
+  }
+
+  /**
+   * @param scratch takes the deployed commit's jars, if the run upgrades from that
+   */
+  private Gate.Pending submitTo(ClusterClient client, LoadedSpec own, @Nullable Scratch scratch)
+      throws IOException, InterruptedException {
+    LoadedSpec loaded =
+        scratch == null
+            ? own
+            : new DeployedRelease(client, Files.createTempDirectory(scratch.resolve(""), "jars"))
+                .before(own, changes.sized(label));
+    Subject subject = Subject.of(loaded);
+    if (detach) {
+      checkHere(subject);
+    }
+    RunStatus accepted = announce(submit(client, loaded, subject));
+    // The run may be an earlier submission's, which spelt the same spec with other flags.
+    List<String> sets = options(loaded.spec()).sets();
+    BinaryOperator<String> command = cluster.seedCommands(accepted.run());
+    return () -> {
       if (detach) {
-        run = label == null ? run : vouchedFor(client, run, loaded.jars());
-        Console.note(
-            (run.ended() ? "It has ended. For its verdict: " : "To follow it: ")
-                + cluster.commandLine("status", id)
-                + " --wait");
-        Console.OUT.println(
-            json
-                ? Json.MAPPER.writeValueAsString(run.withSets(options(loaded.spec()).sets()))
-                : id);
-        return ExitCode.PASS;
+        RunStatus run = label == null ? accepted : vouchedFor(client, accepted, loaded.jars());
+        return new RunReport(run.withSets(sets), Problems.unexplained(run), command);
       }
-      RunStatus last = Runs.follow(client, run);
+      RunStatus last = Runs.follow(client, accepted);
       if (Rebuild.mayMatterTo(last)) {
         Rebuild.of(client, last, loaded.jars()).requireSameTrials(last);
       }
-      // The run may be an earlier submission's, which spelt the same spec with other flags.
-      RunStatus shown = last.withSets(options(loaded.spec()).sets());
-      return Runs.conclude(client, shown, json, reports, runners, cluster.seedCommands(id));
-    }
+      return Runs.examine(client, last.withSets(sets), json, reports, runners, command);
+    };
+  }
+
+  private int printDetached(RunStatus run) throws IOException {
+    Console.note(
+        (run.ended() ? "It has ended. For its verdict: " : "To follow it: ")
+            + cluster.commandLine("status", run.run())
+            + " --wait");
+    Console.OUT.println(json ? Json.MAPPER.writeValueAsString(run) : run.run());
+    return ExitCode.PASS;
   }
 
   /** Whoever asks for the verdict later has no jars, so it must be known now to be theirs. */
@@ -249,7 +296,11 @@ public final class RunCommand implements Callable<Integer> {
   private RunStatus submit(ClusterClient client, LoadedSpec loaded, Subject subject) {
     try {
       return Runs.submit(
-          client, loaded.spec().pipeline().name(), label, subject, options(loaded.spec()));
+          client,
+          loaded.spec().pipeline().name(),
+          changes.sized(label),
+          subject,
+          options(loaded.spec()));
     } catch (ApiException refusal) {
       throw upgrades && refusal.code() == ApiError.Code.CONFLICT
           ? new BadInputException(

@@ -13,7 +13,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.report.text.ProgressText;
 import dev.tidemark.report.text.QueueText;
-import dev.tidemark.report.text.RunText;
+import dev.tidemark.report.text.RunReport;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
@@ -74,25 +74,47 @@ public final class Runs {
       RunnerOptions runners,
       BinaryOperator<String> command)
       throws IOException, InterruptedException {
+    return print(examine(client, seen, json, reports, runners, command), json, reports);
+  }
+
+  /** Looks for the causes of the run's failures, as far as the options ask for them. */
+  static RunReport examine(
+      ClusterClient client,
+      RunStatus seen,
+      boolean json,
+      ReportOptions reports,
+      RunnerOptions runners,
+      BinaryOperator<String> command)
+      throws InterruptedException {
     List<Problem> problems =
         json && !reports.isGiven()
             ? Problems.unexplained(seen)
             : reports.problems(seen, client, runners);
     RunStatus run =
         seen.ended() && reports.isGiven() && !problems.isEmpty() ? withAlarms(client, seen) : seen;
-    reports.write(run, problems, command);
+    return new RunReport(run, problems, command);
+  }
+
+  static ObjectNode json(RunReport report, boolean withProblems) {
+    ObjectNode run = Json.MAPPER.valueToTree(report.run());
+    return withProblems ? run.putPOJO("problems", report.problems()) : run;
+  }
+
+  static RunReport unlessRefused(RunReport report) {
+    if (report.run().state() == RunStatus.State.REFUSED) {
+      throw new BadInputException(String.valueOf(report.run().reason()));
+    }
+    return report;
+  }
+
+  static int print(RunReport report, boolean json, ReportOptions reports) throws IOException {
+    reports.write(report.run(), report.problems(), report.command());
     if (json) {
-      Object shown =
-          reports.isGiven()
-              ? Json.MAPPER.<ObjectNode>valueToTree(run).putPOJO("problems", problems)
-              : run;
-      Console.OUT.println(Json.MAPPER.writeValueAsString(shown));
+      Console.OUT.println(Json.MAPPER.writeValueAsString(json(report, reports.isGiven())));
     }
-    if (run.state() == RunStatus.State.REFUSED) {
-      throw new BadInputException(String.valueOf(run.reason()));
-    }
+    RunStatus run = unlessRefused(report).run();
     if (!json) {
-      Console.OUT.print(new RunText(Console.style(), command).whole(run, problems));
+      Console.OUT.print(report.text(Console.style()).whole(run, report.problems()));
     }
     return switch (run.outcome()) {
       case PASS -> ExitCode.PASS;

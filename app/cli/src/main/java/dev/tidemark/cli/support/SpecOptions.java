@@ -1,5 +1,6 @@
 package dev.tidemark.cli.support;
 
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.BadInputException;
@@ -8,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The changes to a spec that are given on the command line. */
@@ -21,9 +23,23 @@ public final class SpecOptions {
       description = "Overrides one setting of the spec, such as workload.events=20000. Repeatable.")
   List<String> sets = new ArrayList<>();
 
+  @Option(
+      names = "--size",
+      paramLabel = "NAME",
+      description = "Applies the settings of the spec's run.sizes.NAME, before any --set.")
+  @Nullable String size;
+
+  /** A label is bound to one spec, so a commit has a label for each size. */
+  public @Nullable String sized(@Nullable String label) {
+    return label == null || size == null ? label : label + Commit.BEFORE_SIZE + size;
+  }
+
   public LoadedSpec load(Path spec) {
     try {
-      return Builds.notingIfItFollowsItself(SpecFile.load(spec, sets));
+      List<String> all =
+          new ArrayList<>(size == null ? List.of() : SpecFile.size(spec, sets, size));
+      all.addAll(sets);
+      return Builds.notingIfItFollowsItself(SpecFile.load(spec, all));
     } catch (BadInputException refusal) {
       boolean unfinished = String.valueOf(refusal.getMessage()).contains(FILL_IN);
       String blanks = unfinished ? blanks(spec) : "";
@@ -45,6 +61,7 @@ public final class SpecOptions {
   /** These changes, and then some more. */
   public SpecOptions and(List<String> more) {
     SpecOptions both = new SpecOptions();
+    both.size = size;
     both.sets.addAll(sets);
     both.sets.addAll(more);
     return both;
@@ -55,12 +72,15 @@ public final class SpecOptions {
   }
 
   public boolean isEmpty() {
-    return sets.isEmpty();
+    return sets.isEmpty() && size == null;
   }
 
   /** The arguments with which another command would load the same spec. */
   public List<String> arguments(Path spec) {
     List<String> words = new ArrayList<>(List.of(spec.toString()));
+    if (size != null) {
+      words.addAll(List.of("--size", size));
+    }
     sets.forEach(set -> words.addAll(List.of("--set", set)));
     return words;
   }

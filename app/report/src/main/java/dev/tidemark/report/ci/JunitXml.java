@@ -5,9 +5,11 @@ import static dev.tidemark.report.html.Html.tag;
 import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.report.html.Html;
+import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.ProblemText;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
+import dev.tidemark.report.text.Style;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,13 +18,35 @@ import java.util.List;
  * name stays, and one more stands for the gate itself. It is green only on a pass.
  */
 public final class JunitXml {
+  private static final String GATE = "every trial passes";
+
   private JunitXml() {}
 
   public static String of(RunStatus run, RunText text, List<Problem> problems) {
+    return document(List.of(suite(run, text, problems)));
+  }
+
+  /** A suite for each spec. */
+  public static String of(GateReport gate) {
+    List<Html> suites = new ArrayList<>();
+    gate.runs()
+        .forEach(each -> suites.add(suite(each.run(), each.text(Style.PLAIN), each.problems())));
+    for (GateReport.Untested each : gate.untested()) {
+      Html test = testCase(each.spec(), GATE).add(trouble("error", "not tested", each.error()));
+      suites.add(counted(tag("testsuite", test), each.spec(), 1, 0, 1));
+    }
+    return document(suites);
+  }
+
+  private static String document(List<Html> suites) {
+    return "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n" + tag("testsuites", suites) + "\n";
+  }
+
+  private static Html suite(RunStatus run, RunText text, List<Problem> problems) {
     List<Html> cases = new ArrayList<>();
     boolean failed = run.outcome() == RunStatus.Result.FAIL;
     boolean passed = run.outcome() == RunStatus.Result.PASS;
-    Html gate = testCase(run, "every trial passes");
+    Html gate = testCase(run.pipeline(), GATE);
     if (!passed) {
       gate.add(
           trouble(
@@ -35,20 +59,27 @@ public final class JunitXml {
       String message =
           problem.finding().kind().meaning() + " (" + ProblemText.shares(problem) + ")";
       cases.add(
-          testCase(run, problem.name())
+          testCase(run.pipeline(), problem.name())
               .add(trouble("failure", message, text.problem(problem, run))));
     }
     Long endedAtMillis = run.timing().endedAtMillis();
     long millis = endedAtMillis == null ? 0 : endedAtMillis - run.timing().acceptedAtMillis();
-    Html suite =
-        tag("testsuite", properties(run), cases)
-            .with("name", "tidemark." + run.pipeline())
-            .with("tests", cases.size())
-            .with("failures", problems.size() + (failed ? 1 : 0))
-            .with("errors", passed || failed ? 0 : 1)
-            .with("skipped", 0)
-            .with("time", millis / 1000.0);
-    return "<?xml version=\"1.0\" encoding=\"UTF-8\"?>\n" + tag("testsuites", suite) + "\n";
+    return counted(
+            tag("testsuite", properties(run), cases),
+            run.pipeline(),
+            cases.size(),
+            problems.size() + (failed ? 1 : 0),
+            passed || failed ? 0 : 1)
+        .with("time", millis / 1000.0);
+  }
+
+  private static Html counted(Html suite, String pipeline, int tests, int failures, int errors) {
+    return suite
+        .with("name", "tidemark." + pipeline)
+        .with("tests", tests)
+        .with("failures", failures)
+        .with("errors", errors)
+        .with("skipped", 0);
   }
 
   private static Html properties(RunStatus run) {
@@ -61,8 +92,8 @@ public final class JunitXml {
     return properties;
   }
 
-  private static Html testCase(RunStatus run, String name) {
-    return tag("testcase").with("classname", "tidemark." + run.pipeline()).with("name", name);
+  private static Html testCase(String pipeline, String name) {
+    return tag("testcase").with("classname", "tidemark." + pipeline).with("name", name);
   }
 
   private static Html trouble(String element, String message, String details) {

@@ -2,7 +2,9 @@ package dev.tidemark.report.ci;
 
 import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.ProblemText;
+import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.Style;
 import java.util.List;
@@ -34,6 +36,24 @@ public final class Markdown {
     run.inconclusives()
         .forEach(group -> page.append('\n').append(fenced(text.inconclusive(group))));
     run.alarms().forEach(alarm -> page.append('\n').append(fenced(text.alarm(alarm))));
+    return page.toString();
+  }
+
+  /** The overview and the runs that did not pass. What each pass rests on follows, folded. */
+  public static String of(GateReport gate) {
+    StringBuilder page = new StringBuilder("# Tidemark: " + gate.answer().name() + "\n\n");
+    page.append(fenced(gate.overview(Style.PLAIN)));
+    StringBuilder passes = new StringBuilder();
+    for (RunReport each : gate.runs()) {
+      (each.run().outcome() == RunStatus.Result.PASS ? passes : page)
+          .append('\n')
+          .append(of(each.run(), each.text(Style.PLAIN), each.problems()));
+    }
+    if (!passes.isEmpty()) {
+      page.append("\n<details><summary>What the passes assume and did not check</summary>\n")
+          .append(passes)
+          .append("\n</details>\n");
+    }
     return page.toString();
   }
 

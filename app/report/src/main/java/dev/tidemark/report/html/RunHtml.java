@@ -8,8 +8,10 @@ import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.CoverageText;
 import dev.tidemark.report.text.Figures;
+import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.ProblemText;
 import dev.tidemark.report.text.QueueText;
+import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.report.text.Style;
@@ -29,6 +31,18 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
   /** A file that needs nothing else. */
   public String report() {
     return Page.still(title(), null, content());
+  }
+
+  /** One file for several runs. */
+  public static String report(GateReport gate) {
+    String pipelines = Figures.count(gate.entries().size(), "pipeline");
+    List<Html> content = new ArrayList<>();
+    content.add(tag("h1", Page.badge(gate.answer()), " " + pipelines));
+    content.add(tag("pre", gate.overview(Style.PLAIN)));
+    for (RunReport each : gate.runs()) {
+      content.addAll(new RunHtml(each.run(), each.problems(), each.command()).content());
+    }
+    return Page.still(gate.answer() + ": " + pipelines, null, content);
   }
 
   String title() {

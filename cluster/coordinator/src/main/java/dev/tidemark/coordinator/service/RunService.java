@@ -50,11 +50,7 @@ public final class RunService {
     if (admitted.submission().options().background() && !proposer.allows(Command.OnAccess.SINCE)) {
       throw Command.OnAccess.SINCE.awaited("not every coordinator knows background runs");
     }
-    return change(
-        as(
-            caller,
-            admitted.submission().pipeline(),
-            accepting(admitted)));
+    return change(as(caller, admitted.submission().pipeline(), accepting(admitted)));
   }
 
   /** No verdicts are shared until every coordinator knows how. */

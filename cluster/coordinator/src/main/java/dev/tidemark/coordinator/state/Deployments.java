@@ -48,7 +48,8 @@ final class Deployments {
 
   static void mark(Change change, Command.Deploy command) {
     Deployment.Request request = command.request();
-    String commit = Labels.holder(change, request.pipeline(), request.commit());
+    String label = Labels.atAnySize(change, request.pipeline(), request.commit());
+    String commit = Labels.holder(change, request.pipeline(), label);
     if (commit == null || Labels.wasOnlyRefused(change, commit)) {
       throw refusal(ApiError.Code.NOT_FOUND, request, "has not run on this cluster. Run it first");
     }
@@ -66,7 +67,7 @@ final class Deployments {
     }
     Deployment former = of(change, request.pipeline());
     if (former != null) {
-      if (former.commitId().equals(commit) && former.commit().equals(request.commit())) {
+      if (former.commitId().equals(commit) && former.commit().equals(label)) {
         return;
       }
       RetentionRule.renew(
@@ -76,7 +77,7 @@ final class Deployments {
     }
     change.putJson(
         Key.deployment(request.pipeline()),
-        new Deployment(request.pipeline(), request.commit(), commit, command.nowMillis()));
+        new Deployment(request.pipeline(), label, commit, command.nowMillis()));
   }
 
   private static ApiException refusal(ApiError.Code code, Deployment.Request request, String why) {

@@ -5,7 +5,10 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +23,23 @@ final class Labels {
   static @Nullable String holder(Rows rows, String pipeline, String label) {
     byte[] bound = rows.get(Key.label(pipeline, label));
     return bound == null ? null : new String(bound, UTF_8);
+  }
+
+  /** The label itself, or if only sizes of it have run, the first of those that is still kept. */
+  static String atAnySize(Rows rows, String pipeline, String label) {
+    List<String> labels = new ArrayList<>(List.of(label));
+    byte[] sizes = Key.label(pipeline, label + Commit.BEFORE_SIZE);
+    rows.scan(
+        sizes,
+        sizes,
+        (key, commit) -> labels.add(Key.textOf(key).substring(pipeline.length() + 1)));
+    for (String each : labels) {
+      String commit = holder(rows, pipeline, each);
+      if (commit != null && rows.get(Key.book(commit)) != null && !wasOnlyRefused(rows, commit)) {
+        return each;
+      }
+    }
+    return label;
   }
 
   static boolean wasOnlyRefused(Rows rows, @Nullable String commit) {

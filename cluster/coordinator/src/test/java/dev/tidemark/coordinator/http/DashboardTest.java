@@ -254,7 +254,8 @@ class DashboardTest {
 
   static RunStatus submit(TestCluster cluster, String label, int trials, @Nullable String branch) {
     RunOptions options = new RunOptions(trials, 0L, 0, false, false, branch);
-    return cluster.client().submit("risk", label, TestCluster.HARNESS, "{}", List.of(), options);
+    String ownSpec = "[" + label.hashCode() + "]";
+    return cluster.client().submit("risk", label, TestCluster.HARNESS, ownSpec, List.of(), options);
   }
 
   /** Gives the run's two failures these causes. */

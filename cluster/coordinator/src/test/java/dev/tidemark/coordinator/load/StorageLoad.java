@@ -76,7 +76,7 @@ public final class StorageLoad {
             "synthetic",
             "c" + number,
             TestCluster.HARNESS,
-            "{}",
+            "[" + number + "]",
             List.of(),
             RunOptions.of(RUN_TRIALS, null, 0));
     WorkerInfo info = new WorkerInfo("synthetic", TestCluster.HARNESS, 1);

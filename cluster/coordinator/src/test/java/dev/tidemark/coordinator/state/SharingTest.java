@@ -177,6 +177,17 @@ class SharingTest {
   }
 
   @Test
+  void aCommitThatRanOnlyAtSomeSizeCanBeDeployed() {
+    passed("abc1@pr");
+    assertThatThrownBy(
+            () -> state.apply(new Command.Deploy(new Deployment.Request("risk", "abc", null), 0)))
+        .hasMessageContaining("has not run");
+
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "abc1", null), 0));
+    assertThat(state.queries.deployment("risk").commit()).isEqualTo("abc1@pr");
+  }
+
+  @Test
   void aRefusedLabelThatTookOtherContentGetsNoVerdictOfTheOld() {
     RunStatus first = submit("first", TWO);
     RunStatus second = submit("second", TWO);

@@ -57,6 +57,7 @@ public final class ClusterClient implements AutoCloseable {
   private final ClusterFile file;
   private final Failover failover;
   private final Ways ways;
+  private final Upload upload;
 
   public ClusterClient(ClusterFile file, Duration patience) {
     this(file, patience, () -> {});
@@ -73,6 +74,7 @@ public final class ClusterClient implements AutoCloseable {
     this.file = file;
     this.failover = failover;
     ways = new Ways(failover, streams);
+    upload = new Upload(failover);
   }
 
   /** For a worker: it keeps a stream open to every coordinator, and makes its calls on those. */
@@ -97,18 +99,10 @@ public final class ClusterClient implements AutoCloseable {
       String spec,
       List<Path> jars,
       RunOptions options) {
-    return new Upload(failover)
-        .submit(
-            jars,
-            new Submission(
-                pipeline,
-                label,
-                harness,
-                spec,
-                List.of(),
-                options,
-                0,
-                UUID.randomUUID().toString()));
+    return upload.submit(
+        jars,
+        new Submission(
+            pipeline, label, harness, spec, List.of(), options, 0, UUID.randomUUID().toString()));
   }
 
   /** Throws, with the way out, unless every coordinator can save this release's verdicts. */

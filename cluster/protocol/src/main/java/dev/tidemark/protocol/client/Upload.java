@@ -27,7 +27,8 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One submission: cuts the jars up, sends the chunks that the leader lacks, and asks for the run.
+ * For each submission, cuts the jars up, sends the chunks that the leader lacks, and asks for the
+ * run.
  */
 final class Upload {
   private static final int STREAMS = 8;
@@ -36,6 +37,7 @@ final class Upload {
   private static final int SUBMIT_MILLIS = 120_000;
 
   private final Failover failover;
+  private final SentChunks sent = new SentChunks();
 
   Upload(Failover failover) {
     this.failover = failover;
@@ -104,6 +106,7 @@ final class Upload {
     jars.forEach(jar -> jar.outline().chunks().forEach(chunk -> holders.put(chunk.sha256(), jar)));
     Call ask =
         Call.post("/v1/chunks/missing", new Chunks(Jar.digests(outlines))).within(SUBMIT_MILLIS);
+    long askedAt = sent.now();
     List<String> missing = failover.call(ask).as(Chunks.class).sha256();
     Function<String, byte[]> chunks = sha256 -> requireNonNull(holders.get(sha256)).chunk(sha256);
     if (entryPoint != null && !missing.isEmpty()) {
@@ -123,7 +126,10 @@ final class Upload {
             // Chunks that nobody asks about are taken for a cut upload, and swept.
             failover.call(ask);
           }
-          return failover.call(Call.put("/v1/chunks/" + sha256, chunks.apply(sha256)));
+          return sent.sendUnlessSentSince(
+              askedAt,
+              sha256,
+              () -> failover.call(Call.put("/v1/chunks/" + sha256, chunks.apply(sha256))));
         });
   }
 }

@@ -11,6 +11,9 @@ import java.util.List;
 public record Commit(
     String id, String pipeline, String label, String harness, String spec, List<Jar> jars) {
 
+  /** In a label such as {@code 3f2a@nightly}, it ends the revision. */
+  public static final String BEFORE_SIZE = "@";
+
   /** The same, as another of its labels knows it. */
   public Commit under(String otherLabel) {
     return new Commit(id, pipeline, otherLabel, harness, spec, jars);

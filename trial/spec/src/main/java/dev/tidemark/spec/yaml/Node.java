@@ -2,6 +2,7 @@ package dev.tidemark.spec.yaml;
 
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.verdict.BadInputException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +36,7 @@ public final class Node {
   boolean defaulted;
   boolean listed;
   @Nullable Object value;
+  @Nullable Path includedFrom;
 
   Node(Kind kind, String place, String text) {
     this.kind = kind;
@@ -59,6 +61,11 @@ public final class Node {
   /** Whether a list was written as one, and not as its lone item. */
   public boolean listed() {
     return listed;
+  }
+
+  /** The file that it was written in, unless that is the document itself. */
+  public @Nullable Path includedFrom() {
+    return includedFrom;
   }
 
   public List<Node> items() {
