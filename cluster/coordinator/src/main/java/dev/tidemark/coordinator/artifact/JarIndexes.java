@@ -80,7 +80,8 @@ public final class JarIndexes {
     return null;
   }
 
-  private synchronized Cached cached(Jar jar) {
+  private synchronized Cached cached(Jar claimed) {
+    Jar jar = new Jar(claimed.name(), "", claimed.unpackedBytes(), claimed.chunks());
     if (!byLastUse.containsKey(jar)) {
       long bytes = byLastUse.values().stream().mapToLong(JarIndexes::size).sum();
       for (Iterator<Cached> oldest = byLastUse.values().iterator();

@@ -52,7 +52,7 @@ final class Upload {
                 "/v1/runs",
                 draft.withJars(
                     jars, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
-    return send(paths, entryPointIn(draft.spec()), request).as(RunStatus.class);
+    return send(paths, entryPointIn(draft.spec()), true, request).as(RunStatus.class);
   }
 
   private static @Nullable String entryPointIn(String spec) {
@@ -69,6 +69,15 @@ final class Upload {
    * @param entryPoint the class that workers will load first, if any will
    */
   Answer send(List<Path> paths, @Nullable String entryPoint, Function<List<Jar>, Call> request) {
+    return send(paths, entryPoint, false, request);
+  }
+
+  /** The leader digests a run's jars itself, so those that it has are not unpacked here. */
+  private Answer send(
+      List<Path> paths,
+      @Nullable String entryPoint,
+      boolean leaderDigests,
+      Function<List<Jar>, Call> request) {
     Threads.named("find-leader").newThread(this::findLeader).start();
     List<SplitJar> jars = new ArrayList<>();
     try {
@@ -76,8 +85,9 @@ final class Upload {
       List<Jar> outlines = jars.stream().map(SplitJar::outline).toList();
       SubmissionRules.checkJars(outlines);
       for (int attempt = 1; ; attempt++) {
-        sendMissing(jars, outlines, entryPoint);
-        List<Jar> described = jars.stream().map(SplitJar::jar).toList();
+        boolean isNew = sendMissing(jars, outlines, entryPoint);
+        List<Jar> described =
+            isNew || !leaderDigests ? jars.stream().map(SplitJar::jar).toList() : outlines;
         try {
           return failover.call(request.apply(described).within(SUBMIT_MILLIS));
         } catch (ApiException e) {
@@ -101,7 +111,9 @@ final class Upload {
     }
   }
 
-  private void sendMissing(List<SplitJar> jars, List<Jar> outlines, @Nullable String entryPoint) {
+  /** Returns whether the leader lacked any. */
+  private boolean sendMissing(
+      List<SplitJar> jars, List<Jar> outlines, @Nullable String entryPoint) {
     Map<String, SplitJar> holders = new HashMap<>();
     jars.forEach(jar -> jar.outline().chunks().forEach(chunk -> holders.put(chunk.sha256(), jar)));
     Call ask =
@@ -109,7 +121,11 @@ final class Upload {
     long askedAt = sent.now();
     List<String> missing = failover.call(ask).as(Chunks.class).sha256();
     Function<String, byte[]> chunks = sha256 -> requireNonNull(holders.get(sha256)).chunk(sha256);
-    if (entryPoint != null && !missing.isEmpty()) {
+    if (missing.isEmpty()) {
+      return false;
+    }
+    jars.forEach(SplitJar::unpackMeanwhile);
+    if (entryPoint != null) {
       Threads.named("announce")
           .newThread(new Announcement(failover, jars, entryPoint, missing, chunks))
           .start();
@@ -131,5 +147,6 @@ final class Upload {
               sha256,
               () -> failover.call(Call.put("/v1/chunks/" + sha256, chunks.apply(sha256))));
         });
+    return true;
   }
 }

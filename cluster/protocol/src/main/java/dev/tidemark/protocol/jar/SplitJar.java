@@ -65,7 +65,6 @@ public final class SplitJar implements AutoCloseable {
     }
     List<Entry> entries = entries(file);
     index = new FutureTask<>(() -> JarIndex.of(entries));
-    Threads.named("jar-index").newThread(index).start();
     long unpackedBytes = 0;
     for (Entry entry : entries) {
       unpackedBytes += Math.min(entry.header().unpackedBytes(), Long.MAX_VALUE >> 32);
@@ -76,10 +75,9 @@ public final class SplitJar implements AutoCloseable {
     List<Jar.Chunk> chunks = Threads.map("jar-chunks", threads, cut(entries), this::describe);
     outline = new Jar(name, Digests.of(List.of()), unpackedBytes, chunks);
     content = new FutureTask<>(() -> ContentDigest.of(path, file, entries, threads));
-    Threads.named("jar-digest").newThread(content).start();
   }
 
-  /** Cuts the jar up. Its entries are unpacked and checked meanwhile, which {@link #jar} awaits. */
+  /** Cuts the jar up. Its entries are unpacked and checked only for {@link #jar}. */
   public static SplitJar open(Path path) {
     try {
       return new SplitJar(path);
@@ -159,7 +157,13 @@ public final class SplitJar implements AutoCloseable {
     return chunk;
   }
 
+  /** Begins the work of {@link #jar} on another thread. */
+  public void unpackMeanwhile() {
+    Threads.named("jar-digest").newThread(content).start();
+  }
+
   public Jar jar() {
+    content.run();
     return new Jar(
         outline.name(), Threads.await(content), outline.unpackedBytes(), outline.chunks());
   }
@@ -170,6 +174,7 @@ public final class SplitJar implements AutoCloseable {
   }
 
   public JarIndex index() {
+    index.run();
     return Threads.await(index);
   }
 
