@@ -59,13 +59,12 @@ final class Definition implements Topology {
   }
 
   Dataflow dataflow(Spec spec) {
-    Contract.Window window = spec.contract().window();
+    String operator = spec.contract().operator();
     Contract.Join join = spec.contract().join();
     switch (spec.contract().basis()) {
       case WINDOW ->
-          roles.get(tapped("contract.window.stage", window.stage(), "window")).add(Role.WINDOW);
-      case MODEL ->
-          roles.get(tapped("contract.model.stage", window.stage(), "window")).add(Role.WINDOW);
+          roles.get(tapped("contract.window.stage", operator, "window")).add(Role.WINDOW);
+      case MODEL -> roles.get(tapped("contract.model.stage", operator, "window")).add(Role.WINDOW);
       // Nothing is tapped, but faults aim only at stages that have a role.
       case STAGES -> throw new BadInputException("Only a Flink job can be held to stages.");
       case FAULT_FREE -> roles.stream().filter(Set::isEmpty).forEach(own -> own.add(Role.WINDOW));

@@ -21,7 +21,6 @@ import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.LineageGap;
 import dev.tidemark.sim.spi.Sightings;
 import dev.tidemark.sim.trace.Trace;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Scratch;
@@ -148,7 +147,7 @@ final class Execution {
 
   private Engine engine(ClassLoader userCode) {
     Plan plan = setup.plan;
-    boolean byLineage = spec.contract().window().lineage() == Contract.LineageCheck.CHECKED;
+    boolean byLineage = spec.contract().checksWindowLineage();
     Instructions told =
         new Instructions(
             plan.lessons().retraced(),

@@ -79,7 +79,9 @@ final class LateGaps {
   static Set<String> sendersOf(Contract contract, String output) {
     Graph graph = contract.graph();
     if (graph == null) {
-      return contract.window().late().equals(output) ? Set.of(contract.window().input()) : Set.of();
+      return contract.ownWindow() != null && contract.window().late().equals(output)
+          ? Set.of(contract.mainInput())
+          : Set.of();
     }
     return Stream.ofNullable(graph.outputs().get(output))
         .filter(stream -> !graph.unchecked(stream))

@@ -250,7 +250,7 @@ final class TrialScope {
       add(LATE_EVENTS_ROUTED, "no event is late under compare");
     } else if (!seen.lateEvent) {
       // Without a window, a job may have no watermark for an event to be behind.
-      Feed feed = feed(contract.window().input());
+      Feed feed = feed(contract.mainInput());
       Graph graph = contract.graph();
       boolean windowed = graph == null ? contract.basis() == Basis.WINDOW : graph.hasWindow();
       boolean asked = windowed && feed.late() + feed.tooLate() > 0;

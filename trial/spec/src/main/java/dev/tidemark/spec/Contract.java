@@ -1,8 +1,8 @@
 package dev.tidemark.spec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.spec.stages.Graph;
-import dev.tidemark.spec.stages.Stage;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,23 +15,23 @@ import org.jspecify.annotations.Nullable;
  * What is right: inputs, then a keyed window, then perhaps a join, then outputs. The maps keep the
  * order of the file, and inputs and outputs are numbered in that order.
  *
- * <p>On another {@link Basis} there is no join, and no row is held to the window. That is then only
- * the grid on which the workload places its edge cases, and names the first input and the model's
- * stage.
+ * <p>On another {@link Basis} there is neither a window nor a join.
  *
  * @param logic the user's class that computes the fields marked {@code by logic}
  * @param compare what the rows are compared with, in place of formulas
  * @param model the user's class that says what the rows must be, in place of formulas
+ * @param modelStage the operator whose arrivals the model is given, if that is stated
  * @param graph the stages that say what the rows must be, in place of one window
  */
 public record Contract(
     Map<String, Input> inputs,
-    Window window,
+    @JsonProperty("window") @Nullable Window ownWindow,
     @Nullable Join join,
     Map<String, Output> outputs,
     @Nullable String logic,
     @Nullable Compare compare,
     @Nullable String model,
+    @Nullable String modelStage,
     @Nullable Graph graph) {
 
   /** Where the right rows come from. */
@@ -125,10 +125,11 @@ public record Contract(
   }
 
   public Contract withInputs(Map<String, Input> others) {
-    return new Contract(others, window, join, outputs, logic, compare, model, graph);
+    return new Contract(others, ownWindow, join, outputs, logic, compare, model, modelStage, graph);
   }
 
   public Contract withLateness(long millis) {
+    Window window = window();
     Window moved =
         new Window(
             window.input,
@@ -140,27 +141,34 @@ public record Contract(
             millis,
             window.late,
             window.lineage);
-    return withWindow(moved);
+    return new Contract(inputs, moved, join, outputs, logic, compare, model, modelStage, graph);
   }
 
   public Contract withOutputs(Map<String, Output> others) {
-    return new Contract(inputs, window, join, others, logic, compare, model, graph);
+    return new Contract(inputs, ownWindow, join, others, logic, compare, model, modelStage, graph);
   }
 
-  public Contract withWindow(Window other) {
-    return new Contract(inputs, other, join, outputs, logic, compare, model, graph);
+  /** Only for a contract whose basis is a window. */
+  public Window window() {
+    if (ownWindow == null) {
+      throw new IllegalStateException("A contract on the basis " + basis() + " has no window");
+    }
+    return ownWindow;
   }
 
-  /** The windows at which the workload aims an input's late events and boundaries. At least one. */
-  public List<Window> windowsOn(String input) {
-    List<Stage.Window> own = graph == null ? List.of() : graph.windowsOn(input);
-    return own.isEmpty() ? List.of(window) : own.stream().map(window::shapedAs).distinct().toList();
+  /** The window's input, or else the first. Its keys are the workload's. */
+  public String mainInput() {
+    return ownWindow == null ? inputs.keySet().iterator().next() : ownWindow.input();
   }
 
-  /** The one of those whose boundaries a seed probes. */
-  public Window windowOn(String input, long seed) {
-    List<Window> all = windowsOn(input);
-    return all.get(Math.floorMod(seed, all.size()));
+  /** The operator of the window or the model, if that is stated. */
+  public @Nullable String operator() {
+    return ownWindow == null ? modelStage : ownWindow.stage;
+  }
+
+  /** Whether it has a window, whose results carry their lineage. */
+  public boolean checksWindowLineage() {
+    return ownWindow != null && ownWindow.lineage == LineageCheck.CHECKED;
   }
 
   public Basis basis() {
@@ -176,7 +184,7 @@ public record Contract(
       return graph.uses(input);
     }
     return basis() != Basis.WINDOW
-        || input.equals(window.input())
+        || input.equals(mainInput())
         || (join != null && input.equals(join.input()));
   }
 
@@ -339,25 +347,7 @@ public record Contract(
       long offsetMillis,
       long latenessMillis,
       String late,
-      LineageCheck lineage) {
-    /** A stage's window in this one's place, as a grid for the workload. */
-    public Window shapedAs(Stage.Window window) {
-      return new Window(
-          input,
-          null,
-          switch (window.shape()) {
-            case TUMBLING, CALENDAR -> WindowKind.TUMBLING;
-            case SLIDING -> WindowKind.SLIDING;
-            case SESSION -> WindowKind.SESSION;
-          },
-          window.sizeMillis(),
-          window.slideMillis(),
-          window.offsetMillis(),
-          window.latenessMillis(),
-          DROPPED,
-          lineage);
-    }
-  }
+      LineageCheck lineage) {}
 
   /** How events are grouped in time. */
   public enum WindowKind {

@@ -20,7 +20,6 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@code contract} section, and checks that its parts fit together. */
 final class ContractReader {
   private static final int MAX_INPUTS = 8;
-  private static final long GRID_MILLIS = 60_000;
 
   private final Node node;
   private final PipelineSpec pipeline;
@@ -52,12 +51,9 @@ final class ContractReader {
       }
     }
     Graph graph = node.at("stages").given() ? new GraphReader(node).read(pipeline) : null;
-    Window window =
-        node.at("window").given()
-            ? window(node.at("window"))
-            : graph == null ? grid() : GraphReader.grid(graph, grid());
+    Window window = node.at("window").given() ? window(node.at("window")) : null;
     Join join = node.at("join").given() ? join(node.at("join"), window) : null;
-    Node mainNode = inputNodes.at(window.input());
+    Node mainNode = inputNodes.at(window == null ? firstInput() : window.input());
     Input main = new InputReader(mainNode, pipeline, folder).read(keys, null);
     Map<String, Input> inputs =
         inputNodes.map(
@@ -83,6 +79,7 @@ final class ContractReader {
             node.at("logic").textOrNull(),
             compared ? node.at("compare").as(Contract.Compare.class) : null,
             node.at("model").given() ? node.at("model").at("class").text() : null,
+            node.at("model").given() ? stage(node.at("model"), "window") : null,
             graph);
     if (contract.needsEventTime() && !contract.withoutWatermarks().isEmpty()) {
       throw inputNodes
@@ -94,21 +91,8 @@ final class ContractReader {
     return whole;
   }
 
-  /** Stands in for the window of a contract that has none. */
-  private Window grid() {
-    if (node.at("join").given()) {
-      throw node.at("join").error("a join pairs a window's results, and there is no 'window'");
-    }
-    return new Window(
-        node.at("inputs").entries().keySet().iterator().next(),
-        node.at("model").given() ? stage(node.at("model"), "window") : null,
-        WindowKind.TUMBLING,
-        GRID_MILLIS,
-        GRID_MILLIS,
-        0,
-        0,
-        Contract.DROPPED,
-        LineageCheck.VALUES_ONLY);
+  private String firstInput() {
+    return node.at("inputs").entries().keySet().iterator().next();
   }
 
   private Window window(Node window) {
@@ -123,9 +107,9 @@ final class ContractReader {
     long size = window.at(Names.of(kind)).asLong();
     long slide = TimeBounds.slideMillis(window, kind == WindowKind.SLIDING, size);
     long offset = TimeBounds.offsetMillis(window, kind == WindowKind.SESSION, slide);
-    String first = node.at("inputs").entries().keySet().iterator().next();
+
     return new Window(
-        window.at("input").given() ? inputName(window.at("input")) : first,
+        window.at("input").given() ? inputName(window.at("input")) : firstInput(),
         stage(window, "window"),
         kind,
         size,
@@ -136,7 +120,10 @@ final class ContractReader {
         window.at("lineage").as(LineageCheck.class));
   }
 
-  private Join join(Node join, Window window) {
+  private Join join(Node join, @Nullable Window window) {
+    if (window == null) {
+      throw join.error("a join pairs a window's results, and there is no 'window'");
+    }
     String input = inputName(join.at("input"));
     if (input.equals(window.input())) {
       throw join.at("input").error("'" + input + "' is the window's input; a join needs another");

@@ -48,7 +48,7 @@ public record Formulas(
                 filters.put(name, filter(name, input, input.filter(), texts));
               }
             });
-    Input main = Objects.requireNonNull(contract.inputs().get(contract.window().input()));
+    Input main = Objects.requireNonNull(contract.inputs().get(contract.mainInput()));
     EventFormula totals = new EventFormula(main, texts);
     Map<String, RowFormula> rows = new LinkedHashMap<>();
     Map<String, StreamRowFormula> streamRows = new LinkedHashMap<>();

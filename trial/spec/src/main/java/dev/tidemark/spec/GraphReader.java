@@ -116,23 +116,6 @@ final class GraphReader {
     }
   }
 
-  /**
-   * The window that sets the workload's defaults: the first that the first input reaches, or else
-   * the one given.
-   */
-  static Contract.Window grid(Graph graph, Contract.Window otherwise) {
-    return graph.stages().values().stream()
-        .filter(
-            stage ->
-                graph.upstreamOf(stage.name()).stream()
-                    .anyMatch(earlier -> earlier.reads().contains(otherwise.input())))
-        .map(Stage::window)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .map(otherwise::shapedAs)
-        .orElse(otherwise);
-  }
-
   /** The fields of an output that names none: those of the window or model that it holds. */
   Map<String, String> usualFields(String stream) {
     Map<String, String> fields = new LinkedHashMap<>();

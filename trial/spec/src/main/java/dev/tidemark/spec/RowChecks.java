@@ -21,7 +21,7 @@ final class RowChecks {
       try {
         boolean date =
             columns.stream().anyMatch(each -> each.date() && each.name().equals(cell.name()));
-        checkStyle(cell, date, contract.window());
+        checkStyle(cell, date, Grid.of(contract));
         if (schema != null && !RecordFields.formulas(output).containsKey(cell.name())) {
           checkColumn(cell, columns);
         }
@@ -40,7 +40,7 @@ final class RowChecks {
   static void checkIdentity(Contract contract, RowFormula formula) {
     List<Cell> cells = formula.cells();
     List<Use> uses = cells.stream().map(Cell::use).toList();
-    Contract.Input main = Objects.requireNonNull(contract.inputs().get(contract.window().input()));
+    Contract.Input main = Objects.requireNonNull(contract.inputs().get(contract.mainInput()));
     for (String part : Objects.requireNonNullElse(main.keyParts(), List.<String>of())) {
       if (cells.stream()
           .noneMatch(
@@ -70,7 +70,7 @@ final class RowChecks {
     }
   }
 
-  private static void checkStyle(Cell cell, boolean date, Contract.Window window) {
+  private static void checkStyle(Cell cell, boolean date, Grid window) {
     Style style = cell.style();
     Type type = cell.value().type();
     if ((style.calendar() || style.form() == Style.Form.SECONDS)

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The form in which a checked spec is stored and sent. It is canonical: comments, layout and the
@@ -35,6 +36,11 @@ public final class SpecJson {
   /** Stored only if it is not the default, so specs from before it keep their form. */
   private static final String ASSUME = "assume";
 
+  /** A contract without one stores its {@link Grid} there, together with its model's stage. */
+  private static final String WINDOW = "window";
+
+  private static final String MODEL_STAGE = "modelStage";
+
   private SpecJson() {}
 
   public static String write(Spec spec) {
@@ -53,7 +59,27 @@ public final class SpecJson {
         topic.remove(TIMESTAMP);
       }
     }
+    if (spec.contract().ownWindow() == null) {
+      ((ObjectNode) tree.path("contract"))
+          .<ObjectNode>set(WINDOW, gridOf(spec.contract()))
+          .remove(MODEL_STAGE);
+    }
     return tree.toString();
+  }
+
+  private static JsonNode gridOf(Contract contract) {
+    Grid grid = Grid.of(contract);
+    return MAPPER.valueToTree(
+        new Contract.Window(
+            contract.mainInput(),
+            contract.modelStage(),
+            grid.kind(),
+            grid.sizeMillis(),
+            grid.slideMillis(),
+            grid.offsetMillis(),
+            grid.latenessMillis(),
+            Contract.DROPPED,
+            Contract.LineageCheck.VALUES_ONLY));
   }
 
   /** Whether two specs hold a job to one contract, or the later only lets rows come more freely. */
@@ -138,6 +164,11 @@ public final class SpecJson {
         if (input instanceof ObjectNode topic && !topic.hasNonNull(TIMESTAMP)) {
           topic.set(TIMESTAMP, EVENT_TIME);
         }
+      }
+      ObjectNode contract = (ObjectNode) object.path("contract");
+      if (Stream.of("graph", "model", "compare").anyMatch(contract::hasNonNull)) {
+        contract.set(MODEL_STAGE, contract.path(WINDOW).get("stage"));
+        contract.remove(WINDOW);
       }
       if (!object.hasNonNull(ASSUME)) {
         object.set(ASSUME, MAPPER.valueToTree(Assume.DEFAULT));

@@ -84,12 +84,12 @@ final class WorkloadReader {
     if (only.items().size() > MAX_ONLY) {
       throw only.error("it lists at most " + MAX_ONLY + " events");
     }
-    Contract.Window window = contract.window();
-    long span = Math.min(MAX_SPAN_MILLIS, WINDOWS * window.slideMillis());
+
+    long span = Math.min(MAX_SPAN_MILLIS, WINDOWS * Grid.of(contract).slideMillis());
     WorkloadSpec workload =
         new WorkloadSpec(
             node.at("events").asLong(),
-            keys(Objects.requireNonNull(contract.inputs().get(window.input()))),
+            keys(Objects.requireNonNull(contract.inputs().get(contract.mainInput()))),
             node.at("span").given() ? node.at("span").asLong() : span,
             node.at("delays").as(WorkloadSpec.Delays.class),
             edges(feeds.values().stream().anyMatch(feed -> feed.late() + feed.tooLate() > 0)),
@@ -151,11 +151,11 @@ final class WorkloadReader {
   }
 
   private boolean setsFarAheadAside() {
-    return contractInputs.at(contract.window().input()).at("max-ahead").given();
+    return contractInputs.at(contract.mainInput()).at("max-ahead").given();
   }
 
   private Feed feed(String name, Contract.Input input) {
-    boolean main = name.equals(contract.window().input());
+    boolean main = name.equals(contract.mainInput());
     int partitions = setting(name, "partitions", Node::asInt, main ? 4 : 1);
     double share = share(name);
     double usualLate = compared && !node.at("late").given() ? 0 : node.at("late").asDouble();
@@ -279,7 +279,7 @@ final class WorkloadReader {
   }
 
   private double share(String name) {
-    if (!name.equals(contract.window().input())) {
+    if (!name.equals(contract.mainInput())) {
       // A sparse input holds a window's watermark so far back that no event is late.
       long windowed =
           contract.inputs().keySet().stream()

@@ -48,7 +48,7 @@ class StagesTest {
     Spec spec = parse();
 
     assertThat(spec.workload().inputs().get("trades").resends()).isNotNull();
-    assertThat(spec.contract().window().latenessMillis()).isEqualTo(300_000);
+    assertThat(Grid.of(spec.contract()).latenessMillis()).isEqualTo(300_000);
     assertThat(spec.contract().inputs().get("rates").keyFields()).isEmpty();
     assertThat(spec.contract().inputs().get("rates").envelopeOrUsual().key()).isNotNull();
     assertThat(spec.contract().outputs().get("late").holds()).isEqualTo(Contract.Holds.LATE);

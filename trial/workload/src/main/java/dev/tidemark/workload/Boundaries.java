@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.stages.CalendarWindows;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
@@ -20,8 +21,8 @@ final class Boundaries {
   /** Each gives the last of a stage's own boundaries up to a time. They get half of the events. */
   private final List<LongUnaryOperator> ofStages = new ArrayList<>();
 
-  Boundaries(Contract contract, String input, boolean windowed) {
-    Contract.Window window = contract.window();
+  Boundaries(Contract contract, Grid window, String input, boolean windowed) {
+
     Contract.Join join = contract.join();
     stepMillis = window.slideMillis();
     long end = window.offsetMillis() + window.sizeMillis();

@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
@@ -33,7 +34,7 @@ final class EdgeCases {
 
   private final InputModel model;
   private final Timeline timeline;
-  private final Contract.Window window;
+  private final Grid window;
   private final FieldDraws fields;
   private final Boundaries boundaries;
   private final long disorderMillis;
@@ -48,13 +49,10 @@ final class EdgeCases {
     this.model = model;
     this.timeline = timeline;
     this.disorderMillis = disorderMillis;
-    window =
-        model.windowed()
-            ? spec.contract().window()
-            : spec.contract().windowOn(model.name(), timeline.seed());
+    window = Grid.probed(spec.contract(), model.name(), timeline.seed());
     fields = model.fields();
     keys = spec.workload().keys();
-    boundaries = new Boundaries(spec.contract().withWindow(window), model.name(), model.windowed());
+    boundaries = new Boundaries(spec.contract(), window, model.name(), model.windowed());
     long span = spec.workload().spanMillis();
     odds =
         new Odds(

@@ -66,7 +66,7 @@ final class EventSource {
     homes = model.feed().byKey() ? Math.min(keySpace.keys(), model.feed().partitions()) : 1;
     fields = model.fields();
     hottestKeys = timeline.hottestKeys();
-    Lanes layout = new Lanes(timeline, model.index(), model.feed(), rule, spec.contract().window());
+    Lanes layout = new Lanes(timeline, model.index(), model.feed(), rule);
     if (spec.contract().basis() == Contract.Basis.FAULT_FREE) {
       layout.keepAllAwake(model.events());
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Feed;
@@ -36,7 +37,7 @@ record InputModel(
 
   static List<InputModel> of(Spec spec, Texts texts) {
     List<InputModel> models = new ArrayList<>();
-    Contract.Window window = spec.contract().window();
+
     double share = 0;
     long taken = 0;
     for (var entry : spec.contract().inputs().entrySet()) {
@@ -55,9 +56,9 @@ record InputModel(
               input,
               feed,
               Math.toIntExact(events),
-              entry.getKey().equals(window.input()),
+              entry.getKey().equals(spec.contract().mainInput()),
               new KeyRanks(spec.workload().keys(), feed.skew()),
-              spec.contract().windowsOn(entry.getKey()).stream()
+              Grid.allOn(spec.contract(), entry.getKey()).stream()
                   .map(
                       each ->
                           new Delays(

@@ -23,8 +23,7 @@ record Model(
     Aims aims) {
   static Model of(Spec spec, Map<String, QuerySketch> sketches) {
     Formulas formulas = Formulas.of(spec.contract());
-    var main =
-        Objects.requireNonNull(spec.contract().inputs().get(spec.contract().window().input()));
+    var main = Objects.requireNonNull(spec.contract().inputs().get(spec.contract().mainInput()));
     Function<List<InputModel>, Aims> aimsOver =
         some ->
             new Aims(
@@ -45,9 +44,6 @@ record Model(
   }
 
   Model forSeed(long seed) {
-    Contract contract = spec.contract();
-    Spec aimed =
-        spec.withContract(contract.withWindow(contract.windowOn(contract.window().input(), seed)));
-    return new Model(aimed, formulas, inputs, keySpace.forSeed(seed), registry, aims);
+    return new Model(spec, formulas, inputs, keySpace.forSeed(seed), registry, aims);
   }
 }

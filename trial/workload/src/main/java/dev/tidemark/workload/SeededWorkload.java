@@ -5,6 +5,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.EventFormula;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
@@ -100,7 +101,7 @@ final class SeededWorkload implements Workload {
             .summaryStatistics();
     durationMillis = Math.max(0, ends.getMax());
     endBeginsAtMillis = Math.min(durationMillis, ends.getMin());
-    Contract.Window window = model.spec().contract().window();
+    Grid window = timeline.grid();
     horizon = timeline.horizon() + window.sizeMillis() + window.latenessMillis();
   }
 

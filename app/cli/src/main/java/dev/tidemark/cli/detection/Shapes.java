@@ -1,6 +1,7 @@
 package dev.tidemark.cli.detection;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,7 @@ final class Shapes {
     }
     pick("workload.delays", "uniform", "exponential", "heavy-tailed", "near-limit");
     long windows = random.nextBoolean() ? 120 : random.nextLong(10, 500);
-    pick("workload.span", windows * contract.window().slideMillis() + "ms");
+    pick("workload.span", windows * Grid.of(contract).slideMillis() + "ms");
     if (random.nextInt(4) == 0) {
       pick("workload.edges.all", "0%", "60%");
     }
@@ -51,7 +52,7 @@ final class Shapes {
       if (input.getValue().weights().isEmpty()) {
         pick(feed + ".partitions", 1, 2, 4, 4, 9);
       }
-      if (!input.getKey().equals(contract.window().input())) {
+      if (!input.getKey().equals(contract.mainInput())) {
         pick(feed + ".late", "0%", mayBeLate ? "5%" : "0%");
         pick(feed + ".skew", "uniform", "zipf 1.0");
       }

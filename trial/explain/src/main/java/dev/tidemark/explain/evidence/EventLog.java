@@ -20,7 +20,7 @@ final class EventLog {
     this.spec = spec;
     this.workload = workload;
     windowInput =
-        List.copyOf(spec.contract().inputs().keySet()).indexOf(spec.contract().window().input());
+        List.copyOf(spec.contract().inputs().keySet()).indexOf(spec.contract().mainInput());
   }
 
   /** Partition by partition, in the order of offsets. The event is reused. */

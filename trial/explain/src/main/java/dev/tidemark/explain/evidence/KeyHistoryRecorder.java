@@ -4,6 +4,7 @@ import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.OperatorTap;
 import dev.tidemark.taps.Rows;
@@ -208,7 +209,7 @@ final class KeyHistoryRecorder implements Recording {
     if (window == null || !focus.holds(event.time)) {
       return false;
     }
-    long purge = window.end() - 1 + contract.window().latenessMillis();
+    long purge = window.end() - 1 + Grid.of(contract).latenessMillis();
     return arrival.route == Route.ON_TIME
         || arrival.route == Route.UPDATE
         || (arrival.route == Route.PARTLY_SKIPPED && arrival.watermark < purge);

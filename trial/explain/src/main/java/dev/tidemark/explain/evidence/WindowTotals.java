@@ -101,8 +101,7 @@ final class WindowTotals {
     if (!row.result()) {
       String name = Words.event(contract, scenario.lineage().idOf(row.lineage()));
       parents = new KeyHistory.Parents(1, List.of(), List.of(), List.of(name), null);
-    } else if (focus.window() != null
-        && contract.window().lineage() == Contract.LineageCheck.CHECKED) {
+    } else if (focus.window() != null && contract.checksWindowLineage()) {
       List<Long> ids = solver.of(row.lineage(), partners);
       if (ids != null && !ids.isEmpty()) {
         Long partner =

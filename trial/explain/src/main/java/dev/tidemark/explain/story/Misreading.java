@@ -27,7 +27,7 @@ record Misreading(List<Contract.Version> versions, List<Pair> pairs) {
   record Pair(Contract.Version version, String consumer, boolean wrong) {}
 
   static Misreading of(Lab lab, Spec spec) {
-    String input = spec.contract().window().input();
+    String input = spec.contract().mainInput();
     List<Contract.Version> versions =
         Objects.requireNonNull(spec.contract().inputs().get(input)).versions();
     PipelineSpec pipeline = spec.pipeline();

@@ -4,6 +4,7 @@ import dev.tidemark.explain.evidence.KeyHistory;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Role;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
@@ -71,7 +72,7 @@ final class TotalRules {
   private static Cause withoutRestore(Observations observed, boolean allExact) {
     if (observed.shows(Symptom.NO_SUCH_WINDOW)) {
       // A session that takes in a too-late event gets other bounds.
-      boolean sessions = observed.contract().window().kind() == Contract.WindowKind.SESSION;
+      boolean sessions = Grid.of(observed.contract()).kind() == Contract.WindowKind.SESSION;
       return sessions && TimeRules.hasTooLateEvent(observed)
           ? Cause.LATE_ADMITTED
           : Cause.WRONG_WINDOW.onlyIf(keyHasEvents(observed));

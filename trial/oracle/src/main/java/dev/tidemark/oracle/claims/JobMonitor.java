@@ -89,7 +89,7 @@ public final class JobMonitor {
     this.inputs = inputs;
     ceiling = new WatermarkCeiling(workload, inputs);
     overtaken = new OvertakenEvents(contract, workload, findings);
-    windowInput = inputs.indexOf(contract.window().input());
+    windowInput = inputs.indexOf(contract.mainInput());
     rules = contract.inputs().values().stream().map(Contract.Input::watermarks).toList();
     accountedFor = contract.inputs().keySet().stream().map(contract::accountsFor).toList();
     Contract.Join join = contract.join();

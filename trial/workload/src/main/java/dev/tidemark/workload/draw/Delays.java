@@ -1,6 +1,6 @@
 package dev.tidemark.workload.draw;
 
-import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.WorkloadSpec;
 
 /**
@@ -15,7 +15,7 @@ public final class Delays {
   private final long lateRangeMillis;
   private final long tooLateFromMillis;
 
-  public Delays(WorkloadSpec.Delays shape, Contract.Window window, long disorderMillis) {
+  public Delays(WorkloadSpec.Delays shape, Grid window, long disorderMillis) {
     long size = window.sizeMillis();
     long lateness = window.latenessMillis();
     lateFromMillis = disorderMillis + (lateness >= 3 * size ? size : 1);

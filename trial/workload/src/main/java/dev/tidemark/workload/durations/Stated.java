@@ -60,7 +60,7 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
   }
 
   static String ownerOfTheModel(Contract contract) {
-    return Objects.requireNonNullElse(contract.window().stage(), "model");
+    return Objects.requireNonNullElse(contract.modelStage(), "model");
   }
 
   public static List<Stated> inModels(Contract contract, ClassLoader userCode) {

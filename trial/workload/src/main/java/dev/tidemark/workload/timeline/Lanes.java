@@ -2,6 +2,7 @@ package dev.tidemark.workload.timeline;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.WorkloadSpec.Feed;
 import dev.tidemark.workload.draw.Dice;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class Lanes {
 
   private final Timeline timeline;
   private final Contract.Watermarks rule;
-  private final Contract.Window window;
+  private final Grid window;
   private final Dice dice;
   private final boolean preloaded;
   private final double[] weights;
@@ -40,11 +41,10 @@ public final class Lanes {
   private final double addedFrom;
   private final List<Integer> spare = new ArrayList<>();
 
-  public Lanes(
-      Timeline timeline, int input, Feed feed, Contract.Watermarks rule, Contract.Window window) {
+  public Lanes(Timeline timeline, int input, Feed feed, Contract.Watermarks rule) {
     this.timeline = timeline;
     this.rule = rule;
-    this.window = window;
+    window = timeline.grid();
     preloaded = feed.preloaded();
     dice = timeline.dice(100 + input);
     weights = new double[feed.partitions()];

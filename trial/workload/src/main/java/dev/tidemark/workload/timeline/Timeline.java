@@ -3,6 +3,7 @@ package dev.tidemark.workload.timeline;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Grid;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Column;
@@ -32,6 +33,7 @@ public final class Timeline {
   public record Probe(long heldTime, long windowStart) {}
 
   private final long seed;
+  private final Grid grid;
   private final boolean[] edges = new boolean[Edge.values().length];
   private final long spanMillis;
   private final long epochMillis;
@@ -42,6 +44,7 @@ public final class Timeline {
 
   public Timeline(Spec spec, long seed) {
     this.seed = seed;
+    grid = Grid.probed(spec.contract(), spec.contract().mainInput(), seed);
     spanMillis = spec.workload().spanMillis();
     Dice dice = new Dice(seed, 0);
     // A stream of its own, so that a stored case without this edge keeps its events.
@@ -75,6 +78,11 @@ public final class Timeline {
 
   public boolean has(Edge edge) {
     return edges[edge.ordinal()];
+  }
+
+  /** The main input's, for this seed. */
+  public Grid grid() {
+    return grid;
   }
 
   public long seed() {
@@ -155,16 +163,18 @@ public final class Timeline {
 
   /** A test that is wrong by 1 ms shows on the boundary or just before it, so most go there. */
   private void drawProbes(Dice dice, Contract contract) {
-    Contract.Window window = contract.window();
+
     long disorder =
-        Objects.requireNonNull(contract.inputs().get(window.input())).watermarks().disorderMillis();
+        Objects.requireNonNull(contract.inputs().get(contract.mainInput()))
+            .watermarks()
+            .disorderMillis();
     for (int i = 0; i < PROBES; i++) {
       long around = timeAt(0.05 + 0.85 * (i + dice.between(0, 0.5)) / PROBES);
-      long afterEnd = disorder + (i % 3 == 0 ? 0 : window.latenessMillis());
-      long near = around - afterEnd - window.sizeMillis();
-      long start = near - Math.floorMod(near - window.offsetMillis(), window.slideMillis());
+      long afterEnd = disorder + (i % 3 == 0 ? 0 : grid.latenessMillis());
+      long near = around - afterEnd - grid.sizeMillis();
+      long start = near - Math.floorMod(near - grid.offsetMillis(), grid.slideMillis());
       int off = dice.chance(0.5) ? 0 : dice.chance(0.75) ? -1 : 1;
-      probes.add(new Probe(start + window.sizeMillis() + afterEnd + off, start));
+      probes.add(new Probe(start + grid.sizeMillis() + afterEnd + off, start));
     }
   }
 

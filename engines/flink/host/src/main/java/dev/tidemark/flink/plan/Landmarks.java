@@ -63,7 +63,7 @@ final class Landmarks {
             : find(
                 part,
                 part + ".stage",
-                contract.window().stage(),
+                contract.operator(),
                 node -> Operators.isWindow(node) || TableOperators.isWindow(node));
     afterWindow = window == null ? Set.of() : Operators.from(graph, window);
     Contract.Join joined = contract.join();
@@ -157,7 +157,7 @@ final class Landmarks {
           "a broadcast reaches each of its tasks at another moment, so no one order of arrival can be given to a model. Use 'compare: fault-free'.");
     }
     TableChecks.checkWayTo(node, graph, blockers);
-    if (contract.window().lineage() == Contract.LineageCheck.CHECKED
+    if (contract.checksWindowLineage()
         && (!Operators.isWindow(node) || operator instanceof EvictingWindowOperator<?, ?, ?, ?>)) {
       blockers.add(
           node.getOperatorName(),
@@ -235,7 +235,7 @@ final class Landmarks {
           ? stages.tracing(node)
           : Tracing.NONE;
     }
-    boolean windowChecked = contract.window().lineage() == Contract.LineageCheck.CHECKED;
+    boolean windowChecked = contract.checksWindowLineage();
     Contract.Join joined = contract.join();
     if (window != null && TableOperators.feedsPartials(node, window)) {
       return Tracing.PARTIALS;
