@@ -35,7 +35,7 @@ spec: |
 jobs:
   stages/takes-micros-for-millis: {seeds: [0], set: ['contract.outputs.copies={from: kept, fields: {card: card, cents: cents, ts: "if(cents > 500, ts, 0)"}, format: avro, schema: "${schemas}/payment-10.avsc"}', pipeline.options.way=takes-micros-for-millis]}
   stages/rounds-up-and-keeps: {seeds: [0], set: ['contract.outputs.copies={from: kept, fields: {card: card, cents: cents, ts: "if(cents > 500, ts, 0)"}, format: avro, schema: "${schemas}/payment-10.avsc"}', pipeline.options.way=rounds-up-and-keeps]}
-  stages/keeps: {seeds: [4], set: ['contract.outputs.copies={from: kept, fields: {card: card, cents: cents, ts: "if(cents > 500, ts, 0)"}, format: avro, schema: "${schemas}/payment-10.avsc"}', 'workload.edges={negative-time: always, boundary-times: always}', pipeline.options.way=keeps]}
+  stages/keeps: {seeds: [3], set: ['contract.outputs.copies={from: kept, fields: {card: card, cents: cents, ts: "if(cents > 500, ts, 0)"}, format: avro, schema: "${schemas}/payment-10.avsc"}', 'workload.edges={negative-time: always, boundary-times: always}', pipeline.options.way=keeps]}
   stages/table-keeps: {seeds: [0], set: [pipeline.options.table=true, assume.fenced-store=true, 'pipeline.tables.copies=CREATE TABLE copies (card text, cents int, ts timestamptz)', pipeline.options.way=keeps]}
   stages/table-cuts: {seeds: [0], set: [pipeline.options.table=true, assume.fenced-store=true, 'pipeline.tables.copies=CREATE TABLE copies (card text, cents int, ts timestamptz)', pipeline.options.way=cuts]}
   stages/table-cuts.2: {seeds: [0], set: [pipeline.options.table=true, assume.fenced-store=true, 'pipeline.tables.copies=CREATE TABLE copies (card text, cents int, ts timestamptz(3))', pipeline.options.way=cuts]}

@@ -34,7 +34,7 @@ class FineTimesInLakesIT {
           "pipeline.tables.archive=CREATE TABLE cards.archive (card string, paid timestamp) USING iceberg");
     }
     try (Job job = Job.open("archive", settings.toArray(String[]::new))) {
-      return job.run(4);
+      return job.run(0);
     }
   }
 }

@@ -72,7 +72,10 @@ final class Comparisons implements Comparison.Runs {
       boolean lacksRules =
           verdict.ending() == Ending.Kind.UNDECIDED
               && !own.spec().contract().withoutWatermarks().isEmpty();
-      return first.rows == null || !verdict.findings().isEmpty() || lacksRules
+      return first.rows == null
+              || !verdict.findings().isEmpty()
+              || lacksRules
+              || own.plan().equals(Rehearsal.PLAN)
           ? first.seen
           : first.seen.with(runs.compare(first.rows));
     }

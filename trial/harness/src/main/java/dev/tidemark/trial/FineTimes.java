@@ -51,7 +51,7 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
 
   /** All of them have the spec's span. The others keep times that lie exactly on a boundary. */
   static boolean areDrawnBy(long seed) {
-    return Rehearsal.keepsItsSpan(seed) && (seed & 0b110) != 0b010;
+    return Rehearsal.keepsItsSpan(seed);
   }
 
   static Verdict withTarget(Verdict verdict, boolean met) {

@@ -15,10 +15,10 @@ import java.util.List;
 /**
  * The spans that a commit's seeds draw from. A timer's length is known only once the job has run,
  * so each commit is rehearsed: one small execution of seed 0, the same on every machine. If that
- * leaves a duration untested, every other seed has a span that holds it.
+ * leaves a duration untested, five seeds in eight have a span that holds it.
  *
  * <p>A model may also compare times with a length that nothing shows. So under a model, one seed in
- * eight has a span of months or years, on a guess.
+ * seven has a span of months or years, on a guess.
  *
  * @param factor how many times the spec's span holds what the rehearsal left
  * @param timers those of the job's own that it left
@@ -28,6 +28,12 @@ record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
   static final Rehearsal NONE = new Rehearsal(1, TimersLeft.NONE, List.of());
   static final Plan PLAN = Plan.FIRST.with(Twist.SMALL, Twist.ASIDE, Twist.NO_FAULTS);
 
+  private static final long GOLDEN_ANGLE = 0x61C8864680B583EBL;
+
+  /** An arc that any eight seeds in a row meet. */
+  private static final double GUESSES_SHARE = 0.146;
+
+  private static final double GUESSES_FROM = 0.6;
   private static final int EVENTS = 2_000;
   private static final int KEYS = 100;
   private static final List<Duration> GUESSES = List.of(Duration.ofDays(62), Duration.ofDays(500));
@@ -74,22 +80,23 @@ record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
   }
 
   /**
-   * Of the seeds 2n and 2n + 1, one has the spec's span. Which it is changes after every 16, so
-   * that no other draw by a seed's remainder is tied to a span.
+   * Where a seed lies on a circle, from 0 to 1. Each is a golden angle on from the last, so any
+   * three in a row have both spans, and no other draw by a seed's remainder is tied to one.
    */
+  private static double phaseOf(long seed) {
+    return ((seed * GOLDEN_ANGLE) >>> 11) * 0x1p-53;
+  }
+
   static boolean keepsItsSpan(long seed) {
-    return Long.bitCount(seed & ~0b1110L) % 2 == 0;
+    return phaseOf(seed) < phaseOf(1);
   }
 
   Plan planOf(long seed) {
-    if (keepsItsSpan(seed)) {
-      return Plan.FIRST;
+    double guess = (phaseOf(seed) - GUESSES_FROM) / GUESSES_SHARE * guesses.size();
+    if (guess > 0 && guess < guesses.size()) {
+      return Plan.FIRST.overSpanTimes(guesses.get((int) guess)).with(Twist.SPARSE);
     }
-    return guesses.isEmpty() || (seed & 0b110) != 0b110
-        ? Plan.FIRST.overSpanTimes(factor)
-        : Plan.FIRST
-            .overSpanTimes(guesses.get(Math.floorMod(seed >> 3, guesses.size())))
-            .with(Twist.SPARSE);
+    return keepsItsSpan(seed) ? Plan.FIRST : Plan.FIRST.overSpanTimes(factor);
   }
 
   boolean drawsSpans() {

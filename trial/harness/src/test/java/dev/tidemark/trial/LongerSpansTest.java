@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -67,18 +68,16 @@ class LongerSpansTest {
   }
 
   @Property(seed = "1", tries = 200)
-  void ofTwoSeedsOneHoldsARehearsedTimer_andNeitherIsExecutedTwice(
+  void anyThreeSeedsHaveBothSpans_andNoneIsExecutedTwice(
       @ForAll long seed, @ForAll @IntRange(min = 2, max = 200) int hours) {
     ScriptedJob job = job(Duration.ofHours(hours), "here", plan -> false);
     Rehearsal rehearsal = Rehearsal.of(SPEC, job.of(Rehearsal.PLAN, Recording.NOTHING));
 
-    List<Verdict> pair = List.of(run(job, rehearsal, seed), run(job, rehearsal, seed ^ 1));
+    List<Verdict> three =
+        LongStream.range(0, 3).mapToObj(next -> run(job, rehearsal, seed + next)).toList();
 
-    assertThat(job.executed).hasSize(3).filteredOn(plan -> plan.spanFactor() > 1).hasSize(1);
-    assertThat(pair)
-        .flatMap(Verdict::targets)
-        .map(Target::met)
-        .containsExactlyInAnyOrder(true, false);
+    assertThat(job.executed).hasSize(4).anyMatch(plan -> plan.spanFactor() > 1);
+    assertThat(three).flatMap(Verdict::targets).map(Target::met).contains(true, false);
   }
 
   @Test

@@ -7,6 +7,19 @@ import java.util.stream.Stream;
 public interface JobTimers {
   JobTimers NONE = new JobTimers() {};
 
+  /** The same answers, with no reference to the job. */
+  default JobTimers frozen() {
+    record Frozen(
+        boolean isEndless,
+        List<OperatorTime> eventTimes,
+        boolean mayUseEventTime,
+        long longestHoldMillis,
+        long stoppedAfter)
+        implements JobTimers {}
+    return new Frozen(
+        isEndless(), eventTimes(), mayUseEventTime(), longestHoldMillis(), stoppedAfter());
+  }
+
   /** Whether the job has a source that never ends in production. */
   default boolean isEndless() {
     return false;

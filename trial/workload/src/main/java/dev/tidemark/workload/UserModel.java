@@ -7,13 +7,15 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.ExpectedRows;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -91,14 +93,13 @@ public final class UserModel {
     private final SequentialModel model = instances.get();
     private final ObjIntConsumer<Map<String, Object>> rows;
 
-    /** By key and time, the watermark at which each timer was set. */
-    private final NavigableMap<Long, NavigableMap<Long, Long>> timers = new TreeMap<>();
+    private final Long2ObjectMap<ModelKey> keys = new Long2ObjectOpenHashMap<>();
 
     private final ModelTimers lengths = new ModelTimers();
     private final long timersStopAfter;
     private boolean lastTimer;
     private boolean inTimer;
-    private long key;
+    private ModelKey key = new ModelKey(0, 0);
     private long time;
     private long watermark;
     private int emitted;
@@ -110,9 +111,14 @@ public final class UserModel {
     }
 
     public void arrive(Event event, long met, Reversal reversal) {
-      fireTimers(event.key, met, reversal);
+      ModelKey own = keys.get(event.key);
+      if (own == null) {
+        own = new ModelKey(event.key, keys.size());
+        keys.put(event.key, own);
+      }
+      fireTimers(own, met, reversal);
       lengths.eventArrives(event.time, met);
-      key = event.key;
+      key = own;
       time = event.time;
       watermark = met;
       int input = EventIds.input(event.id);
@@ -130,7 +136,10 @@ public final class UserModel {
     }
 
     public void end(Reversal reversal) {
-      List.copyOf(timers.keySet()).forEach(each -> fireTimers(each, Long.MAX_VALUE, reversal));
+      keys.values().stream()
+          .filter(each -> each.timers != null)
+          .sorted(Comparator.comparingLong(each -> each.id))
+          .forEach(each -> fireTimers(each, Long.MAX_VALUE, reversal));
       call(() -> model.onEnd(this));
       ofFirstRun = ofFirstRun == null ? lengths : ofFirstRun;
     }
@@ -153,12 +162,12 @@ public final class UserModel {
     }
 
     /** As in Flink, a timer that is set in the past waits for the watermark to move. */
-    private void fireTimers(long owner, long reached, Reversal reversal) {
-      NavigableMap<Long, Long> own = timers.get(owner);
+    private void fireTimers(ModelKey owner, long reached, Reversal reversal) {
+      NavigableMap<Long, Long> own = owner.timers;
       for (int fired = 0, beyond = 0; own != null && !own.isEmpty(); fired++) {
         Map.Entry<Long, Long> next = own.firstEntry();
         boolean waits = next.getKey() > reached || (next.getValue() >= reached && fired == 0);
-        if (waits != reversal.applies(owner, next.getKey(), next.getValue())) {
+        if (waits != reversal.applies(owner.id, next.getKey(), next.getValue())) {
           return;
         }
         if (fired == MAX_TIMERS_IN_A_ROW) {
@@ -177,6 +186,11 @@ public final class UserModel {
         inTimer = false;
         lastTimer = false;
       }
+    }
+
+    /** Of the key in hand. Keys are numbered from 0 as they come. */
+    public int keyNumber() {
+      return key.number;
     }
 
     /** Whether the rows that are being passed on are those of a timer. */
@@ -207,7 +221,10 @@ public final class UserModel {
 
     @Override
     public String key() {
-      return workload.keyText(key);
+      if (key.text == null) {
+        key.text = workload.keyText(key.id);
+      }
+      return key.text;
     }
 
     @Override
@@ -224,15 +241,15 @@ public final class UserModel {
     @Override
     public void setTimer(long at) {
       if (!lastTimer) {
-        timers.computeIfAbsent(key, first -> new TreeMap<>()).putIfAbsent(at, watermark);
-        lengths.oneIsSet(key, at, Math.max(time, watermark));
+        key.timersToChange().putIfAbsent(at, watermark);
+        lengths.oneIsSet(key.id, at, Math.max(time, watermark));
       }
     }
 
     @Override
     public void deleteTimer(long at) {
-      timers.getOrDefault(key, new TreeMap<>()).remove(at);
-      lengths.oneIsDeleted(key, at);
+      key.timersToChange().remove(at);
+      lengths.oneIsDeleted(key.id, at);
     }
   }
 }

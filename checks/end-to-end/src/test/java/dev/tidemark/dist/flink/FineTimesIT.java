@@ -75,7 +75,7 @@ class FineTimesIT {
 
   @Test
   void aConstantIsNoCut_thoughAnEventLiesThere() throws Exception {
-    seed = 4;
+    seed = 3;
     Verdict verdict =
         run(
             FORMULAS + AVRO,

@@ -54,6 +54,10 @@ public final class SentWatermarks {
     return tasks.get(tasks.size() - 1);
   }
 
+  public void forgetTasks() {
+    tasks.clear();
+  }
+
   public void rolledBack() {
     tasks.removeIf(task -> task.view.rolledBack());
   }

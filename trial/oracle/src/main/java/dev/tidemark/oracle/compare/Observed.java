@@ -49,7 +49,7 @@ public final class Observed implements Judge {
   private long newestRead = Long.MIN_VALUE;
   private @Nullable String lateness;
   private boolean originalWasLate;
-  private @Nullable TaskView clock;
+
   private boolean finished;
   private boolean overtaken;
 
@@ -98,12 +98,12 @@ public final class Observed implements Judge {
   }
 
   long endMillis() {
-    return clock == null ? 0 : clock.nowMillis();
+    return ledger.timeline.nowMillis();
   }
 
   @Override
   public TaskTap taskStarted(TaskView task) {
-    clock = task;
+
     ledger.taskStarted(task);
     Source tap = new Source(task);
     if (task.channelInputs().length == 0) {
@@ -143,6 +143,11 @@ public final class Observed implements Judge {
     if (timers.isEndless() && goesByEventTime()) {
       lag.report(own);
     }
+    // Its tasks would keep all of the job's state alive during the next execution.
+    sources.clear();
+    watermarks.forgetTasks();
+    watch(timers.frozen());
+    ledger.timeline.stopClock();
   }
 
   @Override
@@ -166,6 +171,8 @@ public final class Observed implements Judge {
     private boolean dropsRecords;
     private boolean replays;
     private WatermarkDuty duty = WatermarkDuty.USUAL;
+    private long lastRead = Inputs.NO_EVENT;
+    private long lastTime;
     private final Event arriving = workload.newEvent();
 
     Source(TaskView task) {
@@ -183,13 +190,15 @@ public final class Observed implements Judge {
     public void read(EventRun run, int from, int to) {
       Inputs.Reader reader = inputs.reader(EventIds.input(run.firstId), task.consumer());
       for (int index = from; index < to; index++) {
-        timetable.read(run.firstId + index, task.nowMillis());
+        lastRead = run.firstId + index;
+        lastTime = run.times[index];
+        timetable.read(lastRead, task.nowMillis());
         if (reader.read(run, index)) {
-          newestRead = Math.max(newestRead, run.times[index]);
+          newestRead = Math.max(newestRead, lastTime);
           if (run.flaws[index] == 0 && !dropsRecords) {
-            maker.took(run.firstId + index, run.times[index]);
+            maker.took(lastRead, lastTime);
           }
-          checkOnTime(run.firstId + index, run.times[index]);
+          checkOnTime(lastRead, lastTime);
         }
       }
     }
@@ -291,10 +300,13 @@ public final class Observed implements Judge {
       if (id == Inputs.NO_EVENT) {
         return;
       }
-      workload.load(id, arriving);
-      maker.stamped(id, arriving.time, timestamp);
+      if (id != lastRead) {
+        workload.load(id, arriving);
+      }
+      long time = id == lastRead ? lastTime : arriving.time;
+      maker.stamped(id, time, timestamp);
       if (duty == WatermarkDuty.ASSIGNS || task.channelInputs().length == 0) {
-        maker.took(id, arriving.time);
+        maker.took(id, time);
       }
     }
 

@@ -106,6 +106,8 @@ final class WatermarkLag {
     private final LongArrayList ahead = new LongArrayList();
 
     private long claimed = Long.MIN_VALUE;
+    private int lastInput = -1;
+    private long lastShift;
 
     private Maker(TaskView task) {
       this.task = task;
@@ -124,9 +126,13 @@ final class WatermarkLag {
     void stamped(long id, long time, long timestamp) {
       long shift =
           Math.abs((double) timestamp - time) <= LONGEST_SHIFT_MILLIS ? timestamp - time : 0;
-      shifts.merge(inputOf(id), shift, Math::min);
       inputOf(id).lead.stamped(shift);
-      shiftsOfAnyTask.merge(inputOf(id), shift, Math::min);
+      if (EventIds.input(id) != lastInput || shift < lastShift) {
+        lastInput = EventIds.input(id);
+        lastShift = shift;
+        shifts.merge(inputOf(id), shift, Math::min);
+        shiftsOfAnyTask.merge(inputOf(id), shift, Math::min);
+      }
     }
 
     void sent(long watermark) {

@@ -53,6 +53,16 @@ public final class Timeline {
     checkpoints.add(new Checkpoint(id, clock.getAsLong(), passed, highest));
   }
 
+  public long nowMillis() {
+    return clock.getAsLong();
+  }
+
+  /** Lets go of the task that it has asked for the time. */
+  public void stopClock() {
+    long nowMillis = nowMillis();
+    clock = () -> nowMillis;
+  }
+
   boolean isEnding() {
     return clock.getAsLong() >= endMillis;
   }

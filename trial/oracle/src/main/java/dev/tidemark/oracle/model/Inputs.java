@@ -65,6 +65,9 @@ public final class Inputs {
 
   private final long[][] readBy;
 
+  /** By input and consumer. */
+  private final Reader[] readers;
+
   /** By input. */
   private final List<List<Unknown>> unknown = new ArrayList<>();
 
@@ -74,6 +77,7 @@ public final class Inputs {
     inputs = List.copyOf(spec.contract().inputs().values());
     consumers = spec.pipeline().consumers().stream().map(PipelineSpec.Consumer::name).toList();
     lineage = scenario.lineage();
+    readers = new Reader[inputs.size() * Long.SIZE];
     lengths = new int[EventIds.MAX_INPUTS][0];
     unreadableBy = new long[inputs.size()][];
     readBy = new long[inputs.size()][];
@@ -165,7 +169,11 @@ public final class Inputs {
   }
 
   public Reader reader(int input, int consumer) {
-    return new Reader(unreadableBy[input], readBy[input], consumer, unknown.get(input));
+    int at = input * Long.SIZE + consumer;
+    if (readers[at] == null) {
+      readers[at] = new Reader(unreadableBy[input], readBy[input], consumer, unknown.get(input));
+    }
+    return readers[at];
   }
 
   /** The producer and consumer pairs that met, as a verdict's coverage names them. */

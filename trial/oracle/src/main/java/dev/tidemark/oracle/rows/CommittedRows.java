@@ -39,7 +39,7 @@ public final class CommittedRows {
         .outputs()
         .forEach(
             (name, output) -> {
-              records.add(new RecordRows(spec, output, FieldNames.of(spec, name), findings));
+              records.add(new RecordRows(spec, output, findings));
               committed.add(new RowTable(spec, name, texts));
               writes.add(new WriteLog());
               stranded.add(new RowTable(spec, name, texts));
@@ -66,35 +66,36 @@ public final class CommittedRows {
           "at most " + MAX_ROWS + " rows of a trial can be compared; lower workload.events");
     }
     RowShape shape = shapes.get(rows.output());
+    RecordRows topic = records.get(rows.output());
+    if (rows.isUnordered()) {
+      topic.liesInATable();
+    }
     Batch origin = Batch.of(rows, table::fields);
     for (int row = 0; row < rows.size(); row++) {
-      if (!rows.read(row, shape) && rows.isCommitted()) {
+      Envelope record = rows.envelope(row);
+      boolean tombstone = record != null && record.tombstone();
+      if (!tombstone && !rows.read(row, shape) && rows.isCommitted()) {
         findings.add(
             MALFORMED_OUTPUT, () -> about(rows, "A row cannot be read: " + shape.problem()));
       }
-      Envelope record = rows.envelope(row);
-      table.add(
-          record == null || records.get(rows.output()).isBare(record)
-              ? shape.actual()
-              : withRecord(rows, shape.actual(), record),
-          rows.sequence(row),
-          origin);
+      if (record == null || topic.isBare(record)) {
+        table.add(shape.actual(), rows.sequence(row), origin);
+      } else {
+        Map<String, Object> fields = topic.fieldsOf(shape.actual(), record);
+        table.add(
+            fields,
+            tombstone ? topic.keyDeletedBy(record) : RowTable.NO_KEY,
+            rows.sequence(row),
+            origin);
+        if (rows.isCommitted()) {
+          topic.check(
+              fields, table.keyOf(table.size() - 1), record, message -> about(rows, message));
+        }
+      }
       if (log != null) {
         log.add(origin, rows, row);
       }
     }
-  }
-
-  private Map<String, Object> withRecord(Rows rows, Map<String, Object> value, Envelope record) {
-    RecordRows topic = records.get(rows.output());
-    Map<String, Object> fields = topic.fieldsOf(value, record);
-    if (rows.isUnordered()) {
-      topic.liesInATable();
-    }
-    if (rows.isCommitted()) {
-      topic.check(fields, record, message -> about(rows, message));
-    }
-    return fields;
   }
 
   private Evidence about(Rows rows, String message) {

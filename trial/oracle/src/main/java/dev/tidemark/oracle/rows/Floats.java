@@ -5,9 +5,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.math.BigDecimal;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -22,11 +22,16 @@ final class Floats {
   private static final double[] POWERS_OF_TEN =
       IntStream.rangeClosed(0, 18).mapToDouble(power -> Math.pow(10, power)).toArray();
 
-  private final Set<String> fractional = new HashSet<>();
+  /** One field of the table. */
+  static final class Field {
+    private boolean fractional;
+  }
+
+  private final Map<String, Field> fields = new HashMap<>();
 
   // Every number that may turn out to be one, in order of its row.
   private final IntArrayList rows = new IntArrayList();
-  private final List<String> names = new ArrayList<>();
+  private final List<Field> owners = new ArrayList<>();
   private final DoubleArrayList values = new DoubleArrayList();
 
   /** What its value adds to its row's identity, until that is taken out. */
@@ -50,15 +55,16 @@ final class Floats {
     return number.doubleValue();
   }
 
-  /** Each name should be one object, as it is kept for each number. */
-  void add(int row, String name, double value, long hash, boolean hasFraction) {
+  Field field(String name) {
+    return fields.computeIfAbsent(name, first -> new Field());
+  }
+
+  void add(int row, Field field, double value, long hash, boolean hasFraction) {
     rows.add(row);
-    names.add(name);
+    owners.add(field);
     values.add(value);
     hashes.add(hash);
-    if (hasFraction) {
-      fractional.add(name);
-    }
+    field.fractional |= hasFraction;
   }
 
   /**
@@ -66,14 +72,21 @@ final class Floats {
    * Returns false if the last choice still holds.
    */
   boolean choose(Floats other, LongArrayList identities) {
-    if (!fractional.addAll(other.fractional) && chosenStarts.length == identities.size() + 1) {
+    boolean more = false;
+    for (Map.Entry<String, Field> theirs : other.fields.entrySet()) {
+      if (theirs.getValue().fractional && !field(theirs.getKey()).fractional) {
+        field(theirs.getKey()).fractional = true;
+        more = true;
+      }
+    }
+    if (!more && chosenStarts.length == identities.size() + 1) {
       return false;
     }
     chosen.clear();
     chosenStarts = new int[identities.size() + 1];
     for (int row = 0, next = 0; row < identities.size(); row++) {
       for (; next < rows.size() && rows.getInt(next) == row; next++) {
-        if (fractional.contains(names.get(next))) {
+        if (owners.get(next).fractional) {
           chosen.add(values.getDouble(next));
           identities.set(row, identities.getLong(row) - hashes.set(next, 0));
         }

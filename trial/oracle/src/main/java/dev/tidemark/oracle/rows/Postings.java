@@ -73,12 +73,16 @@ public final class Postings {
   }
 
   private void pair(int[] wanted, int[] found, IntFunction<Expected> terms) {
+    if (wanted.length == 1 && found.length == 1) {
+      account.paid(terms.apply(wanted[0]), writes.get(found[0]));
+      return;
+    }
     writes.inOrder(found);
     Arrays.sort(wanted);
     long lane = terms.apply(wanted[0]).lane;
     if (wanted.length == found.length
         && IntStream.of(wanted).allMatch(row -> terms.apply(row).lane == lane)
-        && (wanted.length == 1 || lane != Expected.UNORDERED)) {
+        && lane != Expected.UNORDERED) {
       for (int at = 0; at < wanted.length; at++) {
         account.paid(terms.apply(wanted[at]), writes.get(found[at]));
       }

@@ -1,7 +1,6 @@
 package dev.tidemark.oracle.rows;
 
 import static dev.tidemark.api.contract.SequentialModel.Outputs.TOMBSTONE;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
@@ -12,9 +11,9 @@ import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.math.BigDecimal;
-import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -32,18 +31,20 @@ final class RecordRows {
 
   private final Map<String, String> formulas;
   private final boolean comparesAll;
-  private final List<String> keyFields;
-  private final FieldNames naming;
+  private final boolean upsert;
   private final Findings findings;
   private final UpsertTopic topic;
-  private final Map<Long, Map<String, Object>> identitiesByRecordKey = new HashMap<>();
+  private final boolean showsRecords;
 
-  RecordRows(Spec spec, Contract.Output output, FieldNames naming, Findings findings) {
-    this.naming = naming;
+  /** By the hash of a record's key, {@link RowTable#keyOf} its last row. */
+  private final Long2LongMap rowKeys = new Long2LongOpenHashMap();
+
+  RecordRows(Spec spec, Contract.Output output, Findings findings) {
     this.findings = findings;
     formulas = RecordFields.formulas(output);
     comparesAll = spec.contract().basis() == Contract.Basis.FAULT_FREE && output.query() == null;
-    keyFields = naming.keyOf(output);
+    showsRecords = comparesAll || formulas.containsValue(RecordFields.BY_MODEL);
+    upsert = output.key() != null && !output.key().isEmpty();
     topic = new UpsertTopic(spec.assume(), UpsertTopic.Identities.DISTINCT, findings, null);
   }
 
@@ -57,12 +58,15 @@ final class RecordRows {
         && record.headers().isEmpty()
         && !record.tombstone()
         && formulas.isEmpty()
-        && keyFields.isEmpty();
+        && !upsert;
   }
 
-  /** The row as it is compared. An upsert's tombstone has the key of the row that it deletes. */
+  /** The row as it is compared. */
   Map<String, Object> fieldsOf(Map<String, Object> value, Envelope record) {
-    Map<String, String> inRecord = record.fields();
+    if (!showsRecords && !record.tombstone()) {
+      return value;
+    }
+    Map<String, String> inRecord = showsRecords ? record.fields() : Map.of();
     Map<String, Object> row = new TreeMap<>(record.tombstone() ? Map.of(TOMBSTONE, true) : value);
     inRecord.forEach(
         (name, text) -> {
@@ -71,38 +75,33 @@ final class RecordRows {
             row.put(name, text);
           }
         });
-    if (record.tombstone()) {
-      row.putAll(identitiesByRecordKey.getOrDefault(UpsertTopic.hash(record), Map.of()));
-    }
     return row;
   }
 
+  long keyDeletedBy(Envelope tombstone) {
+    return rowKeys.getOrDefault(UpsertTopic.hash(tombstone), RowTable.NO_KEY);
+  }
+
   /** Takes a committed row, as {@link #fieldsOf} gave it. */
-  void check(Map<String, Object> row, Envelope record, Function<String, Evidence> where) {
+  void check(Map<String, Object> row, long key, Envelope record, Function<String, Evidence> where) {
     Function<String, Evidence> about =
         message -> where.apply(message).actual(UpsertTopic.describe(row, record));
     if (record.tombstone()) {
       topic.free(record, about);
       return;
     }
-    Map<String, String> inRecord = record.fields();
+    Map<String, String> inRecord = formulas.isEmpty() ? Map.of() : record.fields();
     formulas.forEach(
         (name, formula) -> {
           if (!formula.equals(Cell.IGNORED) && !formula.equals(RecordFields.BY_MODEL)) {
             require(name, valueOf(formula, row), inRecord.get(name), about);
           }
         });
-    if (!keyFields.isEmpty()) {
-      Map<String, Object> identity = new TreeMap<>(row);
-      identity
-          .keySet()
-          .removeIf(
-              name -> keyFields.stream().noneMatch(key -> RowTable.holds(key, naming.of(name))));
+    if (upsert) {
       if (record.key() != null) {
-        identitiesByRecordKey.put(UpsertTopic.hash(record), identity);
+        rowKeys.put(UpsertTopic.hash(record), key);
       }
-      long hash = UpsertTopic.hash(identity.toString().getBytes(UTF_8));
-      topic.add(new UpsertTopic.Identity(hash, 0, 0), row.hashCode(), record, about);
+      topic.add(new UpsertTopic.Identity(key, 0, 0), row.hashCode(), record, about);
     }
   }
 

@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowTable {
   /** What is known of a field by its name: its number among the texts, and its hash. */
-  private record Name(String text, int number, long hash, boolean inKey) {}
+  private record Name(String text, int number, long hash, boolean inKey, Floats.Field floats) {}
 
   /** That of a tombstone whose record key has never had a row. */
   static final long NO_KEY = 0;
@@ -57,6 +57,7 @@ public final class RowTable {
   private final LongArrayList sequences = new LongArrayList();
   private final BitSet tombstones = new BitSet();
   private final Map<String, Name> names = new HashMap<>();
+  private final List<Name> lastNames = new ArrayList<>();
 
   /** For each field that may yet be left out, what it adds to the identity of each row. */
   private final Map<String, Int2LongOpenHashMap> optional = new TreeMap<>();
@@ -114,14 +115,25 @@ public final class RowTable {
 
   /** Adds a flat row. Of two with one key, the one with the higher sequence stands. */
   public void add(Map<String, Object> fields, long sequence, @Nullable Batch origin) {
-    long identity = 0;
-    long key = 0;
+    add(fields, NO_KEY, sequence, origin);
+  }
+
+  /**
+   * @param deleted for a tombstone, the key of the row that it deletes, whose fields it lacks
+   */
+  void add(Map<String, Object> fields, long deleted, long sequence, @Nullable Batch origin) {
+    long identity = deleted;
+    long key = deleted;
+    int place = 0;
     positions.add(texts.begin());
     for (Map.Entry<String, Object> field : naming.of(fields).entrySet()) {
       if (leftOut.contains(field.getKey())) {
         continue;
       }
-      Name name = nameOf(field.getKey());
+      Name name = nameAt(place++, field.getKey());
+      if (name.inKey && deleted != NO_KEY) {
+        continue;
+      }
       texts.add(name.number, field.getValue());
       long hash = addField(name, field.getValue());
       identity += hash;
@@ -149,7 +161,7 @@ public final class RowTable {
         // A fraction settles at once that its field has the tolerance.
         boolean fraction = hasFraction(number);
         long ofValue = fraction ? 0 : FieldHashes.ofField(name.hash, value) - name.hash;
-        floats.add(size(), name.text, floating, ofValue, fraction);
+        floats.add(size(), name.floats, floating, ofValue, fraction);
         return name.hash + ofValue;
       }
     }
@@ -163,10 +175,26 @@ public final class RowTable {
     return FieldHashes.ofField(name.hash, value);
   }
 
+  /** A row mostly has the very names of the one before it. */
+  private Name nameAt(int place, String field) {
+    if (place == lastNames.size()) {
+      lastNames.add(nameOf(field));
+    } else if (!lastNames.get(place).text.equals(field)) {
+      lastNames.set(place, nameOf(field));
+    }
+    return lastNames.get(place);
+  }
+
   private Name nameOf(String field) {
     Name name = names.get(field);
     if (name == null) {
-      name = new Name(field, texts.register(field), FieldHashes.ofName(field), isKey(field));
+      name =
+          new Name(
+              field,
+              texts.register(field),
+              FieldHashes.ofName(field),
+              isKey(field),
+              floats.field(field));
       names.put(field, name);
     }
     return name;
@@ -349,7 +377,7 @@ public final class RowTable {
   }
 
   long keyOf(int row) {
-    return keys.getLong(row);
+    return keyFields.isEmpty() ? NO_KEY : keys.getLong(row);
   }
 
   public boolean afterRestart(int row) {
@@ -365,6 +393,11 @@ public final class RowTable {
   /** A row's fields in words, for evidence. */
   public Map<String, String> fields(int row) {
     Map<String, String> fields = texts.get(positions.getLong(row));
+    if (tombstones.get(row)) {
+      Map<String, String> first = texts.get(positions.getLong(keys.indexOf(keyOf(row))));
+      first.keySet().removeIf(name -> !nameOf(name).inKey);
+      fields.putAll(first);
+    }
     leftOut.forEach(fields::remove);
     return fields;
   }

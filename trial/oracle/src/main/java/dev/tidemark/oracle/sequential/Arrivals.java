@@ -16,8 +16,11 @@ import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.UserModel;
 import dev.tidemark.workload.Workload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -143,6 +146,10 @@ final class Arrivals implements SurvivorListener {
     return true;
   }
 
+  boolean survived() {
+    return excuses != null;
+  }
+
   boolean anyLate() {
     return anyLate;
   }
@@ -221,11 +228,14 @@ final class Arrivals implements SurvivorListener {
 
   /** That of the first checkpoint that covers an arrival. */
   int epochAt(int place) {
-    int epoch = 0;
-    while (sizeByEpoch.getInt(epoch) <= place) {
-      epoch++;
-    }
-    return epoch;
+    // No size is found equal, so the search gives the place of the first that is above.
+    return -1
+        - IntArrays.binarySearch(
+            sizeByEpoch.elements(),
+            0,
+            sizeByEpoch.size(),
+            place,
+            (size, sought) -> size <= sought ? -1 : 1);
   }
 
   boolean isLate(int place) {
@@ -249,12 +259,12 @@ final class Arrivals implements SurvivorListener {
 
   /** The places of each key's arrivals. */
   Map<Long, IntList> byKey() {
-    Map<Long, IntList> places = new TreeMap<>();
+    Long2ObjectMap<IntList> places = new Long2ObjectOpenHashMap<>();
     for (int place = 0; place < ids.size(); place++) {
       workload.load(ids.getLong(place), event);
       places.computeIfAbsent(event.key, first -> new IntArrayList()).add(place);
     }
-    return places;
+    return new TreeMap<>(places);
   }
 
   /** Plays one arrival, and asks of each race whether it is reversed. */

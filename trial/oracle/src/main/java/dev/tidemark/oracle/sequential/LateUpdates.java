@@ -4,13 +4,12 @@ import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowTable;
+import dev.tidemark.oracle.sequential.ModelRows.Call;
 import dev.tidemark.workload.UserModel;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
@@ -29,9 +28,6 @@ final class LateUpdates {
   /** An update, and the number of the job's row that it replaces but was written before. */
   record Breach(Map<String, String> newer, int written) {}
 
-  /** A call of the model: for an arrival, or for the timers that fire just before it. */
-  private record Call(int arrival, boolean timer) {}
-
   /** How many of the rows that a row has overtaken are looked at, and how many are then tried. */
   private static final int LOOKED_AT = 64;
 
@@ -42,7 +38,8 @@ final class LateUpdates {
   private final int output;
   private final Set<Race> reversed;
   private final RowTable rows;
-  private final List<Call> calls = new ArrayList<>();
+  private final ModelRows given;
+  private final Difference difference;
   private int arrival;
   private long eventsLeft;
 
@@ -52,26 +49,29 @@ final class LateUpdates {
   private long[] lastWrites = {};
   private int[] written = {};
 
-  /** For a job whose rows are the model's, under these outcomes of the races. */
-  LateUpdates(Predictor predictor, int output, Set<Race> reversed) {
+  /** For a job whose rows are the model's. */
+  LateUpdates(Predictor predictor, int output, Prediction nearest) {
     this.predictor = predictor;
     this.output = output;
-    this.reversed = reversed;
+    reversed = nearest.reversed;
+    given = nearest.rows();
+    difference = nearest.differences.get(output);
     arrivals = predictor.arrivals;
-    rows = predictor.committed.of(output).another();
+    rows = difference.expected;
     eventsLeft = predictor.runs() * arrivals.size();
   }
 
   Optional<Breach> firstBreach() {
-    Map<Integer, IntList> rowsByArrival = predict();
+    int[] firstRows = firstRowsByArrival();
     pair(predictor.committed.writesOf(output));
     for (IntList places : arrivals.byKey().values()) {
       IntList earlier = new IntArrayList();
       long latest = Long.MIN_VALUE;
       for (int place : places.toIntArray()) {
-        IntList own = rowsByArrival.getOrDefault(place, IntList.of());
-        for (int row : own.toIntArray()) {
-          if (lastWrites[row] < latest && !calls.get(row).timer && arrivals.isLate(place)) {
+        for (int row = firstRows[place]; row < firstRows[place + 1]; row++) {
+          if (lastWrites[row] < latest && !callOf(row).timer() && arrivals.isLate(place)) {
+            IntList own =
+                IntArrayList.toList(IntStream.range(firstRows[place], firstRows[place + 1]));
             for (int older : overtakenBy(row, earlier, own)) {
               if (replaces(row, older, places)) {
                 return Optional.of(new Breach(rows.fields(row), written[older]));
@@ -86,30 +86,26 @@ final class LateUpdates {
     return Optional.empty();
   }
 
-  private Map<Integer, IntList> predict() {
-    Map<Integer, IntList> rowsByArrival = new HashMap<>();
-    UserModel.Run model =
-        start(
-            (row, call) -> {
-              rowsByArrival
-                  .computeIfAbsent(call.arrival, first -> new IntArrayList(1))
-                  .add(rows.size());
-              calls.add(call);
-              rows.add(row, rows.size(), null);
-            });
-    for (int place = 0; place < arrivals.size(); place++) {
-      play(model, place, arrivals.watermarkAt(place));
+  private int[] firstRowsByArrival() {
+    int[] firstRows = new int[arrivals.size() + 2];
+    for (int row = 0; row < rows.size(); row++) {
+      firstRows[callOf(row).arrival() + 1]++;
     }
-    arrival = arrivals.size();
-    arrivals.end(model, reversed::contains);
-    return rowsByArrival;
+    for (int place = 1; place < firstRows.length; place++) {
+      firstRows[place] += firstRows[place - 1];
+    }
+    return firstRows;
+  }
+
+  private Call callOf(int row) {
+    return given.callOf(output, row);
   }
 
   private void pair(WriteLog log) {
     firstWrites = new long[rows.size()];
     lastWrites = new long[rows.size()];
     written = new int[rows.size()];
-    Difference difference = predictor.compare(output, rows, null);
+
     if (difference.isEmpty()) {
       difference.forEachPair(
           (expected, actual) -> {
@@ -129,16 +125,16 @@ final class LateUpdates {
    * successor of those that it is more like than any other row of its call is.
    */
   private List<Integer> overtakenBy(int row, IntList earlier, IntList ofItsArrival) {
-    Call call = calls.get(row);
+    Call call = callOf(row);
     return IntStream.range(0, earlier.size())
         .map(back -> earlier.getInt(earlier.size() - 1 - back))
-        .filter(older -> firstWrites[older] > lastWrites[row] && !calls.get(older).equals(call))
+        .filter(older -> firstWrites[older] > lastWrites[row] && !callOf(older).equals(call))
         .limit(eventsLeft > 0 ? LOOKED_AT : 0)
         .filter(
             older ->
                 ofItsArrival
                     .intStream()
-                    .filter(other -> other != row && calls.get(other).equals(call))
+                    .filter(other -> other != row && callOf(other).equals(call))
                     .allMatch(other -> distance(other, older) > distance(row, older)))
         .boxed()
         .sorted(Comparator.comparingInt(older -> distance(row, older)))
@@ -152,8 +148,8 @@ final class LateUpdates {
 
   /** Plays one key with the late event moved to just before the call that gave the older row. */
   private boolean replaces(int newer, int older, IntList places) {
-    int late = calls.get(newer).arrival;
-    Call cause = calls.get(older);
+    int late = callOf(newer).arrival();
+    Call cause = callOf(older);
     RowTable inItsPlace = rows.another();
     RowTable since = rows.another();
     boolean[] moved = {false};
@@ -171,8 +167,8 @@ final class LateUpdates {
       long before = Long.MIN_VALUE;
       for (int at = 0; at < places.size() && places.getInt(at) <= late; at++, eventsLeft--) {
         int place = places.getInt(at);
-        if (place == cause.arrival) {
-          play(model, late, cause.timer ? before : arrivals.watermarkAt(place));
+        if (place == cause.arrival()) {
+          play(model, late, cause.timer() ? before : arrivals.watermarkAt(place));
           moved[0] = true;
         }
         before = arrivals.watermarkAt(place);

@@ -172,14 +172,14 @@ public final class ModelJudge implements Judge {
       RaceSearch search = new RaceSearch(predictor, spec.contract());
       boolean settled = search.settle();
       if (predictor.usedWatermarks()) {
-        predictor.reportOvertaken(search.nearest().reversed);
+        predictor.reportOvertaken(search.nearest());
         findings.addAll(badWatermarks);
       }
       if (settled) {
         report(search.nearest(), predictor);
 
         if (findings.list().isEmpty() && doubt == null) {
-          post(predictor, search.nearest());
+          post(search.nearest().rows());
         }
       } else {
         reportUnsettled(search.nearest());
@@ -190,9 +190,8 @@ public final class ModelJudge implements Judge {
   }
 
   /** The rows are the right ones. The ledger says whether they came in order and in time. */
-  private void post(Predictor predictor, Prediction nearest) {
-    ModelRows rows = new ModelRows(predictor, nearest.reversed);
-    rows.postTo(ledger, nearest.races);
+  private void post(ModelRows rows) {
+    rows.postTo(ledger);
     ledger.reportStranded();
     if (findings.list().isEmpty()) {
       ledger.reportLate(rows.timers, null);
@@ -261,7 +260,7 @@ public final class ModelJudge implements Judge {
       } else if (arrivals.anyLate() && predictor.usedWatermarks() && keepsUpdatesInOrder(output)) {
         String name = names.get(output);
         RowTable rows = committed.of(output);
-        new LateUpdates(predictor, output, nearest.reversed)
+        new LateUpdates(predictor, output, nearest)
             .firstBreach()
             .ifPresent(
                 breach ->

@@ -7,111 +7,136 @@ import dev.tidemark.oracle.ledger.ModelTimers;
 import dev.tidemark.oracle.rows.Postings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.workload.UserModel;
-import java.util.HashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * One more run of the model, which notes when each row is due and which rows keep their order.
+ * One run of the model on the surviving history, which notes when each row is due and which rows
+ * keep their order.
  *
  * <p>Under one key of one task, the rows of events keep the order of the events, and the rows of
  * timers that of the timers' times. Nothing orders the one kind against the other, or a timer that
  * was set in the past: a restore decides when those fire.
  */
 final class ModelRows {
-  /** What the calls of one key have shown so far. */
-  private static final class Key {
-    final int number;
-    int task;
-    int epoch;
-    long met = Long.MIN_VALUE;
-    long lastTimer = Long.MIN_VALUE;
+  // What the calls of one key have shown so far.
+  private static final int LAST_ARRIVAL = 0;
+  private static final int MET = 1;
+  private static final int LAST_TIMER = 2;
 
-    /** The highest time or watermark. A job that sorts its events cannot emit sooner. */
-    long reached = Long.MIN_VALUE;
+  /** The highest time or watermark. A job that sorts its events cannot emit sooner. */
+  private static final int REACHED = 3;
 
-    Key(int number) {
-      this.number = number;
-    }
-  }
+  private static final int WIDTH = 4;
+
+  /** A call of the model: for an arrival, or for the timers that fire just before it. */
+  record Call(int arrival, boolean timer) {}
+
+  final List<Race> races = new ArrayList<>();
 
   final ModelTimers timers = new ModelTimers();
   private final Predictor predictor;
   private final Arrivals arrivals;
-  private final List<RowTable> tables;
+  final List<RowTable> tables;
+  private final List<IntArrayList> calls;
   private final List<ExpectedLog> terms;
-  private final Map<String, Key> keys = new HashMap<>();
+  private final LongArrayList keys = new LongArrayList();
   private final Expected cursor = new Expected();
   private final UserModel.Run model;
   private int arrival;
 
-  /** For a job whose rows are the model's, under these outcomes of the races. */
   ModelRows(Predictor predictor, Set<Race> reversed) {
     this.predictor = predictor;
     arrivals = predictor.arrivals;
     tables = predictor.newTables();
     terms = Stream.generate(ExpectedLog::new).limit(tables.size()).toList();
+    calls = Stream.generate(IntArrayList::new).limit(tables.size()).toList();
     model = predictor.start(this::gave);
+    Predicate<Race> note = race -> races.add(race) && reversed.contains(race);
     for (; arrival < arrivals.size(); arrival++) {
-      arrivals.play(model, arrival, arrivals.watermarkAt(arrival), reversed::contains);
-      takeArrival(keyInHand());
+      arrivals.play(model, arrival, arrivals.watermarkAt(arrival), note);
+      takeArrival();
       predictor.step();
     }
-    arrivals.end(model, reversed::contains);
+    arrivals.end(model, note);
   }
 
-  private Key keyInHand() {
-    return keys.computeIfAbsent(model.key(), first -> new Key(keys.size()));
+  boolean usedWatermarks() {
+    return model.usedWatermarks();
   }
 
-  private void takeArrival(Key key) {
-    key.task = arrivals.taskAt(arrival);
-    key.epoch = arrivals.epochAt(arrival);
-    key.met = Math.max(key.met, arrivals.watermarkAt(arrival));
-    key.reached = Math.max(key.reached, Math.max(key.met, model.time()));
+  Call callOf(int output, int row) {
+    int packed = calls.get(output).getInt(row);
+    return new Call(packed < 0 ? ~packed : packed, packed < 0);
+  }
+
+  /** Raises a value of the key in hand to at least so much, and returns it. */
+  private long raise(int column, long least) {
+    int at = model.keyNumber() * WIDTH + column;
+    while (at >= keys.size()) {
+      keys.add(Long.MIN_VALUE);
+    }
+    long value = Math.max(keys.getLong(at), least);
+    keys.set(at, value);
+    return value;
+  }
+
+  private long get(int column) {
+    return raise(column, Long.MIN_VALUE);
+  }
+
+  private void takeArrival() {
+    raise(LAST_ARRIVAL, arrival);
+    raise(REACHED, Math.max(raise(MET, arrivals.watermarkAt(arrival)), model.time()));
   }
 
   private void gave(Map<String, Object> row, int output) {
     if (model.inTimer()) {
-      ofTimer(keyInHand(), model.time());
+      ofTimer(model.time());
     } else if (arrival < arrivals.size()) {
-      ofEvent(keyInHand());
+      ofEvent();
     } else {
       cursor.of(Long.MAX_VALUE, Expected.NEVER_DUE, 0);
     }
     tables.get(output).add(row, tables.get(output).size(), null);
     terms.get(output).add(cursor);
+    calls.get(output).add(model.inTimer() ? ~arrival : arrival);
   }
 
-  private void ofTimer(Key key, long time) {
+  private void ofTimer(long time) {
     timers.gave(time);
-    key.reached = Math.max(key.reached, time);
-    cursor.of(time, key.reached, key.epoch);
-    if (time > key.met && time >= key.lastTimer) {
-      cursor.lane = laneOf(key, 1);
+    cursor.of(time, raise(REACHED, time), arrivals.epochAt((int) get(LAST_ARRIVAL)));
+    if (time > get(MET) && time == raise(LAST_TIMER, time)) {
+      cursor.lane = lane(1);
       cursor.rank = time;
-      key.lastTimer = time;
     }
   }
 
-  private void ofEvent(Key key) {
-    takeArrival(key);
-    cursor.of(model.time(), key.met == Long.MIN_VALUE ? Expected.AT_ONCE : key.reached, key.epoch);
-    cursor.lane = laneOf(key, 2);
+  private void ofEvent() {
+    takeArrival();
+    cursor.of(
+        model.time(),
+        get(MET) == Long.MIN_VALUE ? Expected.AT_ONCE : get(REACHED),
+        arrivals.epochAt(arrival));
+    cursor.lane = lane(2);
     cursor.rank = arrival;
   }
 
-  private static long laneOf(Key key, int kind) {
-    return (long) key.number << Integer.SIZE | key.task << 2 | kind;
+  private long lane(int kind) {
+    return (long) model.keyNumber() << Integer.SIZE
+        | arrivals.taskAt((int) get(LAST_ARRIVAL)) << 2
+        | kind;
   }
 
-  /**
-   * @param races all that the model met. Each may rightly go the other way, and add a delete
-   */
-  void postTo(Ledger ledger, List<Race> races) {
+  /** Each race may rightly go the other way, and add a delete. */
+  void postTo(Ledger ledger) {
     int spare =
         races.stream()
             .collect(Collectors.groupingBy(Race::key, Collectors.summingInt(race -> 1)))

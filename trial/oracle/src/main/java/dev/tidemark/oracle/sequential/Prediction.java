@@ -4,7 +4,9 @@ import dev.tidemark.oracle.rows.Difference;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** One run of the model, held against what the job committed. */
 final class Prediction {
@@ -18,7 +20,14 @@ final class Prediction {
 
   private final Long2IntMap offencesByRow = new Long2IntOpenHashMap();
 
-  Prediction(Set<Race> reversed, List<Race> races, List<Difference> differences) {
+  private final @Nullable ModelRows rows;
+
+  Prediction(
+      Set<Race> reversed,
+      List<Race> races,
+      @Nullable ModelRows rows,
+      List<Difference> differences) {
+    this.rows = rows;
     this.reversed = reversed;
     this.races = races;
     this.differences = differences;
@@ -29,6 +38,11 @@ final class Prediction {
           .offences()
           .forEach(row -> offencesByRow.mergeInt(row + salt, 1, Integer::sum));
     }
+  }
+
+  /** Only a prediction of the surviving history has them. */
+  ModelRows rows() {
+    return Objects.requireNonNull(rows);
   }
 
   int offences() {

@@ -49,23 +49,29 @@ final class Predictor {
   }
 
   Prediction predict(Set<Race> reversed) {
-    List<RowTable> expected = newTables();
-    List<Race> races = play(IntIterators.fromTo(0, arrivals.size()), reversed, expected);
+    ModelRows rows = arrivals.survived() ? new ModelRows(this, reversed) : null;
+    List<RowTable> expected = rows == null ? newTables() : rows.tables;
+    List<Race> races =
+        rows == null
+            ? play(IntIterators.fromTo(0, arrivals.size()), reversed, expected)
+            : rows.races;
+    usedWatermarks |= rows != null && rows.usedWatermarks();
     return new Prediction(
         reversed,
         races,
+        rows,
         IntStream.range(0, outputs.size())
             .mapToObj(output -> compare(output, expected.get(output), null))
             .toList());
   }
 
   /** Reports the overtaken events, if the model lacks a row because of them. */
-  void reportOvertaken(Set<Race> reversed) {
+  void reportOvertaken(Prediction nearest) {
     if (!arrivals.overtaken.any()) {
       return;
     }
-    List<RowTable> given = allRows(reversed);
-    List<RowTable> owed = of(arrivals.withPatientWatermarks()).allRows(reversed);
+    List<RowTable> given = nearest.rows().tables;
+    List<RowTable> owed = of(arrivals.withPatientWatermarks()).allRows(nearest.reversed);
     if (IntStream.range(0, outputs.size())
         .anyMatch(
             output -> new Difference(owed.get(output), given.get(output)).missingCount() > 0)) {

@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
+import org.apache.avro.SchemaNormalization;
 import org.jspecify.annotations.Nullable;
 
 /** An output's schema, as a consumer uses it to read rows that were written with the job's own. */
@@ -38,6 +39,13 @@ final class ContractSchema {
           .filter(column -> column.nullable() || column.schema().isNullable())
           .forEach(column -> required.remove(column.name()));
     }
+  }
+
+  /** Whether they differ only in what no reader sees, such as a Java type. */
+  boolean is(Schema other) {
+    return schema != null
+        && SchemaNormalization.toParsingForm(other)
+            .equals(SchemaNormalization.toParsingForm(schema));
   }
 
   boolean refusesNull(String name) {

@@ -55,6 +55,7 @@ public final class WholeReader {
   private final JsonTemplate.Misses misses = new JsonTemplate.Misses();
   private final ContractSchema contract;
   private final Map<Integer, String> objections = new HashMap<>();
+  private final Map<Integer, Boolean> sameAsContract = new HashMap<>();
   private String problem = "";
   private @Nullable JsonFields usual;
 
@@ -168,7 +169,9 @@ public final class WholeReader {
               known -> Objects.requireNonNullElse(contract.objection(registry.columns(id)), ""));
     }
     Object value = AvroValues.read(schema, row, from, wholeMillis);
-    if (output.holds() == Contract.Holds.RESULTS && problem.isEmpty()) {
+    if (output.holds() == Contract.Holds.RESULTS
+        && problem.isEmpty()
+        && !sameAsContract.computeIfAbsent(id, known -> contract.is(schema))) {
       problem = contract.objectionToRow(value);
     }
     return value;
