@@ -2,7 +2,9 @@ package dev.tidemark.determinism;
 
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import java.lang.StackWalker.StackFrame;
+import java.util.HashSet;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -27,6 +29,9 @@ public final class TamedCalls {
   private final NavigableSet<String> parallel = new TreeSet<>();
   private final NavigableSet<String> weak = new TreeSet<>();
 
+  /** A library may make a reference of its own kind for each record. */
+  private final Set<String> kindsOfLibraries = new HashSet<>();
+
   TamedCalls(OwnCode own) {
     this.own = own;
   }
@@ -36,9 +41,12 @@ public final class TamedCalls {
   }
 
   void referenceIsMade(Class<?> reference) {
+    if (kindsOfLibraries.contains(reference.getName())) {
+      return;
+    }
     boolean ofCache = CACHE.matcher(reference.getName()).find();
     if (!ofCache && !StackReferee.isJdk(reference) && !own.isOwn(reference)) {
-      // A library may make one of its own kind for each record.
+      kindsOfLibraries.add(reference.getName());
       return;
     }
     noteCaller(

@@ -29,20 +29,27 @@ public final class TaskLocals {
   private static final Map<Long, Map<ByIdentity, @Nullable Object>> BY_TASK = new HashMap<>();
   private static long task = NO_TASK;
 
+  /** What the task got last. Formats ask for the same buffer or cache for each record. */
+  private static @Nullable ThreadLocal<?> recent;
+
+  private static @Nullable Object recentValue;
+
   private TaskLocals() {}
 
   public static void reset() {
     BY_TASK.clear();
-    task = NO_TASK;
+    recentValue = null;
+    leave();
   }
 
   /** A restarted task has a new thread, and so needs a new number. */
   public static void enter(long thread) {
     task = thread;
+    recent = null;
   }
 
   public static void leave() {
-    task = NO_TASK;
+    enter(NO_TASK);
   }
 
   /** Whether each task has its own value of it. */
@@ -62,6 +69,10 @@ public final class TaskLocals {
   }
 
   public static @Nullable Object get(ThreadLocal<?> local) {
+    return local == recent && Control.trial() != null ? recentValue : lookUp(local);
+  }
+
+  private static @Nullable Object lookUp(ThreadLocal<?> local) {
     Map<ByIdentity, @Nullable Object> values = values(local);
     if (values == null) {
       return local.get();
@@ -74,6 +85,8 @@ public final class TaskLocals {
       local.remove();
       values.put(key, value);
     }
+    recent = local;
+    recentValue = value;
     return value;
   }
 
@@ -82,6 +95,7 @@ public final class TaskLocals {
     if (values == null) {
       local.set(value);
     } else {
+      recent = null;
       values.put(new ByIdentity(local), value);
     }
   }
@@ -91,6 +105,7 @@ public final class TaskLocals {
     if (values == null) {
       local.remove();
     } else {
+      recent = null;
       values.remove(new ByIdentity(local));
     }
   }
