@@ -57,7 +57,7 @@ final class JsonCells {
       row.setFloating(cell, value.floating(bytes));
     } else if (value.form == JsonScalar.Form.INTEGER) {
       row.setExact(cell, value.unscaled, 0);
-    } else if (value.form == JsonScalar.Form.STRING) {
+    } else if (value.form == JsonScalar.Form.STRING && value.plain) {
       row.setText(cell, bytes, value.start + 1, value.end - 1);
     } else {
       row.set(cell, value.boxed(bytes));

@@ -1,13 +1,14 @@
 package dev.tidemark.workload.format;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberInput;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One JSON value, if it is written plainly: a string of ASCII without escapes, a number of at most
+ * One JSON value, if it is written plainly: a string with no numbered escape, a number of at most
  * 18 digits that count, or a literal. It is a view of the bytes that were scanned last.
  */
 final class JsonScalar {
@@ -36,6 +37,10 @@ final class JsonScalar {
   /** A number is this, over ten to the power of its scale. */
   long unscaled;
 
+  /** Whether a string is ASCII with no escape. Otherwise it is {@link #spelled}. */
+  boolean plain;
+
+  private final StringBuilder spelled = new StringBuilder();
   private int scale;
   private final char[] digits = new char[LONGEST_NUMBER];
 
@@ -72,7 +77,8 @@ final class JsonScalar {
   /** A String, Long, BigDecimal or Boolean. */
   @Nullable Object boxed(byte[] bytes) {
     return switch (form) {
-      case STRING -> new String(bytes, start + 1, end - start - 2, ISO_8859_1);
+      case STRING ->
+          plain ? new String(bytes, start + 1, end - start - 2, ISO_8859_1) : spelled.toString();
       case INTEGER -> Long.valueOf(unscaled);
       case DECIMAL -> BigDecimal.valueOf(unscaled, scale);
       case TRUE, FALSE -> Boolean.valueOf(form == Form.TRUE);
@@ -82,12 +88,40 @@ final class JsonScalar {
 
   private boolean scanString(byte[] bytes, int limit) {
     form = Form.STRING;
+    plain = true;
     // A byte beyond ASCII is negative.
     for (int at = start + 1; at < limit && bytes[at] >= ' ' && bytes[at] != '\\'; at++) {
       if (bytes[at] == '"') {
         end = at + 1;
         return true;
       }
+    }
+    return scanSpelling(bytes, limit);
+  }
+
+  private boolean scanSpelling(byte[] bytes, int limit) {
+    plain = false;
+    spelled.setLength(0);
+    for (int from = start + 1, at = from; at + 1 < limit && (bytes[at] & 0xFF) >= ' '; at++) {
+      if (bytes[at] != '"' && bytes[at] != '\\') {
+        continue;
+      }
+      String part = new String(bytes, from, at - from, UTF_8);
+      // The mark of bytes that are not UTF-8.
+      if (part.indexOf(0xFFFD) >= 0) {
+        return false;
+      }
+      spelled.append(part);
+      if (bytes[at] == '"') {
+        end = at + 1;
+        return true;
+      }
+      int escape = "\"\\/bfnrt".indexOf(bytes[++at]);
+      if (escape < 0) {
+        return false;
+      }
+      spelled.append("\"\\/\b\f\n\r\t".charAt(escape));
+      from = at + 1;
     }
     return false;
   }

@@ -33,6 +33,8 @@ final class Source {
   private final Texts texts;
   private final boolean isText;
   private final boolean isWhole;
+  private final boolean isDecimal;
+  private final long unit;
   private final boolean isDouble;
 
   /** By their low bits, values that were written as symbols, and those symbols' places plus one. */
@@ -57,6 +59,12 @@ final class Source {
     type = input.fields().get(slot).type();
     isText = type.kind() == Kind.TEXT;
     isWhole = type.kind() == Kind.EXACT && mapping.scale() == 0 && !mapping.style().calendar();
+    isDecimal =
+        type.kind() == Kind.EXACT
+            && mapping.scale() > 0
+            && mapping.scale() <= 18
+            && !mapping.style().calendar();
+    unit = isDecimal ? BigInteger.TEN.pow(mapping.scale()).longValue() : 1;
     isDouble = type.kind() == Kind.FLOATING && !mapping.style().calendar();
     pattern = mapping.style().form() == Style.Form.PATTERN ? mapping.style().formatter() : null;
   }
@@ -129,12 +137,23 @@ final class Source {
     if (isWhole) {
       return NumberOutput.outputLong(unscaled(value), into, at);
     }
+    if (isDecimal && unscaled(value) >= 0) {
+      return writeDecimal(unscaled(value), into, at);
+    }
     if (isDouble && DoubleDigits.canWrite(floating(value))) {
       return DoubleDigits.write(floating(value), into, at);
     }
     byte[] bytes = text(value).getBytes(pattern == null ? US_ASCII : UTF_8);
     System.arraycopy(bytes, 0, into, at, bytes.length);
     return at + bytes.length;
+  }
+
+  private int writeDecimal(long unscaled, byte[] into, int at) {
+    int point = Digits.whole(unscaled / unit, into, at);
+    // The leading 1 keeps the fraction's zeros, and gives its place to the point.
+    int end = Digits.whole(unit + unscaled % unit, into, point);
+    into[point] = '.';
+    return end;
   }
 
   @Nullable Object boxed(long value) {
