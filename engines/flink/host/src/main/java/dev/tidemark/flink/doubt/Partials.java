@@ -1,11 +1,11 @@
 package dev.tidemark.flink.doubt;
 
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.EventGroups;
 import dev.tidemark.sim.spi.TaskHost;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The events of each partial total that is on its way between the two phases of a SQL window. A
@@ -13,40 +13,38 @@ import java.util.Map;
  */
 public final class Partials {
   /** A replaced task may still send, and groups the same events in other ways. */
-  private record Name(String job, int attempt, long scrambledEvent) {
-    /** Lineages collide under {@link Long#hashCode}. An odd factor keeps them distinct. */
-    private static final long SCRAMBLE = 0x9E3779B97F4A7C15L;
+  private record Attempt(String job, int number, EventGroups inFlight) {}
 
-    static Name of(TaskHost host, long firstEvent) {
-      return new Name(host.jobId(), host.attempt(), firstEvent * SCRAMBLE);
-    }
-  }
-
-  /** A name has several only if the job repeats an event. */
-  private final Map<Name, Deque<long[]>> inFlight = new HashMap<>();
+  private final List<Attempt> attempts = new ArrayList<>();
 
   public void sent(TaskHost sender, long[] events) {
-    inFlight.computeIfAbsent(Name.of(sender, events[0]), first -> new ArrayDeque<>(1)).add(events);
+    inFlight(sender).add(events);
   }
 
   public long[] received(TaskHost receiver, long firstEvent) {
-    Deque<long[]> sent = sentTo(receiver, firstEvent);
-    if (sent.size() == 1) {
-      inFlight.remove(Name.of(receiver, firstEvent));
-    }
-    return sent.remove();
+    return known(inFlight(receiver).take(firstEvent), receiver);
   }
 
   /** The events of one that is yet to be received. */
   public long[] peek(TaskHost receiver, long firstEvent) {
-    return sentTo(receiver, firstEvent).element();
+    return known(inFlight(receiver).peek(firstEvent), receiver);
   }
 
-  private Deque<long[]> sentTo(TaskHost receiver, long firstEvent) {
-    Deque<long[]> sent = inFlight.get(Name.of(receiver, firstEvent));
-    if (sent == null) {
+  private static long[] known(long @Nullable [] events, TaskHost receiver) {
+    if (events == null) {
       throw new EngineFailure("Task " + receiver.name() + " got a partial total that none sent.");
     }
-    return sent;
+    return events;
+  }
+
+  private EventGroups inFlight(TaskHost host) {
+    for (int i = attempts.size() - 1; i >= 0; i--) {
+      Attempt attempt = attempts.get(i);
+      if (attempt.number == host.attempt() && attempt.job.equals(host.jobId())) {
+        return attempt.inFlight;
+      }
+    }
+    attempts.add(new Attempt(host.jobId(), host.attempt(), new EventGroups()));
+    return inFlight(host);
   }
 }
