@@ -6,11 +6,14 @@ import static dev.tidemark.flink.internals.Reflection.set;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TimeZone;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.UnaryOperator;
@@ -66,6 +69,17 @@ public final class TableInternals {
     Object generator = get(load("planner.codegen.CodeGenUtils$"), "MODULE$");
     Reflection.<AtomicLong>get(generator, "nameCounter").set(0);
     compileFor(userCode);
+    Map<?, Class<?>> kept =
+        get(get(load("runtime.generated.CompileUtils"), "COMPILED_CLASS_CACHE"), "localCache");
+    kept.values().removeIf(TableInternals::hasStaticState);
+  }
+
+  /** The planner's only static field is the session's zone. A class with another is made anew. */
+  private static boolean hasStaticState(Class<?> generated) {
+    return Arrays.stream(generated.getDeclaredFields())
+        .filter(field -> Modifier.isStatic(field.getModifiers()))
+        .anyMatch(
+            field -> field.getType() != TimeZone.class || !Modifier.isFinal(field.getModifiers()));
   }
 
   /** Says whose generated classes are compiled from now on. */
@@ -107,6 +121,8 @@ public final class TableInternals {
   private static void forgetGeneratedClasses() {
     for (String name : List.of("COMPILED_CLASS_CACHE", "COMPILED_EXPRESSION_CACHE")) {
       Object cache = get(load("runtime.generated.CompileUtils"), name);
+      // After five minutes of a trial's time they would be compiled again, and run cold.
+      set(get(cache, "localCache"), "expireAfterAccessNanos", Long.MAX_VALUE);
       try {
         // Each release shades Guava into another package.
         Method invalidateAll = cache.getClass().getMethod("invalidateAll");
