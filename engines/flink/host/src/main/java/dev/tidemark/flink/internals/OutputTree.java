@@ -83,8 +83,13 @@ public record OutputTree(Counter recordsOut, List<Branch> branches) {
         get(output, "recordProcessor"),
         get(output, "numRecordsOut"),
         get(output, "numRecordsIn"),
-        copies ? get(output, "serializer") : null,
+        copies && !onlyReadsRows(output) ? get(output, "serializer") : null,
         copies || ownsRecord);
+  }
+
+  private static boolean onlyReadsRows(Object output) {
+    return TableInternals.isRowSerializer(get(output, "serializer"))
+        && RowCopies.onlyReads(get(output, "input"));
   }
 
   private static boolean is(Object output, String name) {

@@ -2,6 +2,7 @@ package dev.tidemark.flink.network;
 
 import dev.tidemark.flink.internals.Copier;
 import dev.tidemark.flink.internals.Copiers;
+import dev.tidemark.flink.internals.RowCopies;
 import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.io.IOException;
@@ -35,6 +36,9 @@ final class RoundTrip implements Copier {
    */
   @SuppressWarnings("unchecked")
   static Copier orCopier(TypeSerializer<?> values) {
+    if (TableInternals.isRowSerializer(values)) {
+      return RowCopies.asBytes(values);
+    }
     return TableInternals.owns(values)
         ? new RoundTrip((TypeSerializer<Object>) values)
         : Copiers.of(values);
