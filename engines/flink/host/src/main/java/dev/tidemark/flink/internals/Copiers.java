@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * constructor, and check their right to call it, for each value, which was a tenth of a trial.
  */
 public final class Copiers {
+  /** Flink's serializer hands such a value back too, but its cast reads the object. */
+  static final Copier SHARED = value -> value;
+
   private Copiers() {}
 
   /** Does what the serializer's {@code copy} does. */
@@ -28,6 +31,9 @@ public final class Copiers {
     if (serializer instanceof PojoSerializer<?>) {
       return byConstructor(get(serializer, "clazz"), flinks, made -> PojoCopier.of(flinks, made));
     }
+    if (AvroCopier.suits(serializer)) {
+      return new AvroCopier(flinks);
+    }
     if (serializer.getClass() == TupleSerializer.class) {
       return byConstructor(get(serializer, "tupleClass"), flinks, made -> ofTuples(flinks, made));
     }
@@ -36,7 +42,7 @@ public final class Copiers {
         : flinks::copy;
   }
 
-  private static Copier byConstructor(
+  static Copier byConstructor(
       Class<?> type, TypeSerializer<Object> flinks, Function<Constructor<?>, Copier> copier) {
     if (type.isRecord()) {
       return flinks::copy;
@@ -77,9 +83,9 @@ public final class Copiers {
     };
   }
 
-  static Object newInstance(Constructor<?> constructor) {
+  static Object newInstance(Constructor<?> constructor, Object... arguments) {
     try {
-      return constructor.newInstance((Object[]) null);
+      return constructor.newInstance(arguments);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException("Cannot instantiate " + constructor.getDeclaringClass(), e);
     }

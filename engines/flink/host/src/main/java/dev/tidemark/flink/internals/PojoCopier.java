@@ -5,9 +5,14 @@ import static org.apache.flink.core.memory.MemoryUtils.UNSAFE;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
+import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.BigDecSerializer;
+import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +30,16 @@ final class PojoCopier implements Copier {
     TWO,
     FOUR,
     EIGHT,
-    /** A string, which its serializer would hand back without a look at it. */
     SHARED,
     COPIED;
 
-    static Width of(Class<?> type, TypeSerializer<?> serializer) {
+    static Width of(Class<?> type, Copier copier) {
       return switch (type.getName()) {
         case "boolean", "byte" -> ONE;
         case "char", "short" -> TWO;
         case "int", "float" -> FOUR;
         case "long", "double" -> EIGHT;
-        case "java.lang.String" -> serializer instanceof StringSerializer ? SHARED : COPIED;
-        default -> COPIED;
+        default -> copier.equals(Copiers.SHARED) ? SHARED : COPIED;
       };
     }
   }
@@ -56,15 +59,33 @@ final class PojoCopier implements Copier {
   static Copier of(TypeSerializer<Object> serializer, Constructor<?> constructor) {
     @Nullable Field[] fields = get(serializer, "fields");
     TypeSerializer<?>[] serializers = get(serializer, "fieldSerializers");
-    List<Part> parts = new ArrayList<>();
+    Map<Field, Copier> copiers = new LinkedHashMap<>();
     for (int i = 0; i < fields.length; i++) {
       Field field = fields[i];
       if (field == null || (field.getType().isPrimitive() && !serializers[i].isImmutableType())) {
         return serializer::copy;
       }
-      Width width = Width.of(field.getType(), serializers[i]);
-      parts.add(new Part(UNSAFE.objectFieldOffset(field), width, Copiers.of(serializers[i])));
+      copiers.put(
+          field,
+          sharedAs(field.getType(), serializers[i]) ? Copiers.SHARED : Copiers.of(serializers[i]));
     }
+    return of(serializer, constructor, copiers);
+  }
+
+  private static boolean sharedAs(Class<?> type, TypeSerializer<?> serializer) {
+    return (type == String.class && serializer instanceof StringSerializer)
+        || (type == BigDecimal.class && serializer instanceof BigDecSerializer)
+        || (type == Long.class && serializer instanceof LongSerializer);
+  }
+
+  static Copier of(
+      TypeSerializer<Object> serializer, Constructor<?> constructor, Map<Field, Copier> fields) {
+    List<Part> parts = new ArrayList<>();
+    fields.forEach(
+        (field, copier) ->
+            parts.add(
+                new Part(
+                    UNSAFE.objectFieldOffset(field), Width.of(field.getType(), copier), copier)));
     return new PojoCopier(serializer, constructor, parts);
   }
 

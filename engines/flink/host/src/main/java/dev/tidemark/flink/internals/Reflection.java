@@ -2,12 +2,14 @@ package dev.tidemark.flink.internals;
 
 import dev.tidemark.sim.spi.EngineFailure;
 import java.lang.reflect.Field;
+import java.lang.reflect.Method;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objenesis.ObjenesisHelper;
 
 /** Reaches private fields. A missing one means another version of Flink, never the job's fault. */
+@SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
 final class Reflection {
   private static final ClassValue<Map<String, Field>> FIELDS =
       new ClassValue<>() {
@@ -19,12 +21,45 @@ final class Reflection {
 
   private Reflection() {}
 
-  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
   static <T> T get(Object owner, String name) {
+    return read(field(owner instanceof Class<?> type ? type : owner.getClass(), name), owner);
+  }
+
+  static <T> T read(Field field, Object owner) {
     try {
-      return (T) field(owner instanceof Class<?> type ? type : owner.getClass(), name).get(owner);
+      return (T) field.get(owner);
     } catch (IllegalAccessException e) {
-      throw new EngineFailure("Flink's field " + name + " cannot be read.", e);
+      throw new EngineFailure("Flink's field " + field.getName() + " cannot be read.", e);
+    }
+  }
+
+  /** Calls a public method of a library that only the job's loader has. */
+  static <T> T call(Object owner, String name, Object... arguments) {
+    return invoke(method(owner.getClass(), name, arguments.length), owner, arguments);
+  }
+
+  static Method method(Class<?> type, String name, int arguments) {
+    for (Method method : type.getMethods()) {
+      if (method.getName().equals(name) && method.getParameterCount() == arguments) {
+        method.setAccessible(true);
+        return method;
+      }
+    }
+    throw new EngineFailure(type.getName() + " has no method " + name + ".");
+  }
+
+  /** Throws what the method does. */
+  static <T> T invoke(Method method, Object owner, Object... arguments) {
+    try {
+      return (T) method.invoke(owner, arguments);
+    } catch (ReflectiveOperationException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      if (e.getCause() instanceof RuntimeException own) {
+        throw own;
+      }
+      throw new EngineFailure(method + " cannot be called.", e);
     }
   }
 
