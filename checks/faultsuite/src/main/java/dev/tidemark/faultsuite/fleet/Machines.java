@@ -76,6 +76,9 @@ final class Machines implements AutoCloseable {
               "-Xmx1g",
               "-XX:+UseG1GC",
               "-XX:MaxGCPauseMillis=20",
+              // The coordinators choose this one anyway, and a second offer would triple a hello's
+              // cost here.
+              "-Djdk.tls.namedGroups=x25519",
               "-cp",
               System.getProperty("java.class.path"),
               StubMachines.class.getName(),

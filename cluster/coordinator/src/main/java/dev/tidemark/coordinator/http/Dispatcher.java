@@ -58,6 +58,7 @@ final class Dispatcher extends Handler.Abstract {
   private final Executor quick;
   private final Executor slow;
   private final Bodies bodies;
+  private final Lanes lanes;
   private final Consumer<IOException> onDiskFailure;
   private volatile List<Route> routes = List.of();
   private volatile @Nullable LeaderRelay relay;
@@ -74,6 +75,8 @@ final class Dispatcher extends Handler.Abstract {
     authenticator = new Authenticator(keyring);
     ownUrl = config.self().url();
     this.quick = quick;
+    lanes =
+        new Lanes(Math.max(2, Math.min(4, Runtime.getRuntime().availableProcessors() / 2)), quick);
     this.slow = slow;
     this.onDiskFailure = onDiskFailure;
   }
@@ -142,13 +145,13 @@ final class Dispatcher extends Handler.Abstract {
   }
 
   private CompletableFuture<Object> act(Route route, Request request, Exchange exchange) {
-    return act(route, exchange)
+    return act(route, exchange, Runnable::run)
         .exceptionallyCompose(failure -> requireNonNull(relay).retry(request, exchange, failure));
   }
 
-  private CompletableFuture<Object> act(Route route, Exchange exchange) {
+  private CompletableFuture<Object> act(Route route, Exchange exchange, Executor unlessSlow) {
     return CompletableFuture.supplyAsync(
-            () -> route.action().apply(exchange), route.slow() ? slow : Runnable::run)
+            () -> route.action().apply(exchange), route.slow() ? slow : unlessSlow)
         .thenCompose(Dispatcher::settle);
   }
 
@@ -160,7 +163,10 @@ final class Dispatcher extends Handler.Abstract {
       if (parts != null && route.anyOf().contains(Right.WORK)) {
         Caller caller = authenticator.admit(null, chain, isCoordinator(chain), route.anyOf());
         onCaller.run();
-        return act(route, new Exchange(parts, Map.of(), call.body(), caller, address));
+        return act(
+            route,
+            new Exchange(parts, Map.of(), call.body(), caller, address),
+            lanes.carrying(call.body().length));
       }
     }
     throw new ApiException(
@@ -172,6 +178,7 @@ final class Dispatcher extends Handler.Abstract {
       Supplier<CompletableFuture<?>> action, Consumer<Runnable> atEnd) {
     CompletableFuture<?> result =
         CompletableFuture.completedFuture(action).thenCompose(Supplier::get);
+    Executor replier = result.isDone() ? Runnable::run : quick;
     return result
         .thenApplyAsync(
             value -> {
@@ -181,13 +188,12 @@ final class Dispatcher extends Handler.Abstract {
               }
               return new Answer(200, raw(encode(raw, atEnd)).bytes());
             },
-            result.isDone() ? Runnable::run : quick)
-        .exceptionallyAsync(
+            replier)
+        .exceptionally(
             failure -> {
               ApiError error = explain(Objects.requireNonNullElse(failure.getCause(), failure));
               return new Answer(error.code().status(), Documents.write(error));
-            },
-            quick);
+            });
   }
 
   static ApiException notForAStream() {

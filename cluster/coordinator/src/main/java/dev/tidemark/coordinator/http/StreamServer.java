@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** Opens workers' streams, and tells all of them at once when the lead changes. */
 final class StreamServer extends Handler.Wrapper {
   private static final long LOOK_MILLIS = 20;
+  private static final int STREAMS_PER_LOOK = 200;
   private static final Duration IDLE = Duration.ofSeconds(60);
 
   /** What the streams need of a node that serves. */
@@ -91,8 +92,20 @@ final class StreamServer extends Handler.Wrapper {
     if (!now.equals(told)) {
       told = now;
       notice = new Frame(0, List.of(), Documents.write(now));
-      open.forEach(WorkerStream::tell);
+      tellAll(now);
       relay().leaveFormerLeader();
+    }
+  }
+
+  /** Stops if there is newer news, so that a winner need not first tell all that nobody leads. */
+  private void tellAll(Notice news) {
+    int count = 0;
+    for (WorkerStream stream : open) {
+      if (++count % STREAMS_PER_LOOK == 0 && !news.equals(requireNonNull(node).notice().get())) {
+        told = null;
+        return;
+      }
+      stream.tell();
     }
   }
 

@@ -60,8 +60,9 @@ final class Line {
 
   /** A worker that is served is in no hurry, so a coordinator that comes back meets no crowd. */
   boolean isDueToDial(boolean served, long nowMillis) {
-    long mostMillis = served ? 10_000 : busy ? 8_000 : 1_000;
-    long pauseMillis = Math.min(mostMillis, (served || busy ? 500L : 50L) << Math.min(failures, 8));
+    long mostMillis = served ? (busy ? 20_000 : 10_000) : busy ? 8_000 : 1_000;
+    long pauseMillis =
+        Math.min(mostMillis, (busy ? 2_000L : served ? 500L : 50L) << Math.min(failures, 8));
     return wire == null && nowMillis - endedAtMillis >= jitter * pauseMillis;
   }
 

@@ -112,7 +112,7 @@ public final class Streams {
 
   private void tick() {
     loop.after(TICK_MILLIS, this::tick);
-    lines.tend(chosen != null && chosen.leads() && chosen.answers(loop.nowMillis()));
+    lines.tend(chosen != null && chosen.answers(loop.nowMillis()));
     advance();
   }
 
