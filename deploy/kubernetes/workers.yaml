@@ -3,7 +3,6 @@ kind: Deployment
 metadata:
   name: worker
 spec:
-  replicas: 8
   selector:
     matchLabels: {app: tidemark-worker}
   template:
@@ -12,6 +11,8 @@ spec:
     spec:
       # Workers run whatever is submitted.
       automountServiceAccountToken: false
+      # On SIGTERM a worker finishes its trials. Keep this, and --notice-seconds, within your spot machines' notice.
+      terminationGracePeriodSeconds: 30
       securityContext: {runAsNonRoot: true, fsGroup: 7420, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: worker
@@ -35,3 +36,17 @@ spec:
           secret: {secretName: worker}
         - {name: data, emptyDir: {}}
         - {name: temporary, emptyDir: {}}
+---
+# RuntimeDefault forbids the namespaces that isolate runners, so this keeps jobs off your network.
+apiVersion: networking.k8s.io/v1
+kind: NetworkPolicy
+metadata:
+  name: worker
+spec:
+  podSelector:
+    matchLabels: {app: tidemark-worker}
+  policyTypes: [Egress]
+  egress:
+    - to: [{podSelector: {}}]
+      ports: [{port: 7420}, {port: 7422}]
+    - ports: [{port: 53, protocol: UDP}, {port: 53, protocol: TCP}]
