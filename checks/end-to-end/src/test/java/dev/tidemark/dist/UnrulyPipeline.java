@@ -6,8 +6,10 @@ import dev.tidemark.api.Source;
 import dev.tidemark.api.TaskContext;
 import dev.tidemark.api.Topology;
 import dev.tidemark.examples.reference.RiskPipeline;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
@@ -27,12 +29,14 @@ public final class UnrulyPipeline implements Pipeline {
   private static final int VICE_AT_RECORD = 200;
 
   private String vice = "";
+  private String log = "";
   private int records;
   private volatile long spins;
 
   @Override
   public void define(Topology topology, Map<String, String> options) {
     vice = options.getOrDefault("vice", "");
+    log = options.getOrDefault("log", "");
     Topology wrapping =
         new Topology() {
           @Override
@@ -99,6 +103,10 @@ public final class UnrulyPipeline implements Pipeline {
       case "stamp" -> {
         return records != VICE_AT_RECORD || wasBuiltOnMain();
       }
+      case "litter" -> {
+        outsideTheSandbox(this::litter);
+        spinForEver();
+      }
       case "none" -> {}
       case "leak" -> {
         return records != VICE_AT_RECORD + processId() % 2000;
@@ -144,11 +152,26 @@ public final class UnrulyPipeline implements Pipeline {
   /** Steps out of the sandbox on purpose, to stand in for a leak that nobody has thought of. */
   private long processId() throws ReflectiveOperationException {
     if (spins == 0) {
-      Supplier<Long> read = () -> ProcessHandle.current().pid();
-      Class<?> sandbox =
-          Class.forName("dev.tidemark.determinism.Sandbox", true, Operator.class.getClassLoader());
-      spins = (Long) sandbox.getMethod("exempt", Supplier.class).invoke(null, read);
+      spins = outsideTheSandbox(() -> ProcessHandle.current().pid());
     }
     return spins;
+  }
+
+  /** As a logging library may. */
+  private long litter() {
+    try (OutputStream out = new FileOutputStream(log, true)) {
+      for (int mebibytes = 0; mebibytes < 400; mebibytes++) {
+        out.write(new byte[1 << 20]);
+      }
+      return 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long outsideTheSandbox(Supplier<Long> action) throws ReflectiveOperationException {
+    Class<?> sandbox =
+        Class.forName("dev.tidemark.determinism.Sandbox", true, Operator.class.getClassLoader());
+    return (Long) sandbox.getMethod("exempt", Supplier.class).invoke(null, action);
   }
 }

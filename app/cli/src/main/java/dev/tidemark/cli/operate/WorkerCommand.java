@@ -104,9 +104,18 @@ public final class WorkerCommand implements Callable<Integer> {
         ClusterClient client = ClusterClient.streaming(file, PATIENCE);
         JarCache jars = JarCache.forWorker(node.data, client, id, peerPort)) {
       Folders.delete(launcher.scratch());
+      Launcher confined =
+          launcher.within(
+              RunnerBounds.of(
+                  options,
+                  launcher,
+                  runners * Math.max(1, workersOnMachine),
+                  cluster,
+                  jars.jarFolder(),
+                  warmUps));
       ClusterSubjects subjects = new ClusterSubjects(client, jars);
       List<Slot> slots =
-          Stream.generate(() -> new Slot(launcher, subjects)).limit(runners).toList();
+          Stream.generate(() -> new Slot(confined, subjects)).limit(runners).toList();
       Worker worker = Worker.start(id, client, slots, subjects, warmUps);
       Console.onExit(() -> worker.leave(Duration.ofSeconds(noticeSeconds)));
       LoggerFactory.getLogger(Worker.class)

@@ -38,6 +38,19 @@ final class WorkerOptions {
   @Option(names = "--no-warm-up", description = "Leaves the worker and its new runners cold.")
   boolean noWarmUp;
 
+  @Option(
+      names = "--scratch",
+      paramLabel = "MIB",
+      description =
+          "The most that a runner's files may take. Default: its part of half the free disk.")
+  @Nullable Integer scratchMebibytes;
+
+  @Option(
+      names = "--no-isolation",
+      description =
+          "Lets runners see this machine's files and network, as a debugger or an agent needs.")
+  boolean noIsolation;
+
   @Mixin RunnerOptions runners;
 
   /** The runners of one of several workers that share this machine. */
@@ -69,6 +82,12 @@ final class WorkerOptions {
       words.add("--runners=" + runnersEach(1));
     }
     warmUpSpecs.forEach(spec -> words.add("--warm-up=" + spec.toAbsolutePath()));
+    if (scratchMebibytes != null) {
+      words.add("--scratch=" + Bounds.require("--scratch", scratchMebibytes, 1, Integer.MAX_VALUE));
+    }
+    if (noIsolation) {
+      words.add("--no-isolation");
+    }
     if (noWarmUp) {
       words.add("--no-warm-up");
     }

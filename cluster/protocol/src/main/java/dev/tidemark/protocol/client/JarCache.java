@@ -89,6 +89,10 @@ public final class JarCache implements AutoCloseable {
     return new JarCache(folder, client, worker, port);
   }
 
+  public Path jarFolder() {
+    return jarFolder;
+  }
+
   /**
    * Warms up a worker's code for fetching, on any jar. It gives way to the first real fetch.
    *

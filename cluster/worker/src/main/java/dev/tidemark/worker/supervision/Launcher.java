@@ -33,13 +33,16 @@ public record Launcher(
     Lifespan lifespan,
     boolean lean,
     List<String> jvmOptions,
-    @Nullable OutputStream output) {
+    @Nullable OutputStream output,
+    Confinement confinement) {
+
+  static final Path JAVA_HOME = Path.of(System.getProperty("java.home"));
 
   /**
    * Replies get descriptor 3, and whatever writes to standard output joins standard error. Ctrl-C
-   * is for the supervisor alone, which ends its runners itself.
+   * and SIGTERM are for the supervisor alone, which ends its runners itself.
    */
-  private static final String REDIRECT = "trap '' INT; ulimit -c 0; exec \"$@\" 3>&1 1>&2";
+  private static final String REDIRECT = "trap '' INT TERM; ulimit -c 0; exec \"$@\" 3>&1 1>&2";
 
   /** A JVM that a debugger holds cannot see its input close, so a shell looks out for it. */
   private static final String END_WITH_SUPERVISOR =
@@ -50,23 +53,41 @@ public record Launcher(
   }
 
   public Launcher(Path scratch, Path cache, RunnerMemory memory, int stallSeconds) {
-    this(scratch, cache, memory, stallSeconds, Lifespan.ONE_RUN, false, List.of(), null);
+    this(
+        scratch,
+        cache,
+        memory,
+        stallSeconds,
+        Lifespan.ONE_RUN,
+        false,
+        List.of(),
+        null,
+        Confinement.NONE);
   }
 
   public Launcher withOptions(List<String> options) {
-    return new Launcher(scratch, cache, memory, stallSeconds, lifespan, lean, options, output);
+    return new Launcher(
+        scratch, cache, memory, stallSeconds, lifespan, lean, options, output, confinement);
   }
 
   public Launcher withOutput(@Nullable OutputStream copy) {
-    return new Launcher(scratch, cache, memory, stallSeconds, lifespan, lean, jvmOptions, copy);
+    return new Launcher(
+        scratch, cache, memory, stallSeconds, lifespan, lean, jvmOptions, copy, confinement);
   }
 
   public Launcher withLifespan(Lifespan expected) {
-    return new Launcher(scratch, cache, memory, stallSeconds, expected, lean, jvmOptions, output);
+    return new Launcher(
+        scratch, cache, memory, stallSeconds, expected, lean, jvmOptions, output, confinement);
+  }
+
+  public Launcher within(Confinement bounds) {
+    return new Launcher(
+        scratch, cache, memory, stallSeconds, lifespan, lean, jvmOptions, output, bounds);
   }
 
   Launcher withLeanHeaps() {
-    return new Launcher(scratch, cache, memory, stallSeconds, lifespan, true, jvmOptions, output);
+    return new Launcher(
+        scratch, cache, memory, stallSeconds, lifespan, true, jvmOptions, output, confinement);
   }
 
   /** The most that a trial can get. */
@@ -79,7 +100,16 @@ public record Launcher(
     Heap heap = lean ? Heap.lean(heapMebibytes) : memory.heap(heapMebibytes, lifespan);
     List<String> command = command(heap);
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "runner-");
-    command.add(command.indexOf("-cp"), "-Djava.io.tmpdir=" + folder.toAbsolutePath());
+    Isolation isolation = confinement.isolation();
+    // The second property only tells a reader of the process list where its files are.
+    command.addAll(
+        command.indexOf("-cp"),
+        List.of(
+            "-Djava.io.tmpdir=" + (isolation == null ? folder.toAbsolutePath() : "/tmp"),
+            "-Dtidemark.scratch=" + folder.toAbsolutePath()));
+    command.addAll(0, isolation == null ? List.of() : isolation.prefix(folder));
+    String script = isDebugged() ? END_WITH_SUPERVISOR + REDIRECT : REDIRECT;
+    command.addAll(0, List.of("/bin/sh", "-c", script, "tidemark-runner"));
     ProcessBuilder builder = new ProcessBuilder(command).directory(folder.toFile());
     builder.environment().clear();
     builder.environment().put("LC_ALL", "C.UTF-8");
@@ -123,9 +153,7 @@ public record Launcher(
   }
 
   private List<String> command(Heap heap) {
-    String script = isDebugged() ? END_WITH_SUPERVISOR + REDIRECT : REDIRECT;
-    List<String> command = new ArrayList<>(List.of("/bin/sh", "-c", script, "tidemark-runner"));
-    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    List<String> command = new ArrayList<>(List.of(JAVA_HOME.resolve("bin/java").toString()));
     command.addAll(DeterministicJvm.flags(cache.toAbsolutePath()));
     command.addAll(tuning(heap, lifespan));
     String home = System.getProperty("tidemark.home");

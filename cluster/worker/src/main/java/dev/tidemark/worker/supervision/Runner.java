@@ -11,8 +11,11 @@ import dev.tidemark.worker.runner.Request;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -33,11 +36,15 @@ public final class Runner implements AutoCloseable {
 
   private static final long MIN_FREE_BYTES = 16L << 20;
 
+  private static final int DELETE_TRIES = 20;
+
   private final Process process;
   private final Path folder;
   private final Launcher launcher;
   private final Heap heap;
   private final Limits limits;
+  private final ScratchMeter meter;
+  private final List<Object> surroundings;
   private final Lines<Reply, Request> lines;
   private final OutputTail output;
   private final Thread outputCopier;
@@ -55,6 +62,8 @@ public final class Runner implements AutoCloseable {
     this.folder = folder;
     this.launcher = launcher;
     this.heap = heap;
+    meter = new ScratchMeter(folder, process.pid(), launcher.confinement().scratchMebibytes());
+    surroundings = launcher.confinement().identity();
     limits = new Limits(heap.mebibytes(), launcher.stallSeconds());
     lines = new Lines<>(process.getInputStream(), Reply.class, process.getOutputStream());
     output =
@@ -72,6 +81,10 @@ public final class Runner implements AutoCloseable {
       awaitReady();
     }
     requireRoom();
+    Optional<String> excess = meter.excess();
+    if (excess.isPresent()) {
+      return new Reply.Dying(excess.get(), null);
+    }
     pulses.clear();
     send(request);
     return awaitAnswer();
@@ -103,13 +116,33 @@ public final class Runner implements AutoCloseable {
   }
 
   boolean isAlive() {
-    return !closed && process.isAlive();
+    return !closed && process.isAlive() && seesTheWorkersFolders();
+  }
+
+  private boolean seesTheWorkersFolders() {
+    return surroundings.equals(launcher.confinement().identity());
+  }
+
+  /** Brings the files that it wrote into that folder out of its own file system, if it has one. */
+  void handOver(Path wanted) throws IOException {
+    Path inside = folder.resolve(wanted.getRoot().relativize(wanted));
+    for (Path file : Files.isDirectory(inside) ? Folders.list(inside) : List.<Path>of()) {
+      if (file.toRealPath().startsWith(folder.toRealPath())) {
+        Files.move(
+            file.toRealPath(),
+            wanted.resolve(file.getFileName()),
+            StandardCopyOption.REPLACE_EXISTING);
+      }
+    }
   }
 
   /** Throws if the scratch disk is full or failing, which would look like a fault of the trial. */
   void checkDisk() throws MachineException {
     try {
-      Files.delete(Files.write(folder.resolve("probe"), new byte[4096]));
+      Files.delete(Files.write(Files.createTempFile(folder, "probe", ""), new byte[4096]));
+      if (!seesTheWorkersFolders()) {
+        throw new IOException("the worker's folders were replaced");
+      }
       if (folder.toFile().getUsableSpace() < MIN_FREE_BYTES) {
         throw new IOException("it is full");
       }
@@ -146,13 +179,17 @@ public final class Runner implements AutoCloseable {
     while (true) {
       Optional<Reply> reply = replies.poll(Reply.PULSE_MILLIS, MILLISECONDS);
       if (reply != null) {
-        return reply.isPresent() ? reply.get() : explainEnd();
+        return unlessItFilledTheDisk(reply.isPresent() ? reply.get() : explainEnd());
       }
       for (Reply.Pulse pulse = pulses.poll(); pulse != null; pulse = pulses.poll()) {
         watchdog.observe(pulse);
       }
       steps = watchdog.steps();
       requireRoom();
+      Optional<String> excess = meter.excess();
+      if (excess.isPresent()) {
+        return stop(excess.get());
+      }
       Optional<Watchdog.Alarm> alarm = watchdog.tick(Usage.cpuMillis(process), residentMebibytes());
       if (alarm.isPresent() && !launcher.isDebugged()) {
         if (alarm.get().cause() == Watchdog.Cause.MACHINE) {
@@ -164,6 +201,13 @@ public final class Runner implements AutoCloseable {
             : last;
       }
     }
+  }
+
+  /** A small disk may fill between two looks. */
+  private Reply unlessItFilledTheDisk(Reply reply) {
+    return reply instanceof Reply.DiskFailed
+        ? meter.excess().<Reply>map(why -> new Reply.Dying(why, null)).orElse(reply)
+        : reply;
   }
 
   private Reply stop(String reason) throws InterruptedException {
@@ -243,11 +287,20 @@ public final class Runner implements AutoCloseable {
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();
     }
+    deleteFolder(DELETE_TRIES);
+  }
+
+  /** Its PostgreSQL may be removing its own files just then. */
+  private void deleteFolder(int tries) {
     try {
       Folders.delete(folder);
-    } catch (IOException failure) {
-      LoggerFactory.getLogger(Runner.class)
-          .warn("Could not remove {}: {}", folder, failure.toString());
+    } catch (IOException | UncheckedIOException failure) {
+      if (tries > 1) {
+        deleteFolder(tries - 1);
+      } else {
+        LoggerFactory.getLogger(Runner.class)
+            .warn("Could not remove {}: {}", folder, failure.toString());
+      }
     }
   }
 }

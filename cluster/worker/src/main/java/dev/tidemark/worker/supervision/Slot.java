@@ -303,6 +303,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
       lastWasLean = current.isLean();
       Reply reply = filling.ask(current, request);
       ReleaseWatch.requireUnchanged();
+      if (request instanceof Request.Keep kept) {
+        current.handOver(Path.of(kept.folder()));
+      }
       if (reply instanceof Reply.DiskFailed failed) {
         throw new MachineException(failed.message());
       }

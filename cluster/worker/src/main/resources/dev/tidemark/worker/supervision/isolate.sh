@@ -1,0 +1,49 @@
+#!/bin/sh
+# Usage: ROOT SHOWN... -- HIDDEN... -- COMMAND...
+# Runs as root of new user, mount, network and IPC namespaces. It makes the folder ROOT the whole
+# file system, so that all that the command writes lands there, and then becomes the command.
+set -eu
+PATH=/usr/sbin:/usr/bin:/sbin:/bin
+cd -P "$1"
+root=$PWD
+shift
+mount --bind "$root" "$root"
+cd "$root"
+
+place() {
+  if [ -d "$1" ]; then mkdir -p ".$1"; elif [ ! -e ".$1" ]; then mkdir -p ".${1%/*}" && : >".$1"; fi
+}
+show() {
+  [ -e "$1" ] || return 0
+  place "$1"
+  mount --rbind "$1" ".$1"
+  mount -o remount,bind,ro "$root$1"
+}
+
+for path in /usr /bin /sbin /lib /lib64 /sys /etc/alternatives /etc/ld.so.cache /etc/java* /etc/crypto-policies \
+  /etc/ssl/certs /etc/pki/java /etc/hosts; do
+  show "$path"
+done
+while [ "$1" != -- ]; do
+  show "$1"
+  shift
+done
+shift
+while [ "$1" != -- ]; do
+  if [ -d ".$1" ]; then mount -t tmpfs -o ro none ".$1"; elif [ -e ".$1" ]; then mount --bind /dev/null ".$1"; fi
+  shift
+done
+shift
+mkdir -p dev/shm etc tmp old
+for path in /proc /dev/null /dev/zero /dev/random /dev/urandom; do
+  place "$path"
+  mount --rbind "$path" ".$path"
+done
+ln -s /proc/self/fd dev/fd
+echo 'runner:x:65534:65534::/tmp:/bin/sh' >etc/passwd
+
+pivot_root . old
+umount -l /old
+cd /tmp
+# A second user namespace takes away the right to undo all this. PostgreSQL also refuses root.
+exec unshare --map-user=65534 --map-group=65534 "$@"
