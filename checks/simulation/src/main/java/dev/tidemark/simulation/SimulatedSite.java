@@ -59,9 +59,9 @@ final class SimulatedSite implements Site {
   }
 
   @Override
-  public LeaderCalls connectWorker() {
+  public LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended) {
     return new WorkerCalls(
-        new ModelWires(cluster, host, loop, PATIENCE_MILLIS), (report, receipt) -> {});
+        new ModelWires(cluster, host, process, PATIENCE_MILLIS), (report, receipt) -> {});
   }
 
   @Override

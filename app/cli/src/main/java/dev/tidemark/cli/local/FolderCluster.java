@@ -125,7 +125,7 @@ public final class FolderCluster {
     coordinators().forEach(node -> awaited.add(node.name()));
     workers().forEach(node -> awaited.add(node.name()));
     long startNanos = System.nanoTime();
-    try (ClusterClient client = connect(Duration.ofMillis(500))) {
+    try (ClusterClient client = connectAsAdmin(Duration.ofMillis(500))) {
       while (true) {
         requireAlive();
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);

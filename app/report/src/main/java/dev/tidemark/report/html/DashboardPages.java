@@ -111,12 +111,27 @@ public record DashboardPages(List<String> coordinators) {
         title, passing, List.of(tag("h1", title), tag("p", error.message()), tag("p", advice)));
   }
 
+  /** What a coordinator that knows no leader can tell. The map is as for {@link #cluster}. */
+  public String leaderless(NodeStatus own, Map<String, NodeStatus> nodes) {
+    String words =
+        "%d of %d coordinators answer %s, and serving takes %d."
+            .formatted(nodes.size(), own.members().size(), own.id(), own.members().size() / 2 + 1);
+    return page(
+        "Cluster",
+        true,
+        List.of(tag("h1", "The cluster has no leader"), tag("p", words), members(own, nodes)));
+  }
+
+  private static Html members(NodeStatus own, Map<String, NodeStatus> nodes) {
+    return Page.table(
+        List.of("id", "address", "role", "health", "log entries applied", "free disk"),
+        own.members().stream()
+            .map(member -> coordinator(member, nodes.get(member.id())).key(member.id()))
+            .toList());
+  }
+
   /** The map has what each coordinator that answers says of itself. */
   public String cluster(NodeStatus leader, Map<String, NodeStatus> nodes, Workers workers) {
-    List<Html> members =
-        leader.members().stream()
-            .map(member -> coordinator(member, nodes.get(member.id())).key(member.id()))
-            .toList();
     List<Html> rows =
         workers.workers().stream()
             .map(
@@ -135,10 +150,8 @@ public record DashboardPages(List<String> coordinators) {
         "Cluster",
         true,
         List.of(
-            tag("h1", Figures.count(members.size(), "coordinator")),
-            Page.table(
-                List.of("id", "address", "role", "health", "log entries applied", "free disk"),
-                members),
+            tag("h1", Figures.count(leader.members().size(), "coordinator")),
+            members(leader, nodes),
             tag("h1", Figures.count(rows.size(), "worker")),
             Page.table(
                 List.of("id", "harness", "busy slots", "leased", "results", "heard", "state"),
@@ -182,8 +195,6 @@ public record DashboardPages(List<String> coordinators) {
   private String page(String title, boolean live, List<Html> content) {
     Html navigation =
         tag("nav", link("/", "Runs"), link("/pipelines", "Pipelines"), link("/cluster", "Cluster"));
-    return live
-        ? Page.live(title, navigation, content, coordinators)
-        : Page.still(title, navigation, content);
+    return Page.live(title, live, navigation, content, coordinators);
   }
 }

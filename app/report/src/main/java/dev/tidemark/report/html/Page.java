@@ -32,23 +32,30 @@ final class Page {
   private Page() {}
 
   /** A page with no script. */
-  static String still(String title, @Nullable Html navigation, List<Html> content) {
-    return frame(title, POLICY, navigation, tag("main", content));
+  static String still(String title, List<Html> content) {
+    return frame(title, POLICY, null, tag("main", content));
   }
 
   /**
-   * A page that keeps itself up to date, until it is given a still one.
+   * A page that keeps itself up to date, until it is given one that cannot change.
    *
    * @param coordinators the URLs to which it may move if its own coordinator stops answering
    */
-  static String live(String title, Html navigation, List<Html> content, List<String> coordinators) {
+  static String live(
+      String title,
+      boolean changes,
+      Html navigation,
+      List<Html> content,
+      List<String> coordinators) {
     String urls = String.join(" ", coordinators);
     return frame(
         title,
         POLICY + "; script-src 'sha256-" + SCRIPT_DIGEST + "'; connect-src 'self' " + urls,
         navigation,
         tag("p").with("id", "notice").with("role", "status"),
-        tag("main", content).with("data-coordinators", urls),
+        tag("main", content)
+            .with("data-coordinators", urls)
+            .with(changes ? "data-changes" : "data-final", ""),
         Html.verbatim("script", SCRIPT));
   }
 

@@ -37,7 +37,14 @@ record ProblemHtml(BinaryOperator<String> command) {
         tag(
             "section",
             heading(finding, ProblemText.size(problem, savedTrials)),
-            account == null ? null : cause(account.conclusion()),
+            account == null ? null : cause(account),
+            account == null
+                ? null
+                : tag(
+                        "h3",
+                        "The finding",
+                        tag("span.faint", " · seed " + example.seed() + " in full"))
+                    .key("finding"),
             tag(
                 "dl",
                 fact("shows as", problem.shares().size() == 1 ? null : ProblemText.shares(problem)),
@@ -102,10 +109,11 @@ record ProblemHtml(BinaryOperator<String> command) {
         fact("transaction", finding.transaction()));
   }
 
-  private static Html cause(Section cause) {
+  private static Html cause(Account account) {
+    Section cause = account.conclusion();
     return tag(
             "div.cause",
-            tag("h3", cause.title()),
+            tag("h3", cause.title(), tag("span.faint", " · in the smallest failing case")),
             cause.lines().stream().map(line -> tag("p", line)).toList())
         .key("cause");
   }

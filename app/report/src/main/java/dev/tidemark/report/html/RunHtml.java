@@ -30,7 +30,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
 
   /** A file that needs nothing else. */
   public String report() {
-    return Page.still(title(), null, content());
+    return Page.still(title(), content());
   }
 
   /** One file for several runs. */

@@ -54,8 +54,9 @@ final class RunTable {
                 link(address, Page.badge(run.outcome(), run.queue())),
                 tag("div.faint", scope(run))),
             List.of(
-                tag("div.name", link(historyOf(run.pipeline()), run.pipeline())),
-                tag("div.name", link(address, run.commit())),
+                tag("div.name", link(historyOf(run.pipeline()), run.pipeline()))
+                    .with("title", run.pipeline()),
+                tag("div.name", link(address, run.commit())).with("title", run.commit()),
                 tag(
                     "div.faint",
                     run.sharedWith() == null ? null : "shared with " + run.sharedWith()),

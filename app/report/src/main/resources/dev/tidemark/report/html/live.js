@@ -3,6 +3,7 @@
 'use strict';
 
 const PAUSE_MILLIS = 2000;
+const PROMPT_MILLIS = 1500;
 const PATIENCE_MILLIS = 10000;
 const MISSES_BEFORE_MOVING = 3;
 
@@ -71,13 +72,23 @@ function tell(trouble) {
 
 const here = origin => origin + location.pathname + location.search;
 
-async function moveToAnotherCoordinator() {
-  const others = main.dataset.coordinators.split(' ').filter(url => url && url !== location.origin);
-  const answering = others.map(url =>
-    fetch(url + '/health/live', {mode: 'no-cors', credentials: 'omit', signal: AbortSignal.timeout(PATIENCE_MILLIS)})
-      .then(() => url));
-  await Promise.any(answering).then(url => location.replace(here(url) + location.hash), () => {});
-}
+const answering = (origin, millis) =>
+  fetch(origin + '/health/live', {mode: 'no-cors', credentials: 'omit', signal: AbortSignal.timeout(millis)})
+    .then(() => origin);
+
+const anotherCoordinator = () =>
+  Promise.any(main.dataset.coordinators.split(' ')
+    .filter(url => url && url !== location.origin)
+    .map(url => answering(url, PATIENCE_MILLIS)));
+
+// A link to a coordinator that is down would end on the browser's own error page.
+document.addEventListener('click', async event => {
+  const path = event.target.closest('a')?.getAttribute('href');
+  if (!path?.startsWith('/') || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
+  event.preventDefault();
+  const origin = await answering(location.origin, PROMPT_MILLIS).catch(anotherCoordinator).catch(() => location.origin);
+  location.assign(origin + path);
+});
 
 async function refresh() {
   const reply = await fetch(here(location.origin), {
@@ -101,13 +112,19 @@ async function refresh() {
 }
 
 async function tick() {
+  if ('final' in main.dataset) return;
+  const slow = setTimeout(() => notice.textContent || tell('This coordinator is slow to answer.'), 2 * PROMPT_MILLIS);
   try {
     await refresh();
-  } catch {
+  } catch (trouble) {
     tell('This coordinator does not answer.');
-    if (++misses >= MISSES_BEFORE_MOVING) await moveToAnotherCoordinator();
+    const frozen = trouble.name === 'TimeoutError' && !await answering(location.origin, PROMPT_MILLIS).catch(() => false);
+    if (++misses >= MISSES_BEFORE_MOVING || frozen) {
+      await anotherCoordinator().then(url => location.replace(here(url) + location.hash), () => {});
+    }
   }
-  if ('coordinators' in main.dataset) setTimeout(tick, PAUSE_MILLIS);
+  clearTimeout(slow);
+  setTimeout(tick, PAUSE_MILLIS);
 }
 
 setTimeout(tick, PAUSE_MILLIS);

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongToIntFunction;
+import java.util.stream.IntStream;
 
 /**
  * How long each run would take if cores were a fluid: no cold start, no recheck and no tail. Busy
@@ -17,6 +18,7 @@ import java.util.function.LongToIntFunction;
  */
 final class Ideal {
   private static final int STEP_MILLIS = 10;
+  private static final int SAMPLES = 1_000;
 
   private Ideal() {}
 
@@ -32,24 +34,40 @@ final class Ideal {
   static Map<Job, Long> onFairShares(Traffic traffic, Map<Job, Score.Seen> seen) {
     Map<Job, Long> took = new HashMap<>();
     for (Team team : Traffic.teams()) {
-      List<Map.Entry<Job, Score.Seen>> others =
-          seen.entrySet().stream()
-              .filter(run -> run.getKey().kind().isTimed() && !run.getKey().team().equals(team))
-              .toList();
       took.putAll(
           millis(
               traffic.jobs().stream().filter(job -> job.team().equals(team)).toList(),
               traffic.cores(),
-              nowMillis ->
-                  others.stream()
-                      .filter(
-                          run -> run.getValue().wantsCoresAt(nowMillis - run.getKey().atMillis()))
-                      .map(run -> run.getKey().team())
-                      .distinct()
-                      .mapToInt(Team::weight)
-                      .sum()));
+              otherWeight(team, seen)));
     }
     return took;
+  }
+
+  /** The mean part of the fleet that was the job's team's, for so long after its submit. */
+  static double meanShare(Job job, double millis, Map<Job, Score.Seen> seen) {
+    LongToIntFunction others = otherWeight(job.team(), seen);
+    double weight = job.team().weight();
+    return IntStream.range(0, SAMPLES)
+        .mapToDouble(
+            i ->
+                weight
+                    / (weight + others.applyAsInt(job.atMillis() + (long) (millis * i / SAMPLES))))
+        .average()
+        .orElseThrow();
+  }
+
+  private static LongToIntFunction otherWeight(Team team, Map<Job, Score.Seen> seen) {
+    List<Map.Entry<Job, Score.Seen>> others =
+        seen.entrySet().stream()
+            .filter(run -> run.getKey().kind().isTimed() && !run.getKey().team().equals(team))
+            .toList();
+    return nowMillis ->
+        others.stream()
+            .filter(run -> run.getValue().wantsCoresAt(nowMillis - run.getKey().atMillis()))
+            .map(run -> run.getKey().team())
+            .distinct()
+            .mapToInt(Team::weight)
+            .sum();
   }
 
   private static Map<Job, Long> millis(List<Job> jobs, int cores, LongToIntFunction otherWeightAt) {

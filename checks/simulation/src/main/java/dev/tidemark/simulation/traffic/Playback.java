@@ -69,7 +69,6 @@ public final class Playback {
   private void replaceOne() {
     workers
         .remove(random.nextInt(workers.size()))
-        .loops
         .leave(NOTICE_MILLIS)
         .thenRunAsync(this::addWorker, loop);
     loop.after(180_000 / traffic.workers(), this::replaceOne);

@@ -82,8 +82,10 @@ public final class RealSite implements Site, EventLoop {
   }
 
   @Override
-  public LeaderCalls connectWorker() {
-    return connect(worker).leaderCalls();
+  public LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended) {
+    ClusterClient client = connect(worker);
+    ended.thenRunAsync(client::close, calls);
+    return client.leaderCalls();
   }
 
   @Override

@@ -63,13 +63,25 @@ public final class Score {
 
   /** A commit's time less 8 s, over its ideal time. */
   public double commitFactor(double share) {
-    return commitFactor(share, idealMillis);
+    return commitFactor(share, (job, run) -> requireNonNull(idealMillis.get(job)));
   }
 
-  private double commitFactor(double share, Map<Job, Long> ideal) {
+  /** The same, where the ideal is the same work on the mean share of the run's real life. */
+  public double factorOnMeanShare(double share) {
+    return commitFactor(
+        share,
+        (job, run) -> {
+          long ideal = requireNonNull(idealMillis.get(job));
+          return ideal
+              * Ideal.meanShare(job, (double) ideal, seen)
+              / Ideal.meanShare(job, run.millis(), seen);
+        });
+  }
+
+  private double commitFactor(double share, ToDoubleBiFunction<Job, Seen> ideal) {
     return quantile(
         of(
-            (job, run) -> (run.millis() - ALLOWANCE_MILLIS) / requireNonNull(ideal.get(job)),
+            (job, run) -> (run.millis() - ALLOWANCE_MILLIS) / ideal.applyAsDouble(job, run),
             Job.Kind.COMMIT,
             Job.Kind.BURST),
         share);
@@ -130,6 +142,7 @@ public final class Score {
 
   @Override
   public String toString() {
+    Map<Job, Long> allIdeal = Ideal.ofAll(traffic);
     String foreseen =
         Stream.of(Job.Kind.values())
             .filter(Job.Kind::isTimed)
@@ -140,7 +153,8 @@ public final class Score {
             .collect(Collectors.joining("; "));
     return """
         %s, %d runs
-          commits, (time - 8 s) / ideal: p50 %.2f, p95 %.2f, worst %.2f; p95 if all teams were ideal: %.2f
+          commits, (time - 8 s) / ideal: p50 %.2f, p95 %.2f, worst %.2f
+            p95 on the mean share of its real life: %.2f; if all teams were served ideally: %.2f
           small runs, beyond their own work: p50 %.1f s, p95 %.1f s, worst %.1f s; the hanging commit: %.0f s
           ends shown within 25%%, at first and half-way: %s"""
         .formatted(
@@ -149,7 +163,8 @@ public final class Score {
             commitFactor(0.5),
             commitFactor(0.95),
             commitFactor(1),
-            commitFactor(0.95, Ideal.ofAll(traffic)),
+            factorOnMeanShare(0.95),
+            commitFactor(0.95, (job, run) -> requireNonNull(allIdeal.get(job))),
             smallRunExtraSeconds(0.5),
             smallRunExtraSeconds(0.95),
             smallRunExtraSeconds(1),

@@ -10,7 +10,8 @@ public interface Site {
   /** Workers and clients share it. */
   EventLoop loop();
 
-  LeaderCalls connectWorker();
+  /** For a process that has this loop, until it ends. */
+  LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended);
 
   CompletableFuture<RunStatus> submit(Job job);
 

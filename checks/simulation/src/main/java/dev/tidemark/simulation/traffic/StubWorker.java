@@ -20,6 +20,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +34,8 @@ final class StubWorker {
   private static final int WARM_COMMITS = 3;
   private static final int WATCHDOG_MILLIS = 30_000;
 
-  final LeaderLoops loops;
+  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private final LeaderLoops loops;
   private final EventLoop loop;
   private final HeldTrials held;
   private final Map<String, Job> byCommit;
@@ -41,13 +43,31 @@ final class StubWorker {
 
   StubWorker(int number, Site site, Map<String, Job> byCommit) {
     this.byCommit = byCommit;
-    loop = site.loop();
+    loop =
+        new EventLoop() {
+          @Override
+          public long nowMillis() {
+            return site.loop().nowMillis();
+          }
+
+          @Override
+          public void after(long millis, Runnable task) {
+            site.loop()
+                .after(
+                    millis,
+                    () -> {
+                      if (!ended.isDone()) {
+                        task.run();
+                      }
+                    });
+          }
+        };
     runners = number << 16;
     held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, Traffic.SLOTS));
     loops =
         new LeaderLoops(
             held,
-            site.connectWorker(),
+            site.connectWorker(loop, ended),
             loop,
             commit -> new Subject(commit, List.of()),
             task -> loop.after(FETCH_MILLIS, task));
@@ -55,6 +75,10 @@ final class StubWorker {
     for (int i = 0; i < Traffic.SLOTS; i++) {
       new WaitingSlot().takeNext();
     }
+  }
+
+  CompletableFuture<?> leave(int noticeMillis) {
+    return loops.leave(noticeMillis).thenRun(() -> ended.complete(true));
   }
 
   private final class WaitingSlot implements TrialSlot {

@@ -73,6 +73,10 @@ record Dashboard(Api api) {
   }
 
   private CompletableFuture<String> cluster() {
+    NodeStatus own = api.node().status();
+    if (own.leader() == null) {
+      return CompletableFuture.completedFuture(pages().leaderless(own, api.node().statuses()));
+    }
     api.proposer().requireLeader();
     Map<String, NodeStatus> nodes = api.node().statuses();
     return api.proposer()

@@ -51,6 +51,7 @@ final class Division {
   List<TeamLine> orderFor(WorkerState agent) {
     TeamLine home = homes.get(agent);
     List<TeamLine> order = new ArrayList<>(lines());
+    order.removeIf(line -> !line.hasRunsFor(agent));
     order.sort(
         Comparator.comparing((TeamLine line) -> !line.express)
             .thenComparingDouble(

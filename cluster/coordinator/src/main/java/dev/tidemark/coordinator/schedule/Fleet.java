@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -43,6 +44,7 @@ final class Fleet {
   private int joined;
   private int slots;
   private double startMillis;
+  private final Set<String> harnesses = new HashSet<>();
   private FleetSize usual;
   private long usualAtMillis;
 
@@ -111,6 +113,8 @@ final class Fleet {
 
   /** Brings {@link #usual} up to date. */
   void measure(long nowMillis) {
+    harnesses.clear();
+    all().forEach(agent -> harnesses.add(agent.info.harness()));
     FleetSize live =
         FleetSize.of(
             all().stream().filter(agent -> !agent.leaving).map(agent -> agent.info).toList());
@@ -130,6 +134,11 @@ final class Fleet {
   boolean allHeardSince(long sinceMillis) {
     return usual.isNearlyAll(
         all().stream().filter(agent -> agent.heardAtMillis >= sinceMillis).count());
+  }
+
+  /** As of the last {@link #measure}. */
+  boolean hasHarness(String harness) {
+    return harnesses.contains(harness);
   }
 
   /** False during an upgrade of the workers. */

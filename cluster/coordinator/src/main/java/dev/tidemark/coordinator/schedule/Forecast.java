@@ -119,7 +119,7 @@ final class Forecast {
         untilLastTrialMillis
             + queue.cost.millis()
             + (queue.roster.anyProven() ? 0 : fleet.startMillis())
-            + (cores > 0 || queue.roster.anyProven() ? 0 : turnoverMillis / 2);
+            + (queue.roster.anyProven() ? 0 : turnoverMillis * 3 / 4);
     return new Standing(
         place, background, cores, waitsFor, false, foreseeable ? Math.round(millis) : null);
   }

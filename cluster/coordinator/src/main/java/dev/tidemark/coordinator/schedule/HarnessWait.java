@@ -25,8 +25,7 @@ final class HarnessWait {
 
   /** Why the run ends, once the wait is over. */
   Optional<String> deadEnd(long nowMillis) {
-    if (fleet.all().isEmpty()
-        || fleet.all().stream().anyMatch(agent -> agent.info.harness().equals(harness))) {
+    if (fleet.all().isEmpty() || fleet.hasHarness(harness)) {
       seenAtMillis = nowMillis;
       return Optional.empty();
     }

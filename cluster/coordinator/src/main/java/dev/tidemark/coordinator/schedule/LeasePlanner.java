@@ -52,6 +52,9 @@ final class LeasePlanner {
   }
 
   List<Lease.Trial> deal(WorkerState agent, long nowMillis, long epochMillis) {
+    if (active.oldestFirst().isEmpty() || agent.setAside(nowMillis) != null) {
+      return List.of();
+    }
     List<Lease.Trial> dealt = new ArrayList<>();
     probe(agent, dealt, nowMillis, epochMillis);
     Yielding.around(

@@ -342,6 +342,7 @@ public final class Scheduler {
     settle();
     List<Command.Stop> stops = new ArrayList<>();
     for (RunQueue queue : active.oldestFirst()) {
+
       queue.share.keepOnly(
           agent ->
               queue.roster.able(agent, nowMillis)
@@ -354,7 +355,13 @@ public final class Scheduler {
         stops.add(stop);
       }
     }
-    fleet.all().forEach(this::offer);
+    // A busy worker is offered more with each of its reports and heartbeats.
+    fleet.all().stream()
+        .filter(
+            agent ->
+                agent.holds.size() < agent.info.slots()
+                    || (agent.poll != null && nowMillis >= agent.poll.untilMillis()))
+        .forEach(this::offer);
     return stops;
   }
 

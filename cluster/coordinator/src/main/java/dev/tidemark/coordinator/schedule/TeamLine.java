@@ -2,8 +2,10 @@ package dev.tidemark.coordinator.schedule;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,7 @@ final class TeamLine {
 
   private List<RunQueue> due = List.of();
   private @Nullable RunQueue head;
+  private final Set<String> harnesses = new HashSet<>();
 
   TeamLine(String team) {
     this.team = team;
@@ -50,12 +53,18 @@ final class TeamLine {
             .filter(queue -> queue.arrears.isDue() && !queue.drained())
             .sorted(Comparator.comparingLong(queue -> queue.plan.number()))
             .toList();
+    harnesses.clear();
+    shortestFirst.forEach(queue -> harnesses.add(queue.plan.harness()));
     head = shortestFirst.stream().filter(RunQueue::isHungry).findFirst().orElse(null);
   }
 
   /** The first run that could use any number of workers. */
   Optional<RunQueue> head() {
     return Optional.ofNullable(head);
+  }
+
+  boolean hasRunsFor(WorkerState agent) {
+    return harnesses.contains(agent.info.harness());
   }
 
   boolean isHungry() {

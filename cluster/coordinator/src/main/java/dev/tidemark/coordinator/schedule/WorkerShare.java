@@ -51,6 +51,9 @@ final class WorkerShare {
   private double quickSlowness = 1;
   private boolean wasFull;
 
+  /** Other teams take workers and give them back, so runs that overlap would only all end late. */
+  private boolean contested;
+
   /** All set when the first worker joins. */
   private boolean formed;
 
@@ -77,6 +80,7 @@ final class WorkerShare {
   void join(WorkerState agent, int freshLeft, long nowMillis) {
     if (!formed) {
       formed = true;
+
       guessedTrialMillis = fleet.typicalTrialMillis();
       double usefulMillis = Math.min(MOST_DELAY_MILLIS, MOST_DELAY_STARTS * fleet.startMillis());
       delayMillis = Math.min(usefulMillis, SHARE_OF_WAIT * (nowMillis - queuedAtMillis));
@@ -91,6 +95,10 @@ final class WorkerShare {
   }
 
   void keepOnly(Predicate<WorkerState> able) {
+    contested |= teamSlots.getAsDouble() < fleet.slots();
+    if (!formed) {
+      return;
+    }
     members.removeIf(agent -> !fleet.has(agent) || !able.test(agent));
     slots = members.stream().mapToInt(agent -> agent.info.slots()).sum();
     double[] slowness = members.stream().mapToDouble(agent -> agent.slowness).sorted().toArray();
@@ -110,7 +118,8 @@ final class WorkerShare {
 
   /** Whether the worker should serve this run before those behind it. */
   boolean wants(WorkerState agent, int freshLeft, long nowMillis) {
-    return delayMillis <= fleet.startMillis()
+    return contested
+        || delayMillis <= fleet.startMillis()
         || members.size() < FEWEST_WORKERS
         || members.contains(agent)
         || slots * (wasFull ? TOLERANCE : 1) < slotsNeeded(freshLeft, nowMillis)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.coordinator.TestCluster;
+import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.verdict.Json;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -33,8 +35,19 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   private final WebSocket socket;
   private @Nullable String session;
   private int calls;
+  private volatile String password = "";
+
+  /** The origin of each login prompt that was answered. */
+  final List<String> prompts = new CopyOnWriteArrayList<>();
 
   Browser(Path profile) throws IOException {
+    this(profile, null);
+  }
+
+  /**
+   * @param home has the user's store of certificates. If it is null, any certificate will do
+   */
+  Browser(Path profile, @Nullable Path home) throws IOException {
     List<String> command =
         new ArrayList<>(
             List.of(
@@ -42,7 +55,6 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
                 "--headless",
                 "--disable-gpu",
                 "--no-first-run",
-                "--ignore-certificate-errors",
                 "--disable-background-networking",
                 "--disable-component-update",
                 "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
@@ -51,8 +63,14 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     if ("root".equals(System.getProperty("user.name"))) {
       command.add("--no-sandbox");
     }
+    ProcessBuilder builder = new ProcessBuilder(command);
+    if (home == null) {
+      command.add("--ignore-certificate-errors");
+    } else {
+      builder.environment().put("HOME", home.toString());
+    }
     process =
-        new ProcessBuilder(command)
+        builder
             .redirectOutput(ProcessBuilder.Redirect.DISCARD)
             .redirectError(ProcessBuilder.Redirect.DISCARD)
             .start();
@@ -89,6 +107,24 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
     call("Page.navigate", Map.of("url", address));
     await("!window.left && document.readyState === 'complete'");
     return text();
+  }
+
+  /** From now on, a person types this at each login prompt. */
+  void answerPromptsWith(String typed) {
+    password = typed;
+    call("Fetch.enable", Map.of("handleAuthRequests", true));
+  }
+
+  private void onEvent(String method, JsonNode event) {
+    if (method.equals("Fetch.requestPaused")) {
+      call("Fetch.continueRequest", Map.of("requestId", event.path("requestId")));
+    } else if (method.equals("Fetch.authRequired")) {
+      prompts.add(event.path("authChallenge").path("origin").asText());
+      var typed = Map.of("response", "ProvideCredentials", "username", "me", "password", password);
+      call(
+          "Fetch.continueWithAuth",
+          Map.of("requestId", event.path("requestId"), "authChallengeResponse", typed));
+    }
   }
 
   String text() {
@@ -129,6 +165,11 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
   }
 
   private JsonNode call(String method, Map<String, Object> parameters) {
+    return send(method, parameters).orTimeout(2, TimeUnit.MINUTES).join().path("result");
+  }
+
+  private synchronized CompletableFuture<JsonNode> send(
+      String method, Map<String, Object> parameters) {
     CompletableFuture<JsonNode> reply = new CompletableFuture<>();
     replies.put(++calls, reply);
     var request = Json.MAPPER.createObjectNode().put("id", calls).put("method", method);
@@ -137,7 +178,7 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
       request.put("sessionId", session);
     }
     socket.sendText(request.toString(), true).join();
-    return reply.orTimeout(2, TimeUnit.MINUTES).join().path("result");
+    return reply;
   }
 
   @Override
@@ -148,6 +189,11 @@ final class Browser implements AutoCloseable, WebSocket.Listener {
         JsonNode reply = Json.MAPPER.readTree(message.toString());
         Optional.ofNullable(replies.remove(reply.path("id").asInt()))
             .ifPresent(waiting -> waiting.complete(reply));
+        if (reply.path("method").asText().startsWith("Fetch.")) {
+          Threads.named("browser-event")
+              .newThread(() -> onEvent(reply.path("method").asText(), reply.path("params")))
+              .start();
+        }
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }

@@ -51,7 +51,7 @@ class DashboardTest {
           const range = new Range();
           range.setStart(node, word.index);
           range.setEnd(node, word.index + word[0].length);
-          return range.getClientRects().length > 1;
+          return new Set([...range.getClientRects()].map(box => box.top)).size > 1;
         })).join()
       """;
 
@@ -121,7 +121,7 @@ class DashboardTest {
       worker.report(run, failure(2));
       cluster.worker("rechecker", 1).report(run, failure(1));
       explainAll(cluster.client(ClusterSetup.WORKER), "gap", "other");
-      tab.await("!('coordinators' in document.querySelector('main').dataset)");
+      tab.await("'final' in document.querySelector('main').dataset");
       assertThat(tab.evaluate("String(getSelection())")).startsWith("tidemark replay");
       assertThat(tab.text())
           .contains("gap: duplicate in some of 2 trials (1 of the 2 examined)", "Cause: other")
