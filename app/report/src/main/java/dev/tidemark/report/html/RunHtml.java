@@ -42,7 +42,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
     for (RunReport each : gate.runs()) {
       content.addAll(new RunHtml(each.run(), each.problems(), each.command()).content());
     }
-    return Page.still(gate.answer() + ": " + pipelines, null, content);
+    return Page.still(gate.answer() + ": " + pipelines, content);
   }
 
   String title() {
