@@ -30,6 +30,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One ledger for all contracts](one-ledger.md)
 - [One loop of executions](one-loop.md)
 - [Outlasting the contract's durations](outlasting-durations.md)
+- [Digits below a millisecond, in one execution](fine-digits-in-one-execution.md)
+- [A seed draws its span](seeds-draw-spans.md)
 
 ## Finding bugs
 
@@ -81,6 +83,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Following records through a gap before the window](lineage-by-values.md)
 - [The guard against Flink's lost watermark leaked while idle](watermark-guard.md)
 - [A SQL job is planned by its own release](planned-by-its-own-release.md)
+- [A SQL script as a job](sql-scripts.md)
 
 ## Replaying exactly
 
@@ -125,6 +128,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One cluster version](cluster-version.md)
 - [The previous release is what was deployed](deployed-release.md)
 - [Waiting earns a place](waiting-earns-a-place.md)
+- [Labels with equal content share their verdicts](shared-verdicts.md)
 
 ## The speed of a trial
 
@@ -167,9 +171,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-- [A job passes with 20 days where its model, which sets no timer, has 30](bug-model-compares-with-a-month-passes.md)
-- [A job with `>=` for `>` passes where no input is aimed at the threshold](bug-unaimed-threshold-passes.md)
-- [Rows in a wrong order pass where the contract predicts none](bug-unpredicted-order-passes.md)
+None.
 
 ## Bugs that were fixed in 0.7.0
 
@@ -193,6 +195,9 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Replicas differed on a run's `--set` flags](bug-upgrade-drops-set-flags.md)
 - [A watermark that waits under a minute too long passes, if its lag varies](bug-varying-watermark-lag-passes.md)
 - [A broken invariant of the harness could be taken for the job's exception](bug-broken-invariant-blamed-on-job.md)
+- [A job passed with 20 days where its model, or its spec, had 30](bug-model-compares-with-a-month-passes.md)
+- [A job with `>=` for `>` passed where no input was aimed at the threshold](bug-unaimed-threshold-passes.md)
+- [Rows in a wrong order pass where the contract predicts none](bug-unpredicted-order-passes.md)
 
 ## Bugs that were fixed in 0.6.0
 
