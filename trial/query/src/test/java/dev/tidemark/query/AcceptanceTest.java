@@ -71,6 +71,7 @@ class AcceptanceTest {
           SELECT k FROM t TABLESAMPLE BERNOULLI(50) | TABLESAMPLE is not known
           SELECT CAST(k AS VARBINARY) AS v FROM t | CAST(string AS VARBINARY) is not known
           SELECT m FROM t MATCH_RECOGNIZE (ORDER BY ts MEASURES A.n AS m PATTERN (A) DEFINE A AS n > 1) | MATCH_RECOGNIZE is not known
+          SELECT SUM(n) OVER (ORDER BY ts RANGE INTERVAL '1' MONTH PRECEDING) AS v FROM t | an interval in days or shorter units
           SELECT NO_SUCH(k) AS v FROM t | No match found for function signature NO_SUCH
           SELECT LOCALTIMESTAMP AS v FROM t | LOCALTIMESTAMP does not follow from the events
           SELECT ROUND(price, CAST(n AS INT)) AS v FROM t | ROUND of a decimal needs a constant number of digits

@@ -33,7 +33,7 @@ class QueryBoundariesTest {
             time: ts
             fields: {id: id, qty: long 1..1_000_000, price: decimal 0.00000001..9.99999999}
             watermarks: 5s
-          caps: {key: k, time: ts, fields: {cap: decimal 1000.00..9000000.00}, watermarks: 5s}
+          caps: {key: k, time: ts, fields: {cap: decimal 1000.00..9000000.00, desk: string}, watermarks: 5s}
         outputs: {out: {query: "%s"}}
       """;
 
@@ -118,6 +118,19 @@ class QueryBoundariesTest {
     assertThat(scenario(spec, query, 0).formulas().gaps())
         .extracting(Scope.Gap::what)
         .containsExactly(comparison + " in the query of out");
+  }
+
+  @Test
+  void aTextThatIsComparedWithIsDrawn() throws SQLException {
+    Spec spec =
+        spec("SELECT k FROM caps WHERE REGEXP(desk, 'x') OR LOWER(desk) IN ('rates', 'credit')");
+    Query query = new Query(spec.contract(), "out");
+
+    assertThat(
+            rows(
+                query,
+                new TrueEvents(spec.contract(), scenario(spec, query, 0).workload(), () -> {})))
+        .isNotEmpty();
   }
 
   @Test

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,18 @@ final class Buckets implements RowSink {
 
   /** Gives the rows of each key together, in a list that the action may sort. */
   static void byKey(Rows rows, Key key, Shelf shelf, Consumer<List<@Nullable Object[]>> action) {
+    byKey(rows, key, shelf, List::add, action);
+  }
+
+  /**
+   * @param add puts a row in its key's list
+   */
+  static void byKey(
+      Rows rows,
+      Key key,
+      Shelf shelf,
+      BiConsumer<List<@Nullable Object[]>, @Nullable Object[]> add,
+      Consumer<List<@Nullable Object[]>> action) {
     Buckets buckets = new Buckets(shelf, key, 0);
     rows.forEach(shelf, buckets);
     for (int number = 0; number < COUNT; number++) {
@@ -41,7 +54,9 @@ final class Buckets implements RowSink {
           .take(number)
           .forEach(
               shelf,
-              row -> groups.computeIfAbsent(key.of(row), first -> new ArrayList<>(2)).add(row));
+              row ->
+                  add.accept(
+                      groups.computeIfAbsent(key.of(row), first -> new ArrayList<>(2)), row));
       groups.values().forEach(action);
     }
   }

@@ -14,6 +14,21 @@ import org.jspecify.annotations.Nullable;
 final class Limit {
   private Limit() {}
 
+  /**
+   * Adds a row, and now and then drops all but the first so many. Rows that tie keep their order.
+   */
+  static void keep(
+      @Nullable Object[] row,
+      List<@Nullable Object[]> best,
+      long most,
+      Comparator<@Nullable Object[]> order) {
+    best.add(row);
+    if (best.size() > 2 * most) {
+      best.sort(order);
+      best.subList((int) most, best.size()).clear();
+    }
+  }
+
   static Rows of(Sort sort, ImmutableBitSet read, Steps steps) {
     Rows rows =
         steps.of(sort.getInput(), read.union(ImmutableBitSet.of(sort.getCollation().getKeys())));
@@ -25,15 +40,7 @@ final class Limit {
     Comparator<@Nullable Object[]> order = Order.by(sort.getCollation().getFieldCollations());
     return (shelf, out) -> {
       List<@Nullable Object[]> best = new ArrayList<>();
-      rows.forEach(
-          shelf,
-          row -> {
-            best.add(row);
-            if (best.size() > 2 * end) {
-              best.sort(order);
-              best.subList((int) end, best.size()).clear();
-            }
-          });
+      rows.forEach(shelf, row -> keep(row, best, end, order));
       best.stream().sorted(order).limit(end).skip(first).forEach(out::accept);
     };
   }

@@ -9,10 +9,12 @@ import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.rel.RelFieldCollation;
 import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexOver;
 import org.apache.calcite.rex.RexWindow;
 import org.apache.calcite.rex.RexWindowBound;
 import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeName;
 import org.jspecify.annotations.Nullable;
 
 /** Computes one call with {@code OVER}, for the rows of one partition. */
@@ -26,7 +28,7 @@ final class OverCall {
   private final RexWindow window;
   private final List<Integer> terms;
   private final List<RelFieldCollation> keys;
-  private final Comparator<@Nullable Object[]> order;
+  final Comparator<@Nullable Object[]> order;
   private final @Nullable Measure measure;
 
   OverCall(RexOver over, Columns columns) {
@@ -42,6 +44,15 @@ final class OverCall {
                         columns.placeOf(key.left), key.getDirection(), key.getNullDirection()))
             .toList();
     order = Order.by(keys);
+    for (RexWindowBound bound : List.of(window.getLowerBound(), window.getUpperBound())) {
+      RexNode offset = bound.getOffset();
+      if (offset != null
+          && (!(offset instanceof RexLiteral)
+              || SqlTypeName.YEAR_INTERVAL_TYPES.contains(offset.getType().getSqlTypeName()))) {
+        throw new IllegalArgumentException(
+            "a frame's length must be a plain number, or an interval in days or shorter units");
+      }
+    }
     measure =
         UNFRAMED.contains(kind)
             ? null

@@ -50,7 +50,13 @@ final class Overs {
           types.add(over.getType());
         });
     for (var pass : passes.entrySet()) {
-      rows = pass(rows, new Key(pass.getKey()), pass.getValue(), types.size());
+      rows =
+          pass(
+              rows,
+              new Key(pass.getKey()),
+              pass.getValue(),
+              types.size(),
+              top == null ? Integer.MAX_VALUE : Math.max(1, top.rows()));
     }
     List<String> names = IntStream.range(0, types.size()).mapToObj(place -> "f" + place).toList();
     return steps.mapped(
@@ -59,12 +65,15 @@ final class Overs {
         steps.rex.getTypeFactory().createStructType(types, names));
   }
 
-  private static Rows pass(Rows rows, Key key, Map<Integer, OverCall> byColumn, int width) {
+  private static Rows pass(
+      Rows rows, Key key, Map<Integer, OverCall> byColumn, int width, int most) {
+    var order = byColumn.values().iterator().next().order;
     return (shelf, out) ->
         Buckets.byKey(
             rows,
             key,
             shelf,
+            (best, row) -> Limit.keep(row, best, most, order),
             partition -> {
               partition.replaceAll(row -> Arrays.copyOf(row, width));
               byColumn.forEach((column, call) -> call.fill(partition, column));

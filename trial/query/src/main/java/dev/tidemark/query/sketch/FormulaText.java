@@ -122,7 +122,7 @@ record FormulaText(
         .map(BigDecimal::toPlainString);
   }
 
-  private static @Nullable String of(RexCall call, List<String> operands) {
+  private @Nullable String of(RexCall call, List<String> operands) {
     String first = operands.get(0);
     String name = call.getOperator().getName().toLowerCase(Locale.ROOT);
     return switch (call.getKind()) {
@@ -156,6 +156,7 @@ record FormulaText(
                 name + "(" + String.join(", ", operands) + ")";
             case "truncate" -> "trunc(" + String.join(", ", operands) + ")";
             case "unix_millis" -> first;
+            case "lower", "upper" -> guesses ? first : null;
             default -> null;
           };
     };

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Aggregate;
@@ -244,7 +245,7 @@ public final class Sketch {
               .anyMatch(column -> RANK.equals(incoming.columns.get(column)))) {
         unseen.draw(step, condition);
       }
-      rows = withPartsOf(condition, rows, step);
+      rows = formula == null ? withPartsOf(condition, rows, step) : rows;
     }
     Stage filter = plain(rows.stream, Map.of(), String.join(" and ", known));
     return drawing.fits(filter) ? rows.in(drawing.add(filter)) : rows;
@@ -253,7 +254,8 @@ public final class Sketch {
   /** Of an expression that no formula can say, adds the comparisons and roundings that one can. */
   private Rows withPartsOf(RexNode expression, Rows incoming, RelNode step) {
     Rows rows = incoming;
-    for (RexCall part : unseen.in(step, expression)) {
+    for (RexCall part :
+        Stream.concat(unseen.in(step, expression).stream(), textTestsIn(expression)).toList()) {
       String formula = formulaOf(part, rows, step, true);
       if (formula != null) {
         if (formula.equals(formulaOf(part, rows, step, false))) {
@@ -264,6 +266,17 @@ public final class Sketch {
       }
     }
     return rows;
+  }
+
+  /** A field that nobody has described takes the texts of these as its values. */
+  private static Stream<RexCall> textTestsIn(RexNode expression) {
+    if (!(expression instanceof RexCall call)) {
+      return Stream.empty();
+    }
+    return call.isA(List.of(SqlKind.EQUALS, SqlKind.NOT_EQUALS, SqlKind.SEARCH))
+            && SqlTypeUtil.isCharacter(call.getOperands().get(0).getType())
+        ? Stream.of(call)
+        : call.getOperands().stream().flatMap(Sketch::textTestsIn);
   }
 
   private @Nullable String formulaOf(RexNode expression, Rows rows, RelNode step, boolean guesses) {

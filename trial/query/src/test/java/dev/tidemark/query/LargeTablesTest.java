@@ -1,0 +1,114 @@
+package dev.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.tidemark.query.run.Shelf;
+import dev.tidemark.query.sql.Dialect;
+import dev.tidemark.query.sql.Program;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.taps.Scratch;
+import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.Workload;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a query does to save time and memory changes none of its rows. */
+class LargeTablesTest {
+  private static final Spec SPEC =
+      SpecFile.parse(
+          """
+          pipeline: {name: any, jars: none.jar, entry-point: none.None}
+          workload: {events: 3000, keys: 40, span: 5m, inputs: {b: {share: 20%}}}
+          contract:
+            compare: fault-free
+            inputs:
+              a: {key: k, time: ts, fields: {id: id, n: long 1..9 or null, d: decimal -9.99..9.99, s: string, until: time}, watermarks: 5s}
+              b: {key: k, time: ts, fields: {id: id, n: long 1..9 or null, until: time}, watermarks: 5s}
+            outputs: {out: {}}
+          """,
+          Path.of("."), List.of());
+
+  private static final class InMemory implements Scratch {
+    private final Map<Long, ByteBuffer> blocks = new HashMap<>();
+
+    @Override
+    public void write(long position, ByteBuffer bytes) {
+      blocks.put(position, bytes);
+    }
+
+    @Override
+    public void read(long position, ByteBuffer into) {
+      into.put(Objects.requireNonNull(blocks.get(position)).duplicate());
+    }
+
+    @Override
+    public Scratch another() {
+      return new InMemory();
+    }
+  }
+
+  private static Multiset<List<@Nullable Object>> rows(String sql, Shelf shelf)
+      throws SQLException {
+    Workload workload =
+        Scenarios.of(SPEC).create(1, LargeTablesTest.class.getClassLoader()).workload();
+    TrueEvents events = new TrueEvents(SPEC.contract(), workload, () -> {});
+    Map<String, InputTable> tables = new LinkedHashMap<>();
+    SPEC.contract()
+        .inputs()
+        .forEach(
+            (name, input) ->
+                tables.put(name, new InputTable(tables.size(), input, false, () -> events)));
+    Multiset<List<@Nullable Object>> rows = HashMultiset.create();
+    new Program(new Dialect(tables, tables).plan(sql)).run(shelf, rows::add);
+    return rows;
+  }
+
+  /** Each {term} is hidden from the shortcuts in the second run, which also has room for all. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT * FROM a FULL JOIN b ON a.k = b.k AND {b.ts BETWEEN a.ts - INTERVAL '9' SECOND AND a.ts}",
+        "SELECT * FROM a RIGHT JOIN b ON a.k = b.k AND {a.ts > b.ts AND a.ts < b.until}",
+        "SELECT a.id, b.id FROM a LEFT JOIN b ON {a.n = b.n AND a.ts >= b.ts AND a.ts < b.ts + INTERVAL '1' SECOND}",
+        "SELECT * FROM (SELECT a.id, b.id AS other, ROW_NUMBER() OVER (PARTITION BY a.id ORDER BY b.ts DESC, b.id) AS r FROM a JOIN b ON a.k = b.k AND b.ts <= a.ts AND a.n <> b.n) WHERE {r = 1}",
+        "SELECT * FROM (SELECT a.id, b.id AS other, ROW_NUMBER() OVER (PARTITION BY a.d ORDER BY b.n, b.id DESC, a.id) AS r FROM a LEFT JOIN b ON a.k = b.k AND b.n > a.n) WHERE {r <= 3}",
+        "SELECT s, n, SUM(d), COUNT(DISTINCT k), MIN(ts) FROM a GROUP BY s, n",
+        "SELECT s, d FROM a EXCEPT ALL SELECT s, -d FROM a"
+      })
+  void shortcutsAndBucketsChangeNoRow(String sql) throws SQLException {
+    var cramped = rows(sql.replaceAll("[{}]", ""), new Shelf(new InMemory(), () -> {}, 0, 3));
+    var plain =
+        rows(
+            sql.replace("{", "CHAR_LENGTH(CAST((").replace("}", ") AS STRING)) = 4"),
+            new Shelf(null, () -> {}));
+
+    assertThat(plain).hasSizeGreaterThan(100);
+    assertThat(cramped.equals(plain)).isTrue();
+  }
+
+  @Test
+  void whatDoesNotFitGoesToTheFile_andComesBackTheSame() throws SQLException {
+    String sql =
+        "SELECT *, SUM(w) OVER (PARTITION BY n ORDER BY ts) FROM (SELECT *, d / 7e0, n > 4, CAST(n AS INT), CAST(d AS DECIMAL(38, 25)) AS w FROM a)";
+    InMemory file = new InMemory();
+
+    assertThat(
+            rows(sql, new Shelf(file, () -> {}, 20_000, 3))
+                .equals(rows(sql, new Shelf(null, () -> {}))))
+        .isTrue();
+    assertThat(file.blocks).hasSizeGreaterThan(5);
+  }
+}
