@@ -75,7 +75,7 @@ public final class GraphJudge implements Judge {
       RouteListener listener,
       Hindsight hindsight) {
     Contract contract = spec.contract();
-    cutDown = spec.workload().cutDown();
+    spill.giveRoomOfPanesToPages(); cutDown = spec.workload().cutDown();
     forgets = !hindsight.secondExecution();
     statesDelay =
         contract.outputs().values().stream().anyMatch(output -> output.maxDelayMillis() != null);

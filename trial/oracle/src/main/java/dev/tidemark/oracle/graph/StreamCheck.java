@@ -65,7 +65,7 @@ final class StreamCheck implements Predictions, Reader {
                 findings,
                 topic.get(),
                 new LastRows(account, open.entries, wiring.spill),
-                ofSessions);
+                ofSessions, awaited.columns, wiring.spill);
     undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
   }
 

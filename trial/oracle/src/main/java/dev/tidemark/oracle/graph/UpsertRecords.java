@@ -1,5 +1,8 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.oracle.model.ListedSet;
+import dev.tidemark.oracle.model.Spill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.oracle.ledger.LastRows;
@@ -31,10 +34,12 @@ final class UpsertRecords implements LastRows.Keys {
   private final OutputFindings findings;
   private final boolean variesWithOrder;
   private final @Nullable StageSessions sessions;
-  private final LongOpenHashSet offered = new LongOpenHashSet();
+  private final ListedSet offered;
 
   /** By a key's number, its newest record that has a row. */
-  private final Map<Integer, TrueRecord> newestByKey = new HashMap<>();
+  private final KeyedRows newestByKey;
+
+private final RecordColumns columns;
 
   /** The keys whose records are not all totals of one window. */
   private final BitSet mixed = new BitSet();
@@ -52,7 +57,7 @@ final class UpsertRecords implements LastRows.Keys {
       OutputFindings findings,
       UpsertTopic topic,
       LastRows lastRows,
-      boolean ofSessions) {
+      boolean ofSessions, RecordColumns columns, Spill spill) { this.columns = columns; offered = new ListedSet(spill); newestByKey = new KeyedRows(1, 1 + columns.width, spill);
     this.topic = topic;
     this.key = key;
     this.variesWithOrder = variesWithOrder;
@@ -129,19 +134,21 @@ final class UpsertRecords implements LastRows.Keys {
     Map<String, Object> actual = fields.actual();
     int number = lastRows.numberOf(hash(keyOf(actual)));
     TrueRecord.Total total = record.total();
-    TrueRecord.Total before = newestByKey.getOrDefault(number, record).total();
+    TrueRecord.Total before = Objects.requireNonNullElse(newestOf(number), record).total();
     if (total == null || before == null || total.id() != before.id()) {
       mixed.set(number);
     }
     if (lastRows.matched(number, hash(actual), entry, rows, index)) {
-      newestByKey.put(number, record);
+      int kept = newestByKey.findOrInsert(number); columns.write(record, newestByKey.edit(kept), newestByKey.start(kept) + 1);
     }
     if (record.values() != null) {
       lastRows.overtook(fields.keyOf(record.values()), entry);
     }
   }
 
-  private String keyOf(Map<String, Object> actual) {
+  private @Nullable TrueRecord newestOf(int number) { int kept = newestByKey.find(number); return kept == KeyedRows.NONE ? null : columns.read(newestByKey.read(kept), newestByKey.start(kept) + 1); }
+
+private String keyOf(Map<String, Object> actual) {
     return key.stream().map(actual::get).toList().toString();
   }
 
@@ -169,7 +176,7 @@ final class UpsertRecords implements LastRows.Keys {
   @Override
   public boolean mayBeLast(int number, Rows rows, int index) {
     row.read(rows, index);
-    TrueRecord newest = newestByKey.get(number);
+    TrueRecord newest = newestOf(number);
     long address = row.address(rows, index);
     if (newest == null) {
       return leftOut;

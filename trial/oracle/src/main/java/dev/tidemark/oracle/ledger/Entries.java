@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.ledger;
 
+import dev.tidemark.oracle.model.ListedSet;
 import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Invariant;
@@ -46,7 +47,8 @@ public final class Entries {
   /** The next serial at each complete checkpoint. */
   private final LongArrayList serialByEpoch = new LongArrayList();
 
-  private final Forgotten forgotten;
+  /** Their addresses, as of each record that a filter has dropped. */
+private final ListedSet forgotten;
   private long serials;
   private int owed;
 
@@ -55,7 +57,7 @@ public final class Entries {
    */
   public Entries(int valueColumns, Spill spill) {
     rows = new KeyedRows(1, VALUES + valueColumns, spill);
-    forgotten = new Forgotten(spill);
+    forgotten = new ListedSet(spill);
   }
 
   public int add(long address, Need need, Expected terms) {

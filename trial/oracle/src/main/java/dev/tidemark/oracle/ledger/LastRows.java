@@ -1,5 +1,9 @@
 package dev.tidemark.oracle.ledger;
 
+import java.util.IdentityHashMap;
+import dev.tidemark.oracle.model.KeyedRows;
+import java.util.Map;
+import dev.tidemark.taps.RowSpill;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.model.PagedRows;
 import dev.tidemark.oracle.model.Spill;
@@ -33,50 +37,48 @@ public final class LastRows {
   private static final int SEQUENCE = 0;
   private static final int LOOK = 1;
   private static final int SERIAL = 2;
-  private static final int INDEX = 3;
-  private static final int LAST = 0;
-  private static final int NEWEST = 4;
+  
+/** Its batch's number, above its index there. */
+private static final int ROW = 3;
+
+private static final int LAST = 1; private static final int NEWEST = 5;
 
   private static final long NO_ENTRY = -1;
   private static final int ENTRY_BITS = 28;
 
   private final Account account;
   private final Entries entries;
-  private final PagedRows keys;
-  private final Long2IntOpenHashMap numbers = new Long2IntOpenHashMap();
-  private final List<@Nullable Rows> lastBatches = new ArrayList<>();
-  private final List<@Nullable Rows> newestBatches = new ArrayList<>();
+  private final KeyedRows keys; private final RowSpill aside;
 
-  /** Each key's newest entry that is owed, below its serial. */
-  private final Long2LongOpenHashMap owed = new Long2LongOpenHashMap();
+/** Each is set aside when the next comes. */
+private final List<Rows> batches = new ArrayList<>();
+
+private final Map<Rows, Integer> batchNumbers = new IdentityHashMap<>();
+
+/** By predicted key, the serial of its newest entry that is owed plus one, above that entry. */
+private final KeyedRows owed;
 
   public LastRows(Account account, Entries entries, Spill spill) {
     this.account = account;
     this.entries = entries;
-    keys = new PagedRows(2 * NEWEST, spill);
-    owed.defaultReturnValue(NO_ENTRY);
+    keys = new KeyedRows(1, NEWEST + ROW + 1, spill); owed = new KeyedRows(1, 2, spill); aside = spill.lastRows;
   }
 
   /** An entry is owed, and replaces those before it with that hash of their key. */
   public void replaces(long predictedKey, int entry) {
-    excuse(owed.put(predictedKey, entries.serial(entry) << ENTRY_BITS | entry));
-  }
+    int key = owed.findOrInsert(predictedKey); excuseBefore(key, entry); owed.set(key, 1, (entries.serial(entry) + 1) << ENTRY_BITS | entry); }
 
-  private void excuse(long serialAndEntry) {
-    int entry = (int) serialAndEntry & ((1 << ENTRY_BITS) - 1);
-    if (serialAndEntry != NO_ENTRY && entries.serial(entry) == serialAndEntry >> ENTRY_BITS) {
-      entries.excuse(entry);
-    }
-  }
+private void excuseBefore(int predictedKey, int newer) {
+long serial = (owed.get(predictedKey, 1) >> ENTRY_BITS) - 1;
+int entry = (int) owed.get(predictedKey, 1) & ((1 << ENTRY_BITS) - 1);
+if (serial != NO_ENTRY && serial < entries.serial(newer) && entries.serial(entry) == serial) { entries.excuse(entry); } }
 
   /** Keys are numbered in the order in which rows show them. */
   public int numberOf(long writtenKey) {
-    int key = numbers.computeIfAbsent(writtenKey, first -> keys.add());
-    if (key == lastBatches.size()) {
+    int key = keys.find(writtenKey); if (key == KeyedRows.NONE) { key = keys.insert(writtenKey);
       keys.set(key, LAST + SEQUENCE, -1);
       keys.set(key, NEWEST + SERIAL, NO_ENTRY);
-      lastBatches.add(null);
-      newestBatches.add(null);
+      
     }
     return key;
   }
@@ -89,7 +91,7 @@ public final class LastRows {
   public void written(int key, long look, Rows rows, int index) {
     if (rows.sequence(index) > keys.get(key, LAST + SEQUENCE)) {
       keep(key, LAST, look, NO_ENTRY, rows, index);
-      lastBatches.set(key, rows);
+      
     }
   }
 
@@ -106,29 +108,31 @@ public final class LastRows {
     boolean newest = serial > keys.get(key, NEWEST + SERIAL);
     if (newest) {
       keep(key, NEWEST, look, serial, rows, index);
-      newestBatches.set(key, rows);
+      
     }
     return newest;
   }
 
   /** An entry that need not have come has its row, so an older one with its key is owed no more. */
   public void overtook(long predictedKey, int entry) {
-    long older = owed.get(predictedKey);
-    if (older >> ENTRY_BITS < entries.serial(entry)) {
-      excuse(older);
-    }
+    int key = owed.find(predictedKey); if (key != KeyedRows.NONE) { excuseBefore(key, entry); }
   }
 
   private void keep(int key, int which, long look, long serial, Rows rows, int index) {
     keys.set(key, which + SEQUENCE, rows.sequence(index));
     keys.set(key, which + LOOK, look);
     keys.set(key, which + SERIAL, serial);
-    keys.set(key, which + INDEX, index);
-  }
+    keys.set(key, which + ROW, (long) numberOf(rows) << Integer.SIZE | index); }
+
+private int numberOf(Rows rows) { return batchNumbers.computeIfAbsent(rows, first -> {
+if (!batches.isEmpty()) { batches.get(batches.size() - 1).setAside(aside); }
+batches.add(first); return batches.size() - 1; }); }
+
+private Rows batchOf(int key, int which) { return batches.get((int) (keys.get(key, which + ROW) >> Integer.SIZE)); }
 
   public void finish(Keys contract) {
     for (int key = 0; key < keys.size(); key++) {
-      Rows last = Objects.requireNonNull(lastBatches.get(key));
+      Rows last = batchOf(key, LAST);
       boolean hasNewest = keys.get(key, NEWEST + SERIAL) != NO_ENTRY;
       if (hasNewest
           && (keys.get(key, LAST + LOOK) == keys.get(key, NEWEST + LOOK)
@@ -140,7 +144,7 @@ public final class LastRows {
         if (hasNewest) {
           report(key, WriteOrder.OLDER_TOTAL, contract);
         }
-      } else if (!contract.mayBeLast(key, last, (int) keys.get(key, LAST + INDEX))) {
+      } else if (!contract.mayBeLast(key, last, (int) keys.get(key, LAST + ROW))) {
         report(
             key,
             "A key's last row is not that of its newest record, and was written in a history that was rolled back.",
@@ -150,9 +154,9 @@ public final class LastRows {
   }
 
   private void report(int key, String message, Keys contract) {
-    Rows last = Objects.requireNonNull(lastBatches.get(key));
-    Rows newest = newestBatches.get(key);
-    int index = (int) keys.get(key, LAST + INDEX);
+    Rows last = batchOf(key, LAST);
+    Rows newest = keys.get(key, NEWEST + SERIAL) == NO_ENTRY ? null : batchOf(key, NEWEST);
+    int index = (int) keys.get(key, LAST + ROW);
     account.report(
         FindingKind.WRONG_TOTAL,
         () ->
@@ -161,7 +165,7 @@ public final class LastRows {
                 .expected(
                     newest == null
                         ? "no row"
-                        : account.words(newest, (int) keys.get(key, NEWEST + INDEX)))
+                        : account.words(newest, (int) keys.get(key, NEWEST + ROW)))
                 .actual(account.words(last, index)));
   }
 }

@@ -13,7 +13,7 @@ final class PagePool {
 
   final PageFile file;
 
-  private final long budgetLongs;
+  private long budgetLongs;
   private final List<Pages> owners = new ArrayList<>();
   private long chargedLongs;
   private int handOwner;
@@ -24,7 +24,9 @@ final class PagePool {
     this.budgetLongs = budgetLongs;
   }
 
-  Pages newPages(int count, long[] blank) {
+  void widen(long longs) { budgetLongs += longs; }
+
+Pages newPages(int count, long[] blank) {
     Pages pages = new Pages(this, count, blank);
     owners.add(pages);
     return pages;

@@ -28,7 +28,10 @@ public final class Spill {
   /** For rows that were committed before their checkpoint: 30 MiB by default. */
   public final RowSpill rows;
 
-  final long paneLongs;
+  /** For those that may hold the last row of an upsert's key: as much again. */
+public final RowSpill lastRows;
+
+final long paneLongs;
 
   /** What a {@link RowsByHash} keeps at hand: some 12 MiB by default. */
   final int recentRows;
@@ -44,7 +47,7 @@ public final class Spill {
     paneLongs = (long) budgetTotals * PANE_LONGS_PER_TOTAL;
     recentRows = budgetTotals / 3;
     spares = new Spares(scale / 4, (long) scale * SPARE_LONGS_PER_TOTAL);
-    rows = new RowSpill(scratch.another(), (long) scale * Long.BYTES * PAGE_LONGS_PER_TOTAL);
+    long rowBytes = (long) scale * Long.BYTES * PAGE_LONGS_PER_TOTAL; rows = new RowSpill(scratch.another(), rowBytes); lastRows = new RowSpill(scratch.another(), rowBytes);
     file = new PageFile(scratch, scale * CACHE_LONGS_PER_TOTAL);
     pool = new PagePool(file, (long) budgetTotals * PAGE_LONGS_PER_TOTAL);
   }
@@ -55,7 +58,10 @@ public final class Spill {
     return (int) Math.min(Integer.MAX_VALUE, DEFAULT_BUDGET_TOTALS + more);
   }
 
-  /** Pages that are added as they are needed. */
+  /** For a judge that has no panes. */
+public void giveRoomOfPanesToPages() { pool.widen(paneLongs); }
+
+/** Pages that are added as they are needed. */
   public Pages newPages() {
     return newPages(0, new long[0]);
   }
