@@ -35,6 +35,9 @@ public final class StageModel implements SequentialModel.Context {
     /** The highest time or watermark of its calls so far. */
     private long reached = Long.MIN_VALUE;
 
+    /** None of its timers is earlier. It spares most calls a look at them. */
+    private long firstTimer = Long.MAX_VALUE;
+
     private final NavigableMap<Long, Long> timers = new TreeMap<>();
 
     public Key(int number, String text) {
@@ -115,9 +118,13 @@ public final class StageModel implements SequentialModel.Context {
    * @param moved whether it is known to have moved since any was set
    */
   public void fireTimers(Key key, long watermark, boolean moved) {
+    if (watermark < key.firstTimer) {
+      return;
+    }
     for (int fired = 0; !key.timers.isEmpty() && !broken; fired++) {
       Map.Entry<Long, Long> next = key.timers.firstEntry();
       if (next.getKey() > watermark || (next.getValue() >= watermark && fired == 0 && !moved)) {
+        key.firstTimer = next.getKey();
         return;
       }
       if (fired == MAX_TIMERS_IN_A_ROW) {
@@ -127,6 +134,7 @@ public final class StageModel implements SequentialModel.Context {
       key.timers.pollFirstEntry();
       call(new Call(key, 0, next.getKey(), next.getKey(), null));
     }
+    key.firstTimer = Long.MAX_VALUE;
   }
 
   /** From now on a timer that is later than this sets no other, as the job's do not. */
@@ -210,6 +218,7 @@ public final class StageModel implements SequentialModel.Context {
   public void setTimer(long time) {
     boolean lastTimer = inHand.values == null && inHand.time > timersStopAfter;
     if (!repeating && !lastTimer) {
+      inHand.key.firstTimer = Math.min(inHand.key.firstTimer, time);
       inHand.key.timers.putIfAbsent(time, inHand.watermark);
       lengths.oneIsSet(inHand.key.number, time, inHand.key.reached);
     }

@@ -27,6 +27,9 @@ public interface StepListener {
     public long passed;
   }
 
+  /** The first so many of these steps come next. */
+  default void foresee(Seen[] steps, int count) {}
+
   /** A source has read so many events of one partition. */
   void read(TaskView task, long firstId, int count);
 

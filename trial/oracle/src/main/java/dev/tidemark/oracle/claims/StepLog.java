@@ -1,7 +1,9 @@
 package dev.tidemark.oracle.claims;
 
+import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.taps.Step;
 import dev.tidemark.taps.TaskView;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,7 @@ public final class StepLog {
 
   final ArrivalLog log;
   private final long[] entry = new long[WIDTH];
-  private final StepListener.Seen seen = new StepListener.Seen();
+
   private @Nullable Inspector inspector;
 
   StepLog(ArrivalLog log) {
@@ -74,37 +76,70 @@ public final class StepLog {
 
   /** Hands over, and forgets, all that the last complete checkpoint covers. */
   public void takeSurvivors(StepListener listener) {
-    log.takeSurvivors(to(listener));
+    Batch batch = new Batch(listener);
+    log.takeSurvivors(batch);
+    batch.play();
   }
 
   void forEach(StepListener listener) {
-    log.forEach(to(listener));
+    Batch batch = new Batch(listener);
+    log.forEach(batch);
+    batch.play();
   }
 
-  private ArrivalLog.RunVisitor to(StepListener listener) {
-    return (task, entries, from, to, watermark) -> {
+  /** Hands entries over so many at a time, so that the listener can look ahead. */
+  private static final class Batch implements ArrivalLog.RunVisitor {
+    private static final int MOST = 128;
+
+    private final StepListener listener;
+    private final TaskView[] tasks = new TaskView[MOST];
+    private final Seen[] steps = new Seen[MOST];
+
+    /** The first three longs of each entry. */
+    private final long[] heads = new long[3 * MOST];
+
+    private int size;
+    private int stepCount;
+
+    Batch(StepListener listener) {
+      this.listener = listener;
+      Arrays.setAll(steps, each -> new Seen());
+    }
+
+    @Override
+    public void arrived(TaskView task, long[] entries, int from, int to, long watermark) {
       for (int at = from; at < to; at += WIDTH) {
-        pass(task, entries, at, watermark, listener);
+        int what = (int) (entries[at] >> Integer.SIZE);
+        if (what != READ && what != SHOWN) {
+          Seen seen = steps[stepCount++];
+          seen.step = STEPS[what];
+          seen.stage = (int) entries[at];
+          seen.lineage = entries[at + 1];
+          seen.time = entries[at + 2];
+          seen.key = entries[at + 3];
+          seen.passed = entries[at + 4];
+          seen.watermark = watermark;
+        }
+        System.arraycopy(entries, at, heads, 3 * size, 3);
+        tasks[size++] = task;
+        if (size == MOST) {
+          play();
+        }
       }
-    };
-  }
+    }
 
-  private void pass(TaskView task, long[] entries, int at, long watermark, StepListener listener) {
-    int what = (int) (entries[at] >> Integer.SIZE);
-    int stage = (int) entries[at];
-    if (what == READ) {
-      listener.read(task, entries[at + 1], (int) entries[at + 2]);
-    } else if (what == SHOWN) {
-      listener.showed(stage, (int) entries[at + 1], entries[at + 2]);
-    } else {
-      seen.step = STEPS[what];
-      seen.stage = stage;
-      seen.lineage = entries[at + 1];
-      seen.time = entries[at + 2];
-      seen.key = entries[at + 3];
-      seen.passed = entries[at + 4];
-      seen.watermark = watermark;
-      listener.stepped(task, seen);
+    void play() {
+      listener.foresee(steps, stepCount);
+      for (int index = 0, step = 0; index < size; index++) {
+        int at = 3 * index;
+        switch ((int) (heads[at] >> Integer.SIZE)) {
+          case READ -> listener.read(tasks[index], heads[at + 1], (int) heads[at + 2]);
+          case SHOWN -> listener.showed((int) heads[at], (int) heads[at + 1], heads[at + 2]);
+          default -> listener.stepped(tasks[index], steps[step++]);
+        }
+      }
+      size = 0;
+      stepCount = 0;
     }
   }
 

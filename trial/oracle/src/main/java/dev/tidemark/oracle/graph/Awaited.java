@@ -1,7 +1,7 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.ledger.Entries;
-import dev.tidemark.oracle.model.Spill;
+import dev.tidemark.oracle.model.RowsByEvent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,9 +22,13 @@ final class Awaited {
   /** By entry, the records that hold more than their columns. */
   private final Int2ObjectOpenHashMap<TrueRecord> whole = new Int2ObjectOpenHashMap<>();
 
-  Awaited(RecordColumns columns, Spill spill) {
+  /**
+   * @param byLineage whether that is their address
+   */
+  Awaited(RecordColumns columns, boolean byLineage, Wiring wiring) {
     this.columns = columns;
-    entries = new Entries(RECORD + columns.width, spill);
+    RowsByEvent byEvent = byLineage && !columns.hasTotals() ? new RowsByEvent(wiring.inputs) : null;
+    entries = new Entries(RECORD + columns.width, byEvent, wiring.spill);
   }
 
   /**
@@ -57,6 +61,15 @@ final class Awaited {
     return kept != null
         ? kept
         : columns.read(entries.read(entry), entries.valuesAt(entry) + RECORD);
+  }
+
+  /** A guess, for the cache, at the key of the record with a lineage. */
+  long likelyKey(long lineage, int[] places) {
+    int entry = entries.first(lineage);
+    return entry == Entries.NONE
+        ? 0
+        : Keys.of(
+            entries.read(entry), entries.valuesAt(entry) + RECORD + RecordColumns.VALUES, places);
   }
 
   String stage(int entry) {

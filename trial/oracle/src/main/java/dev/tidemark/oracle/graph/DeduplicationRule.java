@@ -8,6 +8,7 @@ import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.StageCode;
+import dev.tidemark.taps.Step;
 import java.util.Objects;
 
 /** The first record with each id goes on, and every other goes to the stream of duplicates. */
@@ -21,6 +22,13 @@ final class DeduplicationRule extends HoldingRule {
     id = Objects.requireNonNull(code.key());
     seen = new KeyedRows(1, 1, wiring.spill);
     duplicates = wiring.stream(name + Graph.DUPLICATES);
+  }
+
+  @Override
+  void foreseeByValues(Seen next) {
+    if (next.step == Step.ARRIVED) {
+      seen.foresee(inlet.awaited.likelyKey(next.lineage, id), 0);
+    }
   }
 
   @Override

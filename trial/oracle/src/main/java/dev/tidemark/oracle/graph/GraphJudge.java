@@ -75,7 +75,8 @@ public final class GraphJudge implements Judge {
       RouteListener listener,
       Hindsight hindsight) {
     Contract contract = spec.contract();
-    spill.giveRoomOfPanesToPages(); cutDown = spec.workload().cutDown();
+    spill.giveRoomOfPanesToPages();
+    cutDown = spec.workload().cutDown();
     forgets = !hindsight.secondExecution();
     statesDelay =
         contract.outputs().values().stream().anyMatch(output -> output.maxDelayMillis() != null);

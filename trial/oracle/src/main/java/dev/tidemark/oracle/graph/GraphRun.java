@@ -44,6 +44,7 @@ final class GraphRun implements StepListener {
     wiring =
         new Wiring(
             Objects.requireNonNull(scenario.stages()),
+            inputs,
             reports,
             ledger,
             spill,
@@ -68,6 +69,20 @@ final class GraphRun implements StepListener {
   void addOutput(String name, Reader reader) {
     String stream = wiring.graph.outputs().get(name);
     (stream == null ? deadLetters(name) : wiring.stream(stream)).add(reader);
+  }
+
+  @Override
+  public void foresee(Seen[] steps, int count) {
+    for (int index = 0; index < count; index++) {
+      rules[steps[index].stage].foresee(steps[index]);
+    }
+    wiring.spill.foresight.fetch();
+    for (int index = 0; index < count; index++) {
+      if (rules[steps[index].stage] instanceof HoldingRule rule) {
+        rule.foreseeByValues(steps[index]);
+      }
+    }
+    wiring.spill.foresight.fetch();
   }
 
   @Override

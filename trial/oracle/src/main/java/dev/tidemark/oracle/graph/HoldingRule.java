@@ -22,7 +22,7 @@ abstract class HoldingRule extends Rule {
    * What the operator has taken and may yet emit, by lineage. An entry is due at the watermark that
    * it met, and its rank is its place among the {@link #arrivals}.
    */
-  private final Awaited held;
+  final Awaited held;
 
   private final Timeline timeline;
   private final Deadline deadline;
@@ -39,9 +39,20 @@ abstract class HoldingRule extends Rule {
     super(code, wiring);
     deadline = wiring.ledger.deadlineAt(name, false);
     timeline = wiring.ledger.timeline;
-    held = new Awaited(inlet.awaited.columns, wiring.spill);
+    held = new Awaited(inlet.awaited.columns, true, wiring);
     waitsAtWill = code.stage().join() != null && !code.stage().usesEventTime();
   }
+
+  @Override
+  final void foresee(Seen next) {
+    super.foresee(next);
+    if (next.step == Step.ARRIVED || next.step == Step.EMITTED) {
+      held.entries.foresee(next.lineage);
+    }
+  }
+
+  /** The same once that is fetched, for what the step's record will be looked up by. */
+  abstract void foreseeByValues(Seen next);
 
   /** The operator emits a record that it must. */
   abstract void released(TrueRecord record, Seen emission);

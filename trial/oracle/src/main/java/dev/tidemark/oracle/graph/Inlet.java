@@ -13,6 +13,7 @@ import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Symptom;
 import java.util.Arrays;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The way into one operator. Each record that is owed arrives exactly once, and no other does. */
 final class Inlet {
@@ -44,7 +45,7 @@ final class Inlet {
     this.takesAnything = takesAnything;
     reports = wiring.reports;
     step = wiring.step;
-    awaited = new Awaited(columns, wiring.spill);
+    awaited = new Awaited(columns, true, wiring);
     entries = awaited.entries;
     deadline = wiring.ledger.deadlineAt(name, false);
     blamed = sender;
@@ -52,10 +53,18 @@ final class Inlet {
 
   /** For the stream at one place among those that the stage reads. */
   Reader readerOf(int place) {
-    return (record, wanted, stage) -> {
-      int entry = entries.add(record.lineage(), wanted, step.predict(record));
-      awaited.put(entry, record, stage, place);
-      deadline.expects(record.time());
+    return new Reader() {
+      @Override
+      public Stream<Entries> ends() {
+        return Stream.of(entries);
+      }
+
+      @Override
+      public void offer(TrueRecord record, Need wanted, String stage) {
+        int entry = entries.add(record.lineage(), wanted, step.predict(record));
+        awaited.put(entry, record, stage, place);
+        deadline.expects(record.time());
+      }
     };
   }
 

@@ -33,6 +33,10 @@ final class KeyPairs {
     stated = new KeyedRows(1, 1, spill);
   }
 
+  void foresee(long jobKey) {
+    byJobKey.foresee(jobKey, 0);
+  }
+
   /** A key's number, or {@link KeyedRows#NONE}. */
   int find(long jobKey) {
     return byJobKey.find(jobKey);

@@ -7,9 +7,13 @@ final class Keys {
   private Keys() {}
 
   static long of(long[] record, int[] places) {
-    long key = places.length == 0 ? 0 : record[places[0]];
+    return of(record, 0, places);
+  }
+
+  static long of(long[] record, int at, int[] places) {
+    long key = places.length == 0 ? 0 : record[at + places[0]];
     for (int part = 1; part < places.length; part++) {
-      key = mix(key, record[places[part]]);
+      key = mix(key, record[at + places[part]]);
     }
     return key;
   }

@@ -8,6 +8,7 @@ import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
+import dev.tidemark.taps.Step;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,6 +41,13 @@ final class LookupRule extends HoldingRule {
     partners = new PartnerHistory(code, partnerInlet.awaited.columns, wiring.spill);
     unmatched = wiring.stream(name + Graph.UNMATCHED);
     pairs = new Pairs(code);
+  }
+
+  @Override
+  void foreseeByValues(Seen next) {
+    if (next.step == Step.EMITTED) {
+      partners.lists.foresee(held.likelyKey(next.lineage, key));
+    }
   }
 
   @Override

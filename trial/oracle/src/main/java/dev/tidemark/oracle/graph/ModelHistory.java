@@ -18,7 +18,7 @@ final class ModelHistory implements StageModel.History {
   private static final int HEADER = 4;
   private static final int TIMER = -1;
 
-  private final List<StageModel.Key> keys = new ArrayList<>();
+  final List<StageModel.Key> keys = new ArrayList<>();
   private final LongRows calls;
   private final long[] row;
 

@@ -9,11 +9,11 @@ import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Deadline;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.ModelTimers;
+import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.workload.StageModel;
 import dev.tidemark.workload.StageValues;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -31,15 +31,16 @@ final class ModelRule extends Rule {
   private final StageValues values;
   private final ModelHistory history;
   private final StageModel model;
+
+  /** Until the rule is blind, they number the keys as its history does. */
   private final KeyPairs keyPairs;
+
   private final Wiring wiring;
   private final long horizon;
   private final OvertakenArrivals overtaken = new OvertakenArrivals();
   private final ModelTimers timers = new ModelTimers();
   private final Deadline deadline;
   private final Expected terms = new Expected();
-  private final Long2ObjectLinkedOpenHashMap<StageModel.Key> keys =
-      new Long2ObjectLinkedOpenHashMap<>();
 
   private final Map<Long, TrueRecord.Suspect> suspects = new HashMap<>();
 
@@ -63,20 +64,27 @@ final class ModelRule extends Rule {
   }
 
   @Override
+  void foresee(Seen next) {
+    super.foresee(next);
+    keyPairs.foresee(next.key);
+  }
+
+  @Override
   Route arrived(Seen arrival) {
     TrueRecord record = inlet.take(arrival, any -> keyPairs.fits(arrival.key, any.values()));
     long[] fields = record.values();
     if (!inlet.allowed()) {
       return Route.FILTERED;
     }
-    if (fields != null && !keyPairs.bind(keyPairs.numberOf(arrival.key), fields)) {
+    int number = keyPairs.numberOf(arrival.key);
+    if (fields != null && !keyPairs.bind(number, fields)) {
       reportOtherKey(record);
       blind = true;
     }
     blind |= fields == null;
     if (fields != null && !blind) {
       StageModel.Key key =
-          keys.computeIfAbsent(arrival.key, first -> history.newKey(keyText(fields)));
+          number < history.keys.size() ? history.keys.get(number) : history.newKey(keyText(fields));
       fireTimers(key, arrival.passed, false);
       key.lastGiven = wiring.ledger.timeline.playing();
       model.arrive(key, inlet.source(), record.time(), fields, arrival.watermark);
@@ -93,8 +101,15 @@ final class ModelRule extends Rule {
   @Override
   void overtaken(Seen arrival, Route route, Runnable loss) {
     if (!blind) {
-      overtaken.add(history.size() - 1, keys.get(arrival.key).number, arrival.time, loss);
+      overtaken.add(history.size() - 1, keyPairs.find(arrival.key), arrival.time, loss);
     }
+  }
+
+  private StageModel.@Nullable Key keyOf(Seen step) {
+    int number = keyPairs.find(step.key);
+    return number == KeyedRows.NONE || number >= history.keys.size()
+        ? null
+        : history.keys.get(number);
   }
 
   private void fireTimers(StageModel.Key key, long watermark, boolean moved) {
@@ -111,7 +126,7 @@ final class ModelRule extends Rule {
 
   @Override
   void timerFired(Seen timer) {
-    StageModel.Key key = keys.get(timer.key);
+    StageModel.Key key = keyOf(timer);
     if (key != null && !blind) {
       key.lastFired = timer.time;
       fireTimers(key, timer.time, true);
@@ -120,7 +135,7 @@ final class ModelRule extends Rule {
 
   @Override
   void emitted(Seen emission) {
-    StageModel.Key key = keys.get(emission.key);
+    StageModel.Key key = keyOf(emission);
     StageModel.Emitted next = key == null || blind ? null : key.emitted.poll();
     if (key != null && next != null) {
       // What a timer emits has its time.
@@ -170,7 +185,7 @@ final class ModelRule extends Rule {
     if (overtaken.any() && new ModelRerun(code, wiring, history).lacksARecordFor(overtaken)) {
       overtaken.reportLost();
     }
-    for (StageModel.Key key : keys.values()) {
+    for (StageModel.Key key : history.keys) {
       // A periodic timer that the job has dropped would never end, and what it owes shows by then.
       fireTimers(key, horizon, false);
       if (key.emitted.isEmpty()) {

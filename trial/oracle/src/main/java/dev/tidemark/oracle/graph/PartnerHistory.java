@@ -18,7 +18,7 @@ final class PartnerHistory {
   /** In place of a partner's index or place. */
   static final int NONE = -1;
 
-  private final RecordLists lists;
+  final RecordLists lists;
   private final Stage.Join join;
   private final boolean asOf;
   private final int preferred;
@@ -69,6 +69,11 @@ final class PartnerHistory {
   int best(long time) {
     int high = lists.size();
     int low = asOf && high > 0 && lists.time(high - 1) > time ? 0 : high;
+    int last = lists.bookmark();
+    if (low < high && last > 0 && last < high && lists.time(last - 1) <= time) {
+      low = last;
+      high = lists.time(last) > time ? last : high;
+    }
     while (low < high) {
       int middle = (low + high) >>> 1;
       if (lists.time(middle) <= time) {
@@ -77,6 +82,7 @@ final class PartnerHistory {
         high = middle;
       }
     }
+    lists.bookmark(low);
     return low - 1;
   }
 

@@ -49,6 +49,10 @@ final class RecordColumns {
                 .orElse(0);
   }
 
+  boolean hasTotals() {
+    return width > totalAt;
+  }
+
   /** False for one that tells of merged sessions, or of a mistake that may have been made. */
   static boolean holdAllOf(TrueRecord record) {
     Total total = record.total();

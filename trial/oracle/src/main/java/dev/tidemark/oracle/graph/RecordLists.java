@@ -15,6 +15,7 @@ import java.util.function.LongPredicate;
 final class RecordLists {
   private static final int KEY = 0;
   private static final int SIZE = 1;
+  private static final int BOOKMARK = 2;
 
   // What a list holds of each record.
   private static final int PLACE = 0;
@@ -39,8 +40,13 @@ final class RecordLists {
   RecordLists(RecordColumns columns, Spill spill) {
     this.columns = columns;
     width = RECORD + columns.width;
-    keys = new KeyedRows(1, SIZE + 1, spill);
+    keys = new KeyedRows(1, BOOKMARK + 1, spill);
     lists = spill.newPages();
+    keys.fetchWith(lists);
+  }
+
+  void foresee(long wanted) {
+    keys.foresee(wanted, 0);
   }
 
   /** Moves to a key's list, which may be empty. */
@@ -53,6 +59,17 @@ final class RecordLists {
 
   int size() {
     return size;
+  }
+
+  /** An index at which a search may begin. */
+  int bookmark() {
+    return row == KeyedRows.NONE ? 0 : (int) keys.get(row, BOOKMARK);
+  }
+
+  void bookmark(int index) {
+    if (index != bookmark()) {
+      keys.set(row, BOOKMARK, index);
+    }
   }
 
   long place(int index) {

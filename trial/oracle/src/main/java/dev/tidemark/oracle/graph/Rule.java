@@ -5,6 +5,7 @@ import dev.tidemark.oracle.graph.TrueRecord.Suspect;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
+import dev.tidemark.taps.Step;
 import dev.tidemark.verdict.FindingKind;
 import org.jspecify.annotations.Nullable;
 
@@ -23,15 +24,26 @@ abstract class Rule {
   final Inlet inlet;
   final StageOutlet outlet;
   final JobFields jobFields;
+  private final Readers stream;
 
   Rule(StageCode code, Wiring wiring) {
     this.code = code;
     name = code.stage().name();
     place = wiring.rules.size();
     reports = wiring.reports;
+    stream = wiring.stream(name);
     inlet = wiring.inletOf(code);
     outlet = wiring.outletOf(code);
     jobFields = new JobFields(this, wiring.values);
+  }
+
+  /** Says what a step will look up, as a hint for the cache. */
+  void foresee(Seen next) {
+    if (next.step == Step.ARRIVED) {
+      inlet.awaited.entries.foresee(next.lineage);
+    } else if (next.step == Step.EMITTED) {
+      stream.foresee(next.lineage);
+    }
   }
 
   abstract Route arrived(Seen arrival);

@@ -25,6 +25,7 @@ final class Sources {
   private final Reports reports;
   private final Routes routes;
   private final StepInHand step;
+
   private final Readers[] streams;
   private final Readers[] deadLetters;
 
@@ -50,6 +51,7 @@ final class Sources {
     this.routes = routes;
     reports = wiring.reports;
     step = wiring.step;
+
     streams = contract.inputs().keySet().stream().map(wiring::stream).toArray(Readers[]::new);
     deadLetters =
         contract.inputs().values().stream()
@@ -72,6 +74,7 @@ final class Sources {
     int fields = inputs.get(input).fields().size();
     int width = widths[input];
     int consumer = task.consumer();
+
     EventRun run = runOf(firstId);
     for (long id = firstId; id < firstId + count; id++) {
       run = id < run.firstId + run.size ? run : runOf(id);

@@ -1,10 +1,13 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The end of every stage: its fields, its filter, and then its stream. */
@@ -15,6 +18,7 @@ final class StageOutlet implements Reader {
   private final boolean filters;
   private final boolean filterIsUnknown;
   private final Readers stream;
+  private long[] registers = LongArrays.EMPTY_ARRAY;
 
   StageOutlet(StageCode code, BoundaryWatch watch, Readers stream) {
     this.stream = stream;
@@ -30,7 +34,7 @@ final class StageOutlet implements Reader {
     if (formulas == null) {
       return made;
     }
-    formulas.over(made);
+    registers = formulas.over(made);
     return formulas.results();
   }
 
@@ -40,26 +44,34 @@ final class StageOutlet implements Reader {
       // A formula may overflow for a record that a filter is there to keep from it.
       stream.offer(formulas == null ? made : made.with(null), need, stage);
     } else {
-      stream.offer(finished(made), need.atMost(needOf(made)), filters ? name : stage);
+      TrueRecord record = finished(made);
+      stream.offer(record, need.atMost(needOf(record)), filters ? name : stage);
     }
   }
 
   @Override
+  public Stream<Entries> ends() {
+    return stream.ends();
+  }
+
+  @Override
   public boolean wants(TrueRecord made) {
-    return needOf(made) == Need.OWED && stream.wants(finished(made));
+    TrueRecord record = finished(made);
+    return needOf(record) == Need.OWED && stream.wants(record);
   }
 
   private TrueRecord finished(TrueRecord made) {
     return formulas == null || made.values() == null ? made : made.with(compute(made.values()));
   }
 
-  private Need needOf(TrueRecord made) {
+  /** Of the record that was finished last. */
+  private Need needOf(TrueRecord record) {
     if (!filters) {
       return Need.OWED;
     }
-    if (filterIsUnknown || formulas == null || made.values() == null) {
+    if (filterIsUnknown || formulas == null || record.values() == null) {
       return Need.OPTIONAL;
     }
-    return formulas.over(made.values())[filter] == 1 ? Need.OWED : Need.FILTERED;
+    return registers[filter] == 1 ? Need.OWED : Need.FILTERED;
   }
 }

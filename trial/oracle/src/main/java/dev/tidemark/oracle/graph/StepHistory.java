@@ -86,6 +86,11 @@ final class StepHistory {
     }
 
     @Override
+    public void foresee(Seen[] steps, int count) {
+      next.foresee(steps, count);
+    }
+
+    @Override
     public void read(TaskView task, long firstId, int count) {
       entries.add(new long[] {READ, 0, numberOf(task), firstId, count, 0, 0, 0});
       next.read(task, firstId, count);

@@ -2,11 +2,13 @@ package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.ledger.OpenRows;
 import dev.tidemark.oracle.ledger.Predictions;
+import dev.tidemark.oracle.model.Foresight;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Layout;
@@ -21,6 +23,7 @@ final class StreamCheck implements Predictions, Reader {
   final OpenRows open;
   final UndoneRecords undone;
   private final StepInHand step;
+  private final Foresight foresight;
   private final OutputRow row;
   private final OutputFindings findings;
   private final @Nullable UpsertRecords upserts;
@@ -39,6 +42,7 @@ final class StreamCheck implements Predictions, Reader {
       Supplier<UpsertTopic> topic,
       boolean ofSessions) {
     step = wiring.step;
+    foresight = wiring.spill.foresight;
     this.row = row;
     this.findings = findings;
     Layout layout = stream == null ? Layout.EMPTY : wiring.values.code().layoutOf(stream);
@@ -46,7 +50,8 @@ final class StreamCheck implements Predictions, Reader {
         new Awaited(
             new RecordColumns(
                 layout, Stream.ofNullable(stream).toList(), wiring.graph, wiring.rules),
-            wiring.spill);
+            row.hasLineage(),
+            wiring);
     open =
         new OpenRows(
             account, this, stream != null && wiring.graph.unchecked(stream), awaited.entries);
@@ -65,7 +70,9 @@ final class StreamCheck implements Predictions, Reader {
                 findings,
                 topic.get(),
                 new LastRows(account, open.entries, wiring.spill),
-                ofSessions, awaited.columns, wiring.spill);
+                ofSessions,
+                awaited.columns,
+                wiring.spill);
     undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
   }
 
@@ -79,7 +86,16 @@ final class StreamCheck implements Predictions, Reader {
   }
 
   @Override
+  public Stream<Entries> ends() {
+    return Stream.of(open.entries);
+  }
+
+  @Override
   public long prepare(Rows rows, int from, int to) {
+    for (int index = from; index < to; index++) {
+      open.entries.foresee(rows.lineage(index));
+    }
+    foresight.fetch();
     long deletes = 0;
     for (int index = from; upserts != null && index < to; index++) {
       if (upserts.deletes(rows, index)) {

@@ -1,20 +1,18 @@
 package dev.tidemark.oracle.graph;
 
-import dev.tidemark.oracle.model.KeyedRows;
-import dev.tidemark.oracle.model.ListedSet;
-import dev.tidemark.oracle.model.Spill;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.oracle.model.ListedSet;
+import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Lineage;
 import dev.tidemark.workload.StreamRows;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -39,7 +37,7 @@ final class UpsertRecords implements LastRows.Keys {
   /** By a key's number, its newest record that has a row. */
   private final KeyedRows newestByKey;
 
-private final RecordColumns columns;
+  private final RecordColumns columns;
 
   /** The keys whose records are not all totals of one window. */
   private final BitSet mixed = new BitSet();
@@ -57,7 +55,12 @@ private final RecordColumns columns;
       OutputFindings findings,
       UpsertTopic topic,
       LastRows lastRows,
-      boolean ofSessions, RecordColumns columns, Spill spill) { this.columns = columns; offered = new ListedSet(spill); newestByKey = new KeyedRows(1, 1 + columns.width, spill);
+      boolean ofSessions,
+      RecordColumns columns,
+      Spill spill) {
+    this.columns = columns;
+    offered = new ListedSet(spill);
+    newestByKey = new KeyedRows(1, 1 + columns.width, spill);
     this.topic = topic;
     this.key = key;
     this.variesWithOrder = variesWithOrder;
@@ -139,16 +142,22 @@ private final RecordColumns columns;
       mixed.set(number);
     }
     if (lastRows.matched(number, hash(actual), entry, rows, index)) {
-      int kept = newestByKey.findOrInsert(number); columns.write(record, newestByKey.edit(kept), newestByKey.start(kept) + 1);
+      int kept = newestByKey.findOrInsert(number);
+      columns.write(record, newestByKey.edit(kept), newestByKey.start(kept) + 1);
     }
     if (record.values() != null) {
       lastRows.overtook(fields.keyOf(record.values()), entry);
     }
   }
 
-  private @Nullable TrueRecord newestOf(int number) { int kept = newestByKey.find(number); return kept == KeyedRows.NONE ? null : columns.read(newestByKey.read(kept), newestByKey.start(kept) + 1); }
+  private @Nullable TrueRecord newestOf(int number) {
+    int kept = newestByKey.find(number);
+    return kept == KeyedRows.NONE
+        ? null
+        : columns.read(newestByKey.read(kept), newestByKey.start(kept) + 1);
+  }
 
-private String keyOf(Map<String, Object> actual) {
+  private String keyOf(Map<String, Object> actual) {
     return key.stream().map(actual::get).toList().toString();
   }
 

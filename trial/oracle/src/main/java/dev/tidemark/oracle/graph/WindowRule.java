@@ -71,6 +71,22 @@ final class WindowRule extends Rule {
   }
 
   @Override
+  void foresee(Seen next) {
+    super.foresee(next);
+    if (next.step == Step.ARRIVED || next.step == Step.FIRED) {
+      keys.foresee(next.key);
+    }
+    if (next.step == Step.FIRED) {
+      contents.rows.foresee(next.key, next.time + 1);
+    }
+    for (boolean more = next.step == Step.ARRIVED && bounds.first(next.time);
+        more;
+        more = bounds.next()) {
+      contents.rows.foresee(next.key, bounds.end);
+    }
+  }
+
+  @Override
   Route arrived(Seen arrival) {
     settle();
     long jobKey = arrival.key;

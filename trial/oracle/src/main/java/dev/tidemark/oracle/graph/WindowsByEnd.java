@@ -30,12 +30,10 @@ record WindowsByEnd(WindowContents contents, KeyPairs keys) implements KeyedWind
 
   @Override
   public void forget(long endingBy) {
-    contents.rows.forEach(
-        row -> {
-          if (contents.rows.get(row, WindowContents.END) <= endingBy) {
-            forgetUnlessOwed(row, endingBy);
-          }
-        });
+    KeyedRows rows = contents.rows;
+    rows.forEachFetched(
+        row -> rows.get(row, WindowContents.END) <= endingBy,
+        row -> forgetUnlessOwed(row, endingBy));
     keys.forgetIf(key -> keys.note(key) <= endingBy);
   }
 

@@ -2,8 +2,10 @@ package dev.tidemark.oracle.graph;
 
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Layout;
@@ -21,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Makes each stage's rule, and joins them by their streams. */
 final class Wiring {
@@ -28,6 +31,7 @@ final class Wiring {
   final StageValues values;
   final Reports reports;
   final Spill spill;
+  final Inputs inputs;
   final Ledger ledger;
   final StepInHand step;
 
@@ -44,11 +48,18 @@ final class Wiring {
   private long lastId;
   JobTimers timers = JobTimers.NONE;
 
-  Wiring(StageValues values, Reports reports, Ledger ledger, Spill spill, boolean followsSessions) {
+  Wiring(
+      StageValues values,
+      Inputs inputs,
+      Reports reports,
+      Ledger ledger,
+      Spill spill,
+      boolean followsSessions) {
     this.followsSessions = followsSessions;
     this.ledger = ledger;
     step = new StepInHand(ledger.timeline);
     this.spill = spill;
+    this.inputs = inputs;
     this.values = values;
     this.reports = reports;
     graph = values.code().graph();
@@ -155,13 +166,24 @@ final class Wiring {
       return next.wants(picked(record));
     }
 
+    @Override
+    public Stream<Entries> ends() {
+      return next.ends();
+    }
+
+    private long[] picked(long[] all) {
+      long[] some = new long[picks.length];
+      Arrays.setAll(some, field -> all[picks[field]]);
+      return some;
+    }
+
     private TrueRecord picked(TrueRecord record) {
       long[] all = record.values();
       TrueRecord.Total total = record.total();
       return new TrueRecord(
           record.lineage(),
           record.time(),
-          all == null ? null : Arrays.stream(picks).mapToLong(place -> all[place]).toArray(),
+          all == null ? null : picked(all),
           total == null ? null : total.beside(source),
           record.suspect(),
           record.sessions());

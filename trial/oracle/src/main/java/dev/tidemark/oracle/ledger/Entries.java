@@ -1,14 +1,18 @@
 package dev.tidemark.oracle.ledger;
 
-import dev.tidemark.oracle.model.ListedSet;
+import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.oracle.model.ListedSet;
+import dev.tidemark.oracle.model.RowsByEvent;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Invariant;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The predicted rows that have yet to come, in flat columns that spill. Each waits at an
@@ -21,7 +25,7 @@ public final class Entries {
   private static final int ADDRESS = 0;
   private static final int SERIAL = 1;
 
-  /** The epoch, above a bit for {@link #hasTwin} and two for the need. */
+  /** The epoch, above the flags and two bits for the need. */
   private static final int STATE = 2;
 
   /**
@@ -38,17 +42,23 @@ public final class Entries {
 
   private static final long NEED_MASK = 3;
   private static final long TWIN = 4;
+
+  /** It was not the first at its address when it was added. */
+  private static final long FOLLOWED = 8;
+
   private static final long REMOVED = -1;
   private static final Need[] NEEDS = Need.values();
 
   private final KeyedRows rows;
+  private final @Nullable RowsByEvent byEvent;
   private final Expected cursor = new Expected();
 
   /** The next serial at each complete checkpoint. */
   private final LongArrayList serialByEpoch = new LongArrayList();
 
   /** Their addresses, as of each record that a filter has dropped. */
-private final ListedSet forgotten;
+  private final ListedSet forgotten;
+
   private long serials;
   private int owed;
 
@@ -56,18 +66,29 @@ private final ListedSet forgotten;
    * @param valueColumns how many the contract wants
    */
   public Entries(int valueColumns, Spill spill) {
+    this(valueColumns, null, spill);
+  }
+
+  /** The same, where most addresses are the lineages of events that follow each other. */
+  public Entries(int valueColumns, @Nullable RowsByEvent byEvent, Spill spill) {
+    this.byEvent = byEvent;
     rows = new KeyedRows(1, VALUES + valueColumns, spill);
     forgotten = new ListedSet(spill);
   }
 
   public int add(long address, Need need, Expected terms) {
-    int first = first(address);
-    int entry = first == NONE ? rows.insert(address) : rows.add();
+    long event = eventOf(address);
+    int first = first(address, event);
+    int entry = first == NONE && event == Inputs.NO_EVENT ? rows.insert(address) : rows.add();
+    if (first == NONE && event != Inputs.NO_EVENT) {
+      byEvent().set(event, entry);
+    }
     long[] page = rows.edit(entry);
     int at = rows.start(entry);
     page[at + ADDRESS] = address;
     page[at + SERIAL] = serials++;
-    page[at + STATE] = (long) terms.epoch << Integer.SIZE | need.ordinal();
+    page[at + STATE] =
+        (long) terms.epoch << Integer.SIZE | (first == NONE ? 0 : FOLLOWED) | need.ordinal();
     page[at + LINKS] = links(entry, NONE);
     page[at + TIME] = terms.time;
     page[at + DUE] = terms.due;
@@ -100,8 +121,34 @@ private final ListedSet forgotten;
     return rows.start(entry) + VALUES;
   }
 
+  /** As {@link KeyedRows#foresee}. */
+  public void foresee(long address) {
+    if (byEvent == null) {
+      rows.foresee(address, 0);
+    } else if (rows.isLarge()) {
+      rows.foreseeRow(first(address));
+    }
+  }
+
+  /** Whether an entry that will be added is worth foreseeing too. */
+  public boolean isHashed() {
+    return byEvent == null;
+  }
+
   public int first(long address) {
-    return rows.find(address);
+    return first(address, eventOf(address));
+  }
+
+  private int first(long address, long event) {
+    return event == Inputs.NO_EVENT ? rows.find(address) : byEvent().get(event);
+  }
+
+  private long eventOf(long address) {
+    return byEvent == null ? Inputs.NO_EVENT : byEvent.eventOf(address);
+  }
+
+  private RowsByEvent byEvent() {
+    return Objects.requireNonNull(byEvent);
   }
 
   public int next(int entry) {
@@ -154,8 +201,9 @@ private final ListedSet forgotten;
 
   public void remove(int entry) {
     Invariant.check(rows.has(entry), "an entry is removed once", "a free entry");
-    owed -= need(entry) == Need.OWED ? 1 : 0;
-    int first = first(address(entry));
+    long state = rows.get(entry, STATE);
+    owed -= (state & NEED_MASK) == Need.OWED.ordinal() ? 1 : 0;
+    int first = (state & FOLLOWED) == 0 ? entry : first(address(entry));
     int next = next(entry);
     if (entry != first) {
       int before = first;
@@ -166,10 +214,22 @@ private final ListedSet forgotten;
       rows.set(before, LINKS, links(last, next));
       rows.set(first, LINKS, links(last, next(first)));
       rows.remove(entry);
+    } else {
+      removeFirst(entry, next);
+    }
+  }
+
+  private void removeFirst(int entry, int next) {
+    if (next != NONE) {
+      rows.set(next, LINKS, links(last(entry), next(next)));
+    }
+    long event = eventOf(address(entry));
+    if (event != Inputs.NO_EVENT) {
+      byEvent().set(event, next);
+      rows.remove(entry);
     } else if (next == NONE) {
       rows.delete(entry);
     } else {
-      rows.set(next, LINKS, links(last(first), next(next)));
       rows.replace(entry, next);
     }
   }

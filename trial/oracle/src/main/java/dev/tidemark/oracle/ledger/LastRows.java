@@ -1,22 +1,16 @@
 package dev.tidemark.oracle.ledger;
 
-import java.util.IdentityHashMap;
-import dev.tidemark.oracle.model.KeyedRows;
-import java.util.Map;
-import dev.tidemark.taps.RowSpill;
 import dev.tidemark.oracle.findings.Evidence;
-import dev.tidemark.oracle.model.PagedRows;
+import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Invariant;
+import dev.tidemark.taps.RowSpill;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rule of an upsert. A reader keeps each key's last row. So only a key's newest entry is owed,
@@ -37,48 +31,59 @@ public final class LastRows {
   private static final int SEQUENCE = 0;
   private static final int LOOK = 1;
   private static final int SERIAL = 2;
-  
-/** Its batch's number, above its index there. */
-private static final int ROW = 3;
 
-private static final int LAST = 1; private static final int NEWEST = 5;
+  /** Its batch's number, above its index there. */
+  private static final int ROW = 3;
+
+  private static final int LAST = 1;
+  private static final int NEWEST = 5;
 
   private static final long NO_ENTRY = -1;
   private static final int ENTRY_BITS = 28;
 
   private final Account account;
   private final Entries entries;
-  private final KeyedRows keys; private final RowSpill aside;
+  private final KeyedRows keys;
+  private final RowSpill aside;
 
-/** Each is set aside when the next comes. */
-private final List<Rows> batches = new ArrayList<>();
+  /** Each is set aside when the next comes. */
+  private final List<Rows> batches = new ArrayList<>();
 
-private final Map<Rows, Integer> batchNumbers = new IdentityHashMap<>();
+  private final IdentityHashMap<Rows, Integer> batchNumbers = new IdentityHashMap<>();
 
-/** By predicted key, the serial of its newest entry that is owed plus one, above that entry. */
-private final KeyedRows owed;
+  /** By predicted key, the serial of its newest entry that is owed plus one, above that entry. */
+  private final KeyedRows owed;
 
   public LastRows(Account account, Entries entries, Spill spill) {
     this.account = account;
     this.entries = entries;
-    keys = new KeyedRows(1, NEWEST + ROW + 1, spill); owed = new KeyedRows(1, 2, spill); aside = spill.lastRows;
+    keys = new KeyedRows(1, NEWEST + ROW + 1, spill);
+    owed = new KeyedRows(1, 2, spill);
+    aside = spill.lastRows;
   }
 
   /** An entry is owed, and replaces those before it with that hash of their key. */
   public void replaces(long predictedKey, int entry) {
-    int key = owed.findOrInsert(predictedKey); excuseBefore(key, entry); owed.set(key, 1, (entries.serial(entry) + 1) << ENTRY_BITS | entry); }
+    int key = owed.findOrInsert(predictedKey);
+    excuseBefore(key, entry);
+    owed.set(key, 1, (entries.serial(entry) + 1) << ENTRY_BITS | entry);
+  }
 
-private void excuseBefore(int predictedKey, int newer) {
-long serial = (owed.get(predictedKey, 1) >> ENTRY_BITS) - 1;
-int entry = (int) owed.get(predictedKey, 1) & ((1 << ENTRY_BITS) - 1);
-if (serial != NO_ENTRY && serial < entries.serial(newer) && entries.serial(entry) == serial) { entries.excuse(entry); } }
+  private void excuseBefore(int predictedKey, int newer) {
+    long serial = (owed.get(predictedKey, 1) >> ENTRY_BITS) - 1;
+    int entry = (int) owed.get(predictedKey, 1) & ((1 << ENTRY_BITS) - 1);
+    if (serial != NO_ENTRY && serial < entries.serial(newer) && entries.serial(entry) == serial) {
+      entries.excuse(entry);
+    }
+  }
 
   /** Keys are numbered in the order in which rows show them. */
   public int numberOf(long writtenKey) {
-    int key = keys.find(writtenKey); if (key == KeyedRows.NONE) { key = keys.insert(writtenKey);
+    int key = keys.find(writtenKey);
+    if (key == KeyedRows.NONE) {
+      key = keys.insert(writtenKey);
       keys.set(key, LAST + SEQUENCE, -1);
       keys.set(key, NEWEST + SERIAL, NO_ENTRY);
-      
     }
     return key;
   }
@@ -91,7 +96,6 @@ if (serial != NO_ENTRY && serial < entries.serial(newer) && entries.serial(entry
   public void written(int key, long look, Rows rows, int index) {
     if (rows.sequence(index) > keys.get(key, LAST + SEQUENCE)) {
       keep(key, LAST, look, NO_ENTRY, rows, index);
-      
     }
   }
 
@@ -108,27 +112,40 @@ if (serial != NO_ENTRY && serial < entries.serial(newer) && entries.serial(entry
     boolean newest = serial > keys.get(key, NEWEST + SERIAL);
     if (newest) {
       keep(key, NEWEST, look, serial, rows, index);
-      
     }
     return newest;
   }
 
   /** An entry that need not have come has its row, so an older one with its key is owed no more. */
   public void overtook(long predictedKey, int entry) {
-    int key = owed.find(predictedKey); if (key != KeyedRows.NONE) { excuseBefore(key, entry); }
+    int key = owed.find(predictedKey);
+    if (key != KeyedRows.NONE) {
+      excuseBefore(key, entry);
+    }
   }
 
   private void keep(int key, int which, long look, long serial, Rows rows, int index) {
     keys.set(key, which + SEQUENCE, rows.sequence(index));
     keys.set(key, which + LOOK, look);
     keys.set(key, which + SERIAL, serial);
-    keys.set(key, which + ROW, (long) numberOf(rows) << Integer.SIZE | index); }
+    keys.set(key, which + ROW, (long) numberOf(rows) << Integer.SIZE | index);
+  }
 
-private int numberOf(Rows rows) { return batchNumbers.computeIfAbsent(rows, first -> {
-if (!batches.isEmpty()) { batches.get(batches.size() - 1).setAside(aside); }
-batches.add(first); return batches.size() - 1; }); }
+  private int numberOf(Rows rows) {
+    return batchNumbers.computeIfAbsent(
+        rows,
+        first -> {
+          if (!batches.isEmpty()) {
+            batches.get(batches.size() - 1).setAside(aside);
+          }
+          batches.add(first);
+          return batches.size() - 1;
+        });
+  }
 
-private Rows batchOf(int key, int which) { return batches.get((int) (keys.get(key, which + ROW) >> Integer.SIZE)); }
+  private Rows batchOf(int key, int which) {
+    return batches.get((int) (keys.get(key, which + ROW) >> Integer.SIZE));
+  }
 
   public void finish(Keys contract) {
     for (int key = 0; key < keys.size(); key++) {

@@ -26,8 +26,11 @@ public final class Recent {
 
   public void add(long number) {
     if (newer.listed.size() + newer.indexed.size() == GENERATION) {
+      Generation oldest = older;
       older = newer;
-      newer = new Generation();
+      newer = oldest;
+      newer.listed.clear();
+      newer.indexed.clear();
     }
     newer.listed.add(number);
   }

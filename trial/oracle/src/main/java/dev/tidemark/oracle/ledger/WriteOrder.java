@@ -2,6 +2,7 @@ package dev.tidemark.oracle.ledger;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.RowsByHash;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Contract;
@@ -75,8 +76,14 @@ public final class WriteOrder {
   void settle() {
     int[] order = IntStream.range(0, groups.size()).toArray();
     LongArrays.radixSortIndirect(order, sequences.elements(), 0, order.length, false);
-    for (int row : order) {
-      check(row);
+    for (int from = 0; from < order.length; from += Lookups.MOST) {
+      int to = Math.min(order.length, from + Lookups.MOST);
+      for (int next = from; next < to; next++) {
+        newest.fetch(groups.getLong(order[next]));
+      }
+      for (int next = from; next < to; next++) {
+        check(order[next]);
+      }
     }
     List.of(groups, ranks, sequences, times, numbers, batches).forEach(List::clear);
   }

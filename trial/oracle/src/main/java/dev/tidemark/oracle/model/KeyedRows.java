@@ -1,6 +1,11 @@
 package dev.tidemark.oracle.model;
 
 import dev.tidemark.taps.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * {@link PagedRows} that are found by a key, which is their first column or their first two. Only
@@ -13,7 +18,12 @@ public final class KeyedRows extends PagedRows {
   private static final long HASH = -1L << Integer.SIZE;
   private static final long EMPTY = 0;
 
+  /** With no more slots than this, it is likely to be in the cache, and is never made smaller. */
+  private static final int FEW_SLOTS = 1_024;
+
   private final boolean paired;
+  private final Foresight foresight;
+  private @Nullable Pages annexes;
 
   /**
    * Open addressing. A slot holds half a hash above a row's number plus one. The hash's top bits
@@ -31,6 +41,73 @@ public final class KeyedRows extends PagedRows {
   public KeyedRows(int keyColumns, int width, Spill spill) {
     super(width, spill);
     paired = keyColumns == 2;
+    foresight = spill.foresight;
+  }
+
+  /** Says that a key will be wanted after the next {@link Foresight#fetch}. */
+  public void foresee(long key, long second) {
+    if (slots.length > FEW_SLOTS) {
+      foresight.add(this, hash(key, second));
+    }
+  }
+
+  /** The same for a row, or for none. */
+  public void foreseeRow(int row) {
+    foresight.addRow(this, row);
+  }
+
+  public boolean isLarge() {
+    return size() > FEW_SLOTS;
+  }
+
+  /**
+   * Gives an action the rows that pass a test, with their slots in the cache. It may delete them.
+   */
+  public void forEachFetched(IntPredicate test, IntConsumer action) {
+    IntArrayList passed = new IntArrayList();
+    forEach(
+        row -> {
+          if (test.test(row)) {
+            passed.add(row);
+          }
+        });
+    for (int from = 0; from < passed.size(); from += Lookups.MOST) {
+      int to = Math.min(passed.size(), from + Lookups.MOST);
+      for (int next = from; next < to; next++) {
+        foresight.add(this, hashOf(passed.getInt(next)));
+      }
+      foresight.fetch();
+      for (int next = from; next < to; next++) {
+        action.accept(passed.getInt(next));
+      }
+    }
+  }
+
+  private long hashOf(int row) {
+    long[] page = read(row);
+    return hash(page[start(row)], paired ? page[start(row) + 1] : 0);
+  }
+
+  /** Says that whoever wants a row also wants the page with its number. */
+  public void fetchWith(Pages pages) {
+    annexes = pages;
+  }
+
+  long touchSlot(long hash) {
+    return slots[home(hash)] + slots[(home(hash) + 2) & (slots.length - 1)];
+  }
+
+  int likelyRow(long hash) {
+    int at = home(hash);
+    while (slots[at] != EMPTY && (slots[at] & HASH) != hash) {
+      at = after(at);
+    }
+    return (int) slots[at] - 1;
+  }
+
+  long touchRow(int row) {
+    long[] annex = annexes == null ? LongArrays.EMPTY_ARRAY : annexes.peek(row);
+    return touch(row) + (annex.length == 0 ? 0 : annex[annex.length / 2] + annex[annex.length - 1]);
   }
 
   public int find(long key) {
@@ -69,7 +146,7 @@ public final class KeyedRows extends PagedRows {
       page[start(row) + 1] = second;
     }
     if (++indexed > slots.length / 2) {
-      grow();
+      resize(2 * slots.length);
     }
     place(hash(key, second) | (row + 1L));
     return row;
@@ -86,8 +163,10 @@ public final class KeyedRows extends PagedRows {
       }
     }
     slots[gap] = EMPTY;
-    indexed--;
     remove(row);
+    if (--indexed < slots.length / 32 && slots.length > FEW_SLOTS) {
+      resize(slots.length / 4);
+    }
   }
 
   /** Removes a row that was inserted. One with the same key, which was only added, is found now. */
@@ -98,8 +177,7 @@ public final class KeyedRows extends PagedRows {
   }
 
   private int slotOf(int row) {
-    long[] page = read(row);
-    int at = home(hash(page[start(row)], paired ? page[start(row) + 1] : 0));
+    int at = home(hashOf(row));
     while ((int) slots[at] != row + 1) {
       Invariant.check(slots[at] != EMPTY, "a row is found by its key", "a gap in the index");
       at = after(at);
@@ -107,10 +185,10 @@ public final class KeyedRows extends PagedRows {
     return at;
   }
 
-  private void grow() {
+  private void resize(int length) {
     long[] before = slots;
-    slots = new long[2 * before.length];
-    shift--;
+    slots = new long[length];
+    shift = Long.numberOfLeadingZeros(length - 1);
     for (long slot : before) {
       if (slot != EMPTY) {
         place(slot);

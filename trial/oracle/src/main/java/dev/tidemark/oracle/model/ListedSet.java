@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.model;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
+
 /**
  * A set of numbers that spills, for a question that few right jobs raise. The numbers are only
  * listed until somebody asks.
@@ -10,9 +11,15 @@ public final class ListedSet {
   private final RowsByHash indexed;
   private final long[] row = new long[1];
 
-  public ListedSet(Spill spill) { listed = new LongRows(row.length, spill); indexed = new RowsByHash(0, spill); }
+  public ListedSet(Spill spill) {
+    listed = new LongRows(row.length, spill);
+    indexed = new RowsByHash(0, spill);
+  }
 
-  public void add(long number) { row[0] = number; listed.add(row); }
+  public void add(long number) {
+    row[0] = number;
+    listed.add(row);
+  }
 
   public boolean contains(long number) {
     if (listed.size() > 0) {

@@ -24,9 +24,11 @@ final class PagePool {
     this.budgetLongs = budgetLongs;
   }
 
-  void widen(long longs) { budgetLongs += longs; }
+  void widen(long longs) {
+    budgetLongs += longs;
+  }
 
-Pages newPages(int count, long[] blank) {
+  Pages newPages(int count, long[] blank) {
     Pages pages = new Pages(this, count, blank);
     owners.add(pages);
     return pages;

@@ -90,6 +90,13 @@ public sealed class PagedRows permits KeyedRows {
     edit(row)[start(row) + column] = value;
   }
 
+  /** Reads each of its lines of cache, unless it is on disk. */
+  final long touch(int row) {
+    long[] page = pages.peek(row >> ROW_BITS);
+    int at = start(row);
+    return page.length == 0 ? 0 : page[at] + page[at + width / 2] + page[at + width - 1];
+  }
+
   /** Where a row begins in its page. */
   public final int start(int row) {
     return (row & ROW_MASK) * width;

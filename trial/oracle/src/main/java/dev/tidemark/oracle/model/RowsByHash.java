@@ -23,9 +23,20 @@ public final class RowsByHash {
   /** Rows that left together. Each page holds hashes, each followed by its row. */
   private record Generation(Pages pages, int pageCount, LongArrayList filter) {}
 
+  @SuppressWarnings("serial")
+  private static final class Starts extends Long2IntOpenHashMap {
+    long touch(long hash) {
+      int at = (int) HashCommon.mix(hash) & mask;
+      return key[at] + value[at];
+    }
+  }
+
+  /** What {@link #fetch} has read, so that the compiler cannot drop the reads. */
+  long fetched;
+
   private final int width;
   private final @Nullable Spill spill;
-  private final Long2IntOpenHashMap startsByHash = new Long2IntOpenHashMap();
+  private final Starts startsByHash = new Starts();
   private final LongArrayList recent = new LongArrayList();
   private final List<Generation> older = new ArrayList<>();
 
@@ -36,6 +47,11 @@ public final class RowsByHash {
     this.width = width;
     this.spill = spill;
     startsByHash.defaultReturnValue(ABSENT);
+  }
+
+  /** A hint for the cache, to be given in a short loop, as in {@link Foresight}. */
+  public void fetch(long hash) {
+    fetched += startsByHash.touch(hash);
   }
 
   /** Copies the hash's row, or says that it has none. */

@@ -24,14 +24,15 @@ public final class Spill {
   private static final int CACHE_LONGS_PER_TOTAL = 2;
 
   public final Spares spares;
+  public final Foresight foresight = new Foresight();
 
   /** For rows that were committed before their checkpoint: 30 MiB by default. */
   public final RowSpill rows;
 
   /** For those that may hold the last row of an upsert's key: as much again. */
-public final RowSpill lastRows;
+  public final RowSpill lastRows;
 
-final long paneLongs;
+  final long paneLongs;
 
   /** What a {@link RowsByHash} keeps at hand: some 12 MiB by default. */
   final int recentRows;
@@ -47,7 +48,9 @@ final long paneLongs;
     paneLongs = (long) budgetTotals * PANE_LONGS_PER_TOTAL;
     recentRows = budgetTotals / 3;
     spares = new Spares(scale / 4, (long) scale * SPARE_LONGS_PER_TOTAL);
-    long rowBytes = (long) scale * Long.BYTES * PAGE_LONGS_PER_TOTAL; rows = new RowSpill(scratch.another(), rowBytes); lastRows = new RowSpill(scratch.another(), rowBytes);
+    long rowBytes = (long) scale * Long.BYTES * PAGE_LONGS_PER_TOTAL;
+    rows = new RowSpill(scratch.another(), rowBytes);
+    lastRows = new RowSpill(scratch.another(), rowBytes);
     file = new PageFile(scratch, scale * CACHE_LONGS_PER_TOTAL);
     pool = new PagePool(file, (long) budgetTotals * PAGE_LONGS_PER_TOTAL);
   }
@@ -59,9 +62,11 @@ final long paneLongs;
   }
 
   /** For a judge that has no panes. */
-public void giveRoomOfPanesToPages() { pool.widen(paneLongs); }
+  public void giveRoomOfPanesToPages() {
+    pool.widen(paneLongs);
+  }
 
-/** Pages that are added as they are needed. */
+  /** Pages that are added as they are needed. */
   public Pages newPages() {
     return newPages(0, new long[0]);
   }
