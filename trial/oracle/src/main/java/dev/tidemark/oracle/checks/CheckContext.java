@@ -53,7 +53,7 @@ public final class CheckContext {
   /** Whether a lineage is that of one event, which is not of the window's input. */
   boolean isPartner(long lineage) {
     long id = inputs.eventOf(lineage);
-    return id != Inputs.NO_EVENT && EventIds.input(id) != inputs.indexOf(contract.window().input());
+    return id != Inputs.NO_EVENT && EventIds.input(id) != inputs.indexOf(contract.mainInput());
   }
 
   String name(long id) {

@@ -85,7 +85,7 @@ public final class EventAudit {
     for (String name : tappedInputs()) {
       int input = context.inputs.indexOf(name);
       Predicate<Event> harmless =
-          Outranked.canBe(context) && name.equals(context.contract.window().input())
+          Outranked.canBe(context) && name.equals(context.contract.mainInput())
               ? outranked(input, event)
               : any -> false;
       forEachMissing(
@@ -164,7 +164,7 @@ public final class EventAudit {
       return List.copyOf(contract.inputs().keySet());
     }
     Contract.Join join = contract.join();
-    String windowed = contract.window().input();
+    String windowed = contract.mainInput();
     return join == null ? List.of(windowed) : List.of(windowed, join.input());
   }
 
