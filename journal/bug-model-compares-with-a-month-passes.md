@@ -12,7 +12,7 @@ Status: fixed in 0.7.0.
 **Cause.** The model's length was in no contract and no timer, so it was no target. And a name alone trusted any length from a day up.
 
 **Fix, for a model.** `ModelDurations` reads the bytecode that the model can reach. It takes round numbers of milliseconds, whole days in seconds, and a number beside a unit, as in `ofDays(30)` or `DAYS.between(a, b) >= 30`.
-The longest is a target, like a window. For a length that the code does not spell, one seed in eight [draws a span](seeds-draw-spans.md) of 85 or 683 days.
+The longest is a target, like a window. For a length that the code does not spell, one seed in seven [draws a span](seeds-draw-spans.md) of 85 or 683 days.
 
 | Option | Why not, or why |
 |---|---|

@@ -71,3 +71,5 @@ inconclusive to a true failure. Of the other verdicts, five were judged otherwis
 | `flink-risk` with `commit-on-snapshot` or `gap-duplicate`, and the Kafka test's `gap-loss` | One more fails in each | Not run |
 
 All five have other digests: aiming changes a few events, so the seed is another trial. The corpus was then frozen again.
+
+[Drawn spans](seeds-draw-spans.md) turned seed 0 of four jobs with a long timer into a pass, since it no longer runs twice. Their seed 1 has the old outcome. Seven jobs whose state lives 30 days now name that length.

@@ -103,11 +103,23 @@ public final class UserModel {
     private long time;
     private long watermark;
     private int emitted;
+
+    /** Keeps the compiler from dropping the reads. */
+    int touched;
+
     private final List<Runnable> pending = new ArrayList<>();
 
     private Run(long timersStopAfter, ObjIntConsumer<Map<String, Object>> rows) {
       this.timersStopAfter = timersStopAfter;
       this.rows = rows;
+    }
+
+    /** Touches what is kept of some keys, so that their cache misses overlap. */
+    public void readAhead(int[] ids, int from, int to) {
+      for (int at = from; at < to; at++) {
+        ModelKey own = keys.get(ids[at]);
+        touched += own == null || own.text == null ? 0 : own.text.hashCode();
+      }
     }
 
     public void arrive(Event event, long met, Reversal reversal) {

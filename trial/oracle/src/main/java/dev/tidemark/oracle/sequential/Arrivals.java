@@ -52,6 +52,8 @@ final class Arrivals implements SurvivorListener {
     }
   }
 
+  private static final int READ_AHEAD = 64;
+
   final OvertakenArrivals overtaken = new OvertakenArrivals();
 
   /** Null in any history but the surviving one. */
@@ -64,6 +66,7 @@ final class Arrivals implements SurvivorListener {
   private final RouteListener listener;
   private final Event event;
   private final LongArrayList ids = new LongArrayList();
+  private final IntArrayList keys = new IntArrayList();
   private final LongArrayList watermarks = new LongArrayList();
 
   /** Only of the surviving history: each arrival's subtask, and how many each checkpoint covers. */
@@ -111,8 +114,7 @@ final class Arrivals implements SurvivorListener {
             .lossOf(id, watermark, task.name())
             .ifPresent(loss -> overtaken.add(ids.size(), event.key, event.time, loss));
       }
-      ids.add(id);
-      watermarks.add(watermark);
+      add(id, (int) event.key, watermark);
       tasks.add(task.subtask());
       listener.routed(event, Route.TAKEN, task.name(), watermark);
     }
@@ -191,6 +193,7 @@ final class Arrivals implements SurvivorListener {
     Arrivals copy = new Arrivals(workload, inputs, audit, unreadable, listener);
     copy.restores.putAll(theirRestores);
     copy.ids.addAll(ids.subList(0, count));
+    copy.keys.addAll(keys.subList(0, count));
     copy.watermarks.addAll(watermarks.subList(0, count));
     return copy;
   }
@@ -201,8 +204,7 @@ final class Arrivals implements SurvivorListener {
     LongSet had = new LongOpenHashSet(ids);
     for (int place = 0; place < other.size(); place++) {
       if (!had.contains(other.ids.getLong(place)) && (withLateOnes || !other.isLate(place))) {
-        whole.ids.add(other.ids.getLong(place));
-        whole.watermarks.add(other.watermarkAt(place));
+        whole.add(other.ids.getLong(place), other.keys.getInt(place), other.watermarkAt(place));
       }
     }
     return whole;
@@ -212,8 +214,8 @@ final class Arrivals implements SurvivorListener {
   Arrivals withPatientWatermarks() {
     Arrivals whole = first(size(), restores);
     for (int place = 0; place < size(); place++) {
-      workload.load(ids.getLong(place), event);
-      whole.watermarks.set(place, overtaken.patientWatermark(place, event.key, watermarkAt(place)));
+      whole.watermarks.set(
+          place, overtaken.patientWatermark(place, keys.getInt(place), watermarkAt(place)));
     }
     return whole;
   }
@@ -248,9 +250,14 @@ final class Arrivals implements SurvivorListener {
       workload.load(id, event);
     }
     if (id == Inputs.NO_EVENT || (!event.corrupt && workload.admits(event))) {
-      ids.add(id);
-      watermarks.add(watermark);
+      add(id, (int) event.key, watermark);
     }
+  }
+
+  private void add(long id, int key, long watermark) {
+    ids.add(id);
+    keys.add(key);
+    watermarks.add(watermark);
   }
 
   int size() {
@@ -261,10 +268,16 @@ final class Arrivals implements SurvivorListener {
   Map<Long, IntList> byKey() {
     Long2ObjectMap<IntList> places = new Long2ObjectOpenHashMap<>();
     for (int place = 0; place < ids.size(); place++) {
-      workload.load(ids.getLong(place), event);
-      places.computeIfAbsent(event.key, first -> new IntArrayList()).add(place);
+      places.computeIfAbsent(keys.getInt(place), first -> new IntArrayList()).add(place);
     }
     return new TreeMap<>(places);
+  }
+
+  /** Call it before each arrival of a run that plays them all. */
+  void readAhead(UserModel.Run model, int arrival) {
+    if (arrival % READ_AHEAD == 0) {
+      model.readAhead(keys.elements(), arrival, Math.min(size(), arrival + READ_AHEAD));
+    }
   }
 
   /** Plays one arrival, and asks of each race whether it is reversed. */

@@ -61,6 +61,7 @@ final class ModelRows {
     model = predictor.start(this::gave);
     Predicate<Race> note = race -> races.add(race) && reversed.contains(race);
     for (; arrival < arrivals.size(); arrival++) {
+      arrivals.readAhead(model, arrival);
       arrivals.play(model, arrival, arrivals.watermarkAt(arrival), note);
       takeArrival();
       predictor.step();
