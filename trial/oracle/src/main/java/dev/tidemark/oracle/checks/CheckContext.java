@@ -67,8 +67,8 @@ public final class CheckContext {
         new Evidence("Event " + name(id) + " (" + Words.time(event.time) + ") " + message)
             .event(name(id))
             .key(scenario.workload().keyText(event.key));
-    Contract.Window rule = contract.window();
-    if (contract.basis() == Contract.Basis.WINDOW && name(id).startsWith(rule.input() + "/")) {
+    Contract.Window rule = contract.ownWindow();
+    if (rule != null && name(id).startsWith(rule.input() + "/")) {
       long start =
           rule.kind() == Contract.WindowKind.SESSION
               ? event.time
