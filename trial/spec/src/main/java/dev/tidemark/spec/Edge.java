@@ -31,7 +31,10 @@ public enum Edge {
   BOUNDARY_VALUES(
       100,
       "A few events make the sides of each comparison in the contract equal, or as near as they"
-          + " can be, and give each rounding a tie.");
+          + " can be, and give each rounding a tie."),
+  CROSSED_PAIRS(
+      100,
+      "Under a query or a model, where nothing is late: neighbours with one key, of which the newer comes first.");
 
   private final int defaultPercent;
   private final String doc;

@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec.Resends;
 import dev.tidemark.workload.aim.Events;
@@ -34,6 +35,7 @@ final class EventSource {
   private final FieldDraws fields;
   private final Odds odds;
   private final EdgeCases edgeCases;
+  private final @Nullable CrossedPairs crossed;
   private final Event event;
   private final int[] hottestKeys;
   private final long salt;
@@ -76,6 +78,11 @@ final class EventSource {
     disorderMillis = Math.max(0, bound - (fields.coarsestTimeMillis() - 1));
     edgeCases = new EdgeCases(spec, model, timeline, disorderMillis, cursor);
     odds = edgeCases.odds;
+    boolean crosses =
+        timeline.has(Edge.CROSSED_PAIRS)
+            && disorderMillis > 0
+            && CrossedPairs.suit(spec.contract(), model);
+    crossed = crosses ? new CrossedPairs(fields, disorderMillis) : null;
     event = cursor;
     salt = timeline.dice(300 + model.index()).nextLong() ^ variant;
     Resends resends = model.feed().resends();
@@ -139,6 +146,9 @@ final class EventSource {
     Arrays.fill(run.flaws, (byte) 0);
     Arrays.fill(run.deletes, false);
     edgeCases.revise(run, bits, lane);
+    if (crossed != null) {
+      crossed.revise(run, bits, lane, event);
+    }
     for (int i = 0; homes > 1 && i < count; i++) {
       long key = run.keys[i] - run.keys[i] % homes + EventIds.partition(firstId) % homes;
       run.keys[i] = key < keySpace.keys() ? key : key - homes;

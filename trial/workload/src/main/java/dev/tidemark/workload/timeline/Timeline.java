@@ -50,9 +50,15 @@ public final class Timeline {
     // A stream of its own, so that a stored case without this edge keeps its events.
     Dice calendar = new Dice(seed, 4);
     for (Edge edge : Edge.values()) {
+      Dice own =
+          switch (edge) {
+            case CALENDAR_TURNS -> calendar;
+            case BOUNDARY_VALUES -> dice(5);
+            case CROSSED_PAIRS -> dice(6);
+            default -> dice;
+          };
       edges[edge.ordinal()] =
-          (edge == Edge.CALENDAR_TURNS ? calendar : edge == Edge.BOUNDARY_VALUES ? dice(5) : dice)
-              .chance(spec.workload().edges().getOrDefault(edge.toString(), 0.0));
+          own.chance(spec.workload().edges().getOrDefault(edge.toString(), 0.0));
     }
     long anyMillis = FIRST_ORIGIN_MILLIS + Dice.below(10 * YEAR_MILLIS, dice.nextLong());
     epochMillis =
