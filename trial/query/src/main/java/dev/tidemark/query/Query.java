@@ -9,6 +9,7 @@ import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.spec.RowSpelling;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.aim.QuerySketch;
@@ -206,7 +207,9 @@ public final class Query {
           values -> {
             Map<String, @Nullable Object> row = new HashMap<>();
             for (RelDataTypeField column : columns) {
-              row.put(column.getName(), asWritten(values.get(column.getIndex()), inTable));
+              row.put(
+                  column.getName(),
+                  asWritten(column.getName(), values.get(column.getIndex()), inTable));
             }
             rows.accept(expected.flat(row));
           });
@@ -215,13 +218,24 @@ public final class Query {
     }
   }
 
-  private @Nullable Object asWritten(@Nullable Object value, boolean inTable) {
+  private Object inJson(String column, LocalDateTime time) {
+    return switch (output.spellingOrUsual().times().getOrDefault(column, RowSpelling.Time.SQL)) {
+      case SQL -> SQL_TIMESTAMP.format(time);
+      case SQL_UTC -> SQL_TIMESTAMP.format(time) + "Z";
+      case ISO -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time);
+      case ISO_UTC -> DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(time) + "Z";
+      case MILLIS -> time.toInstant(ZoneOffset.UTC).toEpochMilli();
+      case SECONDS -> time.toEpochSecond(ZoneOffset.UTC);
+    };
+  }
+
+  private @Nullable Object asWritten(String column, @Nullable Object value, boolean inTable) {
     boolean json = output.wire().format() == Wire.Format.JSON && !inTable;
     if (value instanceof LocalDate date && output.wire().avro()) {
       return date.toEpochDay();
     }
     if (value instanceof LocalDateTime time) {
-      return json ? SQL_TIMESTAMP.format(time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
+      return json ? inJson(column, time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
     }
     if (value instanceof LocalTime time) {
       return json ? SQL_TIME.format(time) : time.getLong(ChronoField.MILLI_OF_DAY);

@@ -427,7 +427,8 @@ public record Contract(
       @Nullable Map<String, String> headers,
       @Nullable String query,
       @Nullable Order order,
-      @Nullable Long maxDelayMillis) {
+      @Nullable Long maxDelayMillis,
+      @Nullable RowSpelling spelling) {
 
     /** One that states neither an order nor a delay. */
     public Output(
@@ -444,7 +445,11 @@ public record Contract(
         @Nullable String query) {
       this(
           holds, guarantee, wire, fields, let, tolerance, key, filter, recordKey, headers, query,
-          null, null);
+          null, null, null);
+    }
+
+    public RowSpelling spellingOrUsual() {
+      return spelling == null ? RowSpelling.USUAL : spelling;
     }
 
     /** Whether the rows of each record key must be committed in order. */
@@ -475,7 +480,8 @@ public record Contract(
           headers,
           query,
           order,
-          maxDelayMillis);
+          maxDelayMillis,
+          spelling);
     }
   }
 

@@ -276,6 +276,15 @@ final class ContractDefinition {
               TEXT,
               "The formula of a Kafka record's key, which is read as UTF-8 text, or `ignored`."),
           optional("headers", TEXTS, "The same, for each header that is named."),
+          defaulted(
+              "key-in-value",
+              FLAG,
+              "true",
+              "If false, the key's fields are read from the record's key: a JSON object, or the text of a `key` of one field."),
+          optional(
+              "times",
+              new MapOf(choice(RowSpelling.Time.class)),
+              "How JSON spells each timestamp of a `query`. By default `sql`, as in `2026-01-31 12:00:00`. `iso` has a `T`, and `-utc` adds a `Z`."),
           optional(
               "order",
               choice(Contract.Order.class),

@@ -189,7 +189,26 @@ final class OutputReader {
         node.at("headers").entries().isEmpty() ? null : node.at("headers").map(Node::text),
         query(node.at("query"), holds),
         order(node.at("order"), read),
-        maxDelay(node));
+        maxDelay(node),
+        spelling(node));
+  }
+
+  private @Nullable RowSpelling spelling(Node output) {
+    RowSpelling spelling =
+        new RowSpelling(
+            output.at("times").map(time -> time.as(RowSpelling.Time.class)),
+            output.at("key-in-value").asBoolean());
+    if (!spelling.times().isEmpty() && !output.at("query").given()) {
+      throw output
+          .at("times")
+          .error("only a query's columns are spelled here. A formula says 'as'");
+    }
+    if (!spelling.keyInValue() && (windowed || graph != null)) {
+      throw output
+          .at("key-in-value")
+          .error("fields in a record's key are read only under 'compare' or 'model'");
+    }
+    return spelling.equals(RowSpelling.USUAL) ? null : spelling;
   }
 
   private @Nullable Long maxDelay(Node output) {

@@ -16,6 +16,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A file of SQL is a job, with no jar and with a spec that leaves its tables to the DDL. */
@@ -94,6 +95,47 @@ class SqlScriptIT {
                     "ts TIMESTAMP(3)", "ts TIMESTAMP_LTZ(3) METADATA FROM 'timestamp'"),
                 sets))
         .anyMatch(each -> each.findings().toString().contains("does not hold the input's 'time'"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"json, SQL", "json, ISO-8601", "avro, SQL"})
+  void aSinksKeysDatesAndTimesAreReadAsItsTableSpellsThem(String format, String standard)
+      throws IOException {
+    String select = "SELECT due, MAX(ts) AS latest, MIN(ts) AS earliest FROM payments GROUP BY due";
+    String script =
+        ("SET 'table.local-time-zone' = 'UTC';" + SCRIPT)
+            .replace("cents BIGINT,", "cents BIGINT, due DATE,")
+            .replace(" 'format' = 'json'", " 'format' = '" + format + "'")
+            .replace(
+                "tier BIGINT, cards BIGINT, PRIMARY KEY (tier)",
+                "due DATE, latest TIMESTAMP(3), earliest TIMESTAMP_LTZ(3), PRIMARY KEY (due)")
+            .replace(
+                "'key.format'",
+                "'value.fields-include' = 'EXCEPT_KEY', 'value.json.timestamp-format.standard' = '"
+                    + standard
+                    + "', 'key.format'")
+            .replace("SELECT tier, COUNT(*) FROM cards GROUP BY tier", select);
+    String query = "contract.outputs.tiers.query=" + select;
+
+    assertThat(verdicts(script, query))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+    assertThat(verdicts(script.replace("MIN(ts)", "MAX(ts)"), query))
+        .map(Verdict::outcome)
+        .contains(Outcome.FAIL);
+  }
+
+  @Test
+  void aQueryCannotTakeItsLogicFromTheScript() {
+    String query =
+        "contract.outputs.tiers.query=SELECT tier, COUNT(*) AS cards FROM %s GROUP BY tier";
+    assertThatThrownBy(() -> verdicts(SCRIPT, query.formatted("cards")))
+        .hasMessageContaining("the script's view cards");
+    assertThatThrownBy(
+            () ->
+                verdicts(
+                    SCRIPT.replace("cents BIGINT,", "cents BIGINT, tier AS cents / 9,"),
+                    query.formatted("payments")))
+        .hasMessageContaining("cents / 9 AS tier");
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.tidemark.workload.Envelope;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.math.BigDecimal;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -36,6 +37,9 @@ final class RecordRows {
   private final UpsertTopic topic;
   private final boolean showsRecords;
 
+  /** The fields of the output's key, unless the value holds them. */
+  private final @Nullable List<String> onlyInKey;
+
   /** By the hash of a record's key, {@link RowTable#keyOf} its last row. */
   private final Long2LongMap rowKeys = new Long2LongOpenHashMap();
 
@@ -44,6 +48,10 @@ final class RecordRows {
     formulas = RecordFields.formulas(output);
     comparesAll = spec.contract().basis() == Contract.Basis.FAULT_FREE && output.query() == null;
     showsRecords = comparesAll || formulas.containsValue(RecordFields.BY_MODEL);
+    onlyInKey =
+        output.spellingOrUsual().keyInValue()
+            ? null
+            : Objects.requireNonNullElse(output.key(), List.of());
     upsert = output.key() != null && !output.key().isEmpty();
     topic = new UpsertTopic(spec.assume(), UpsertTopic.Identities.DISTINCT, findings, null);
   }
@@ -62,7 +70,10 @@ final class RecordRows {
   }
 
   /** The row as it is compared. */
-  Map<String, Object> fieldsOf(Map<String, Object> value, Envelope record) {
+  Map<String, Object> fieldsOf(Map<String, Object> inValue, Envelope record) {
+    byte[] key = record.key();
+    Map<String, Object> value =
+        onlyInKey == null || key == null ? inValue : KeyFields.addTo(inValue, key, onlyInKey);
     if (!showsRecords && !record.tombstone()) {
       return value;
     }

@@ -30,6 +30,49 @@ record Formats(Catalog catalog, Table table) {
     }
   }
 
+  /**
+   * Says where a sink has its key, and how it writes the times that its query gives.
+   *
+   * @param unit of the inputs' times that are numbers. A query sees those as timestamps.
+   */
+  void fillSpelling(Draft output, String unit) {
+    if (Connector.isKafka(table.connector())
+        && "EXCEPT_KEY".equalsIgnoreCase(table.options.get("value.fields-include"))) {
+      String format = table.options.getOrDefault("key.format", "");
+      boolean text =
+          format.equals("raw")
+              && table.primaryKey.size() == 1
+              && table.primaryKey.stream()
+                  .map(table.columns::get)
+                  .allMatch(type -> type != null && type.isText());
+      if (!(text || format.equals("json"))
+          || isAvro()
+          || table.options.containsKey("key.fields-prefix")) {
+        throw catalog.refusal(
+            table,
+            "EXCEPT_KEY can be read only with JSON values, JSON or string keys, and no prefix");
+      }
+      output.at("key-in-value").fill("false");
+    }
+    String standard =
+        table.formatOption("timestamp-format.standard").equals("ISO-8601") ? "iso" : "sql";
+    Map<String, String> spellings =
+        Map.of(
+            "TIMESTAMP", standard, "TIMESTAMP_LTZ", standard + "-utc", "BIGINT", unit, "INT", unit);
+    table.columns.forEach(
+        (column, type) -> {
+          String spelling = spellings.getOrDefault(type.name(), "sql");
+          if (output.at("query").given() && !spelling.equals("sql")) {
+            output.at("times").at(column).fill(spelling);
+          }
+        });
+  }
+
+  /** The values that a spec's field of this type gets. Avro's date is a number of days. */
+  String description(ColumnType type) {
+    return isAvro() && type.name().equals("DATE") ? "int 20_000..21_000" : type.description();
+  }
+
   /** How JSON spells a value of this type, as the end of a mapping. */
   String spelling(ColumnType type) {
     boolean iso = table.formatOption("timestamp-format.standard").equals("ISO-8601");

@@ -106,7 +106,8 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
                 }
               }
               if (!isEventTime && (first || !input.at("key").texts().contains(column))) {
-                describe(column, times.containsKey(column) ? "time" : type.description(), type);
+                describe(
+                    column, times.containsKey(column) ? "time" : formats.description(type), type);
               }
             });
   }

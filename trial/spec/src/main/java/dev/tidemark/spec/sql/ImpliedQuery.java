@@ -2,17 +2,15 @@ package dev.tidemark.spec.sql;
 
 import dev.tidemark.spec.yaml.Draft;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * Lets an output's query use the script's names: its views, its computed columns, and in an INSERT
- * the sink's columns. Each that it uses becomes a part of a WITH, so a stored query needs no
- * script.
+ * Lets an output's query use the script's names: its columns of event time, and in an INSERT the
+ * sink's columns. Each that it uses becomes a part of a WITH, so a stored query needs no script.
  */
 record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
   void fill(Table sink, Draft query) {
@@ -33,7 +31,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
       return;
     }
     String text = query.text().substring(body.get(0).start(), body.get(body.size() - 1).end());
-    List<String> parts = definitionsFor(new Statement(text, 1, body));
+    List<String> parts = definitionsFor(new Statement(text, 1, body), query);
     if (!columns.isEmpty()) {
       parts.add("`@rows`(%s) AS (%s)".formatted(quoted(columns), text));
       text = "SELECT * FROM `@rows`";
@@ -43,63 +41,89 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
     }
   }
 
-  private List<String> definitionsFor(Statement query) {
-    List<Statement> used = new ArrayList<>(List.of(query));
-    List<String> parts = new ArrayList<>();
-    List<Statement> statements = new ArrayList<>(catalog.script.statements());
-    Collections.reverse(statements);
-    for (Statement statement : statements) {
+  /** A query that took its logic from the script would follow the script's mistakes. */
+  private void refuseBorrowedLogic(Statement query, Draft place) {
+    String cure =
+        "it uses the script's %s, and so would follow its mistakes. Write it out in the query: %s";
+    for (Statement statement : catalog.script.statements()) {
       Cursor view = statement.cursor();
-      String name = view.creates("VIEW") ? view.name() : null;
-      if (name != null
-          && !definesItsOwn(query, name)
-          && used.stream().anyMatch(each -> each.sources().contains(name))) {
-        used.add(statement);
-        List<String> columns = view.items().stream().map(Cursor::name).toList();
-        List<Token> select =
-            view.rest().stream().dropWhile(token -> !token.is("AS")).skip(1).toList();
-        parts.add(
-            0,
-            "%s%s AS (%s)"
-                .formatted(
-                    quoted(List.of(name)),
-                    columns.isEmpty() ? "" : "(" + quoted(columns) + ")",
-                    spelled(select)));
+      String name = view.creates("VIEW") ? view.name() : "";
+      if (query.sources().contains(name)
+          && query.mentions(name, "AS", "(") + query.mentions(name, "(") == 0) {
+        throw place.error(cure.formatted("view " + name, "WITH " + name + " AS (...)"));
       }
     }
+    for (Table table : inputs.keySet()) {
+      table.computed.forEach(
+          (name, expression) -> {
+            if (query.sources().contains(table.name)
+                && !name.equals(table.rowtime)
+                && query.mentions(name) > 0
+                && query.mentions("AS", name) == 0
+                && inputs.keySet().stream().noneMatch(other -> other.columns.containsKey(name))) {
+              throw place.error(
+                  cure.formatted("computed column " + name, spelled(expression) + " AS " + name));
+            }
+          });
+    }
+  }
+
+  private List<String> definitionsFor(Statement query, Draft place) {
+    refuseBorrowedLogic(query, place);
+    List<String> parts = new ArrayList<>();
     inputs.forEach(
-        (table, input) -> definitionOf(table, input, used).ifPresent(part -> parts.add(0, part)));
+        (table, input) -> definitionOf(table, input, query).ifPresent(part -> parts.add(0, part)));
     return parts;
   }
 
-  private static boolean definesItsOwn(Statement query, String name) {
-    return query.mentions(name, "AS", "(") > 0;
-  }
-
-  private Optional<String> definitionOf(Table table, Draft input, List<Statement> used) {
-    StringBuilder columns = new StringBuilder();
-    Map<String, String> more = new LinkedHashMap<>();
-    table.computed.forEach((name, expression) -> more.put(name, spelled(expression)));
+  private Optional<String> definitionOf(Table table, Draft input, Statement query) {
     String time = input.at("time").given() ? input.at("time").text() : "event_time";
-    if (!table.rowtime.isEmpty()
+    String columns = columnsOf(table, input, time);
+    if (query.mentions(table.rowtime) > 0
+        && !table.rowtime.isEmpty()
         && !table.rowtime.equals(time)
         && !table.leaves().containsKey(table.rowtime)) {
-      more.put(table.rowtime, quoted(List.of(time)));
+      columns += ", " + quoted(List.of(time)) + " AS " + quoted(List.of(table.rowtime));
     }
-    more.keySet().removeIf(name -> used.stream().allMatch(each -> each.mentions(name) == 0));
-    more.forEach((name, value) -> columns.append(", " + value + " AS " + quoted(List.of(name))));
     String rows = quoted(List.of(input.key()));
     if (DebeziumVersions.suffice(catalog, table)
-        && used.stream().anyMatch(each -> each.mentions(table.name, "FOR", "SYSTEM_TIME") > 0)) {
+        && query.mentions(table.name, "FOR", "SYSTEM_TIME") > 0) {
       rows =
           "(SELECT *, ROW_NUMBER() OVER (PARTITION BY %s ORDER BY %s DESC) AS `@latest` FROM %s) WHERE `@latest` = 1 AND op <> 'd'"
               .formatted(quoted(table.primaryKey), quoted(List.of(time)), rows);
     }
     String name = quoted(List.of(table.name));
-    return (columns.isEmpty() && rows.equals(name))
-            || used.stream().noneMatch(each -> each.sources().contains(table.name))
+    return (columns.equals("*") && rows.equals(name)) || !query.sources().contains(table.name)
         ? Optional.empty()
-        : Optional.of("%s AS (SELECT *%s FROM %s)".formatted(name, columns, rows));
+        : Optional.of("%s AS (SELECT %s FROM %s)".formatted(name, columns, rows));
+  }
+
+  /** The true value of a DATE is some time on its day, or in Avro its number. */
+  private String columnsOf(Table table, Draft input, String time) {
+    String date =
+        new Formats(catalog, table).isAvro()
+            ? "DATE_FROM_UNIX_DATE(CAST(%s AS INT))"
+            : "CAST(%s AS DATE)";
+    List<String> dates =
+        table.leaves().entrySet().stream()
+            .filter(leaf -> leaf.getValue().name().equals("DATE"))
+            .map(Map.Entry::getKey)
+            .toList();
+    return dates.isEmpty()
+        ? "*"
+        : Stream.of(List.copyOf(table.leaves().keySet()), input.at("fields").keys(), List.of(time))
+            .flatMap(List::stream)
+            .distinct()
+            .filter(
+                column ->
+                    column.equals(time)
+                        || input.at("fields").at(column).given()
+                        || input.at("key").texts().contains(column))
+            .map(
+                column ->
+                    (dates.contains(column) ? date + " AS %<s" : "%s")
+                        .formatted(quoted(List.of(column))))
+            .collect(Collectors.joining(", "));
   }
 
   private static String quoted(List<String> names) {

@@ -95,6 +95,7 @@ public final class ImpliedSpec {
               queries.fill(table, output.at("query"));
               new Formats(catalog, table)
                   .fill(output, Formats.describedBy(output.spelledOut("schema")));
+              new Formats(catalog, table).fillSpelling(output, unitOfTimes());
               if (!table.primaryKey.isEmpty() && !output.at("holds").given()) {
                 output.at("guarantee").fill("upsert");
               }
@@ -106,6 +107,13 @@ public final class ImpliedSpec {
                 pipeline.at("tables").at(output.key()).fill(inDatabase(table));
               }
             });
+  }
+
+  private String unitOfTimes() {
+    return catalog.sources().stream()
+            .anyMatch(table -> EventTime.columns(table).containsValue(" as seconds"))
+        ? "seconds"
+        : "millis";
   }
 
   /** Each table's input or output, which has the table's name unless the spec uses its topic's. */
