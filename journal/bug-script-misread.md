@@ -6,6 +6,7 @@ Status: fixed in 0.7.0.
 
 **Too little.** A right script failed its own `SELECT`. A query spelled every timestamp in one way, and looked for a key in the record's value.
 The sink's table says otherwise with `TIMESTAMP_LTZ`, `ISO-8601`, a `BIGINT` of milliseconds or `EXCEPT_KEY`. A `DATE` reached the query as some time on its day, so it grouped by that.
+A query in the form of an `INSERT` also lacked Flink's cast of a number to its column's type.
 An output now has `times` and `key-in-value`, which the DDL fills in. A key that cannot be read so is refused.
 Comparing times whatever their spelling would have been less code, and would pass a job that changes the spelling under a spec that states it.
 

@@ -125,6 +125,19 @@ class SqlScriptIT {
   }
 
   @Test
+  void anInsertCastsToItsSinksColumns() throws IOException {
+    String insert =
+        "SELECT cents / 100, AVG(CAST(cents AS DECIMAL(9, 2))) FROM payments GROUP BY cents / 100";
+    String script =
+        SCRIPT
+            .replace("cards BIGINT", "cards DECIMAL(9, 1)")
+            .replace("SELECT tier, COUNT(*) FROM cards GROUP BY tier", insert);
+    assertThat(verdicts(script, "contract.outputs.tiers.query=INSERT INTO tiers " + insert))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.PASS);
+  }
+
+  @Test
   void aQueryCannotTakeItsLogicFromTheScript() {
     String query =
         "contract.outputs.tiers.query=SELECT tier, COUNT(*) AS cards FROM %s GROUP BY tier";

@@ -34,11 +34,29 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
     List<String> parts = definitionsFor(new Statement(text, 1, body), query);
     if (!columns.isEmpty()) {
       parts.add("`@rows`(%s) AS (%s)".formatted(quoted(columns), text));
-      text = "SELECT * FROM `@rows`";
+      text =
+          columns.stream()
+              .map(column -> stored(sink, column))
+              .collect(Collectors.joining(", ", "SELECT ", " FROM `@rows`"));
     }
     if (!parts.isEmpty()) {
       query.replace("WITH " + String.join(", ", parts) + " (" + text + ")");
     }
+  }
+
+  /** An INSERT casts a number to its column's type. */
+  private static String stored(Table sink, String column) {
+    ColumnType type = sink.columns.get(column);
+    String cast =
+        type == null
+            ? ""
+            : switch (type.name()) {
+              case "DECIMAL" -> "DECIMAL(" + type.size(10) + ", " + type.scale() + ")";
+              case "DOUBLE", "FLOAT" -> type.name();
+              default -> "";
+            };
+    String name = quoted(List.of(column));
+    return cast.isEmpty() ? name : "CAST(%s AS %s) AS %s".formatted(name, cast, name);
   }
 
   /** A query that took its logic from the script would follow the script's mistakes. */
