@@ -4,6 +4,7 @@ import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
@@ -98,6 +99,8 @@ public final class Account {
    * @param about makes the evidence for a message, while the row is in hand
    */
   public void paid(Expected row, Write write, Function<String, Evidence> about) {
+    Invariant.check(
+        row.epoch <= ledger.timeline.playing(), "a row is predicted before it is paid", name);
     Stretch stretch = write.batch().stretch();
     if (deadline.met(row, write)) {
       report(FindingKind.STALLED_RESULT, () -> about.apply(ledger.stalled()));

@@ -255,6 +255,10 @@ public final class Entries {
     int[] found = select(entry -> need(entry) == Need.OWED);
     Invariant.check(
         found.length == owed, "what was owed is paid, excused or owed still", found.length - owed);
+    Invariant.check(
+        IntStream.of(found).allMatch(entry -> first(address(entry)) != NONE),
+        "an entry that is called missing could have been found",
+        found.length);
     return found;
   }
 
