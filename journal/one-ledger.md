@@ -26,9 +26,9 @@ would have been three more copies each.
 | [Deletes](bug-update-written-as-delete-passes.md) (`Deletes`) | Sessions, as before | | Sessions, as before | Yes | A query |
 | [Deadline](one-deadline.md) (`Deadline`) | Yes | Late rows | Yes | Yes | A query |
 
-The ledger says whether a rolled-back row may stay. Playing its history again is prediction, and stays with each contract. The window's own rules go when `window` becomes a short form of `stages`.
+The ledger says whether a rolled-back row may stay. Playing its history again is prediction, and stays with each contract. The window's own rules go when `window` becomes a short form of `stages`, which [it has not](flat-stages.md#why-window-is-not-a-short-form).
 
-`Entries`, and the state of each key in the rules for order and last rows, are flat and spill. These do not: the index by address, a stage's records, the batches that hold some key's last row, and all of a model's or a query's rows.
+`Entries`, and the state of each key in the rules for order and last rows, are flat and spill. So do [a stage's records](flat-stages.md), and the batches that hold some key's last row. The index by address does not, nor do a model's or a query's rows.
 
 ## What it cost
 
