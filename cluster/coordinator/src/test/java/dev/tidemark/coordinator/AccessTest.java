@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.Grant;
 import dev.tidemark.coordinator.setup.Rotation;
+import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.protocol.client.AccessClient;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Call;
@@ -22,10 +24,12 @@ import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Identity;
 import dev.tidemark.protocol.security.Tls;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -174,6 +178,25 @@ class AccessTest {
       assertThat(access(cluster).teams()).contains(new Team("risk", 2, List.of("exposure")));
       assertThatThrownBy(connect(cluster, fileOf(cluster, "risk-ci"))::pipelines)
           .hasMessageContaining("does not know this credential");
+    }
+  }
+
+  @Test
+  void aStateThatIsCopiedAsACrashLeavesItHasTheNewAuthority() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      String id = cluster.leader();
+      rotation(cluster, Issuer.Nodes.COORDINATORS).begin();
+      Path state = cluster.data(id).resolve("state");
+      Path copy = folder.resolve("copy");
+      try (Stream<Path> files = Files.walk(state)) {
+        for (Path file : files.toList()) {
+          Files.copy(file, copy.resolve(state.relativize(file)));
+        }
+      }
+      try (Database crashed = new Database(copy)) {
+        assertThat(new Queries(crashed).credentials(cluster.config(id).cluster()).authorities())
+            .hasSize(3);
+      }
     }
   }
 

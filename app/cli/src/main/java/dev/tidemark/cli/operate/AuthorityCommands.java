@@ -52,6 +52,7 @@ final class AuthorityCommands {
       ClusterFile admin = ClusterFile.read(folder.resolve(ClusterSetup.ADMIN));
       try (ClusterClient client =
           new ClusterClient(admin, Duration.ofSeconds(ClusterOptions.PATIENCE_SECONDS))) {
+        client.requireUpgraded();
         step.take(new Rotation(folder, nodes, admin, client.administration()));
       }
       Console.OUT.println(
@@ -83,8 +84,9 @@ The cluster trusts the workers' old and new authority. Next:
 The cluster trusts the coordinators' old and new authority, and DIR/ca.pem holds both. Next:
   1. Give every client and browser that as its 'authority', and restart each worker with it.
      The files that 'cluster init' wrote in DIR have it; those from 'token create' do not.
-  2. Restart the coordinators one at a time, each with 'identity' and 'authority' from its file in DIR.
-  3. tidemark cluster authority retire --dir DIR coordinators""");
+  2. Restart the coordinators one at a time, each with only 'authority' from its file in DIR.
+            3. Restart them one at a time again, now with 'identity' too.
+            4. tidemark cluster authority retire --dir DIR coordinators""");
     }
   }
 

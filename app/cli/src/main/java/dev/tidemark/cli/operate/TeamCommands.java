@@ -50,6 +50,7 @@ final class TeamCommands {
     @Override
     public Integer call() {
       try (ClusterClient client = cluster.connect()) {
+        client.requireUpgraded();
         print(
             List.of(
                 client

@@ -77,6 +77,7 @@ final class TokenCommands {
       ClusterFile own = ClusterFile.read(cluster.file());
       String secret = ClusterSetup.secret();
       try (ClusterClient client = cluster.connect()) {
+        client.requireUpgraded();
         // The file comes first, so that no token is valid whose secret was lost.
         new ClusterFile(
                 SecretFiles.VERSION, own.coordinators(), own.authority(), secret, null, null)
@@ -87,8 +88,8 @@ final class TokenCommands {
             .grant(new Token(name, team, rights, Grant.digest(secret), false));
       } catch (ApiException refusal) {
         if (refusal.code().status() / 100 == 4) {
-          Files.delete(out);
-        } else {
+          Files.deleteIfExists(out);
+        } else if (Files.exists(out)) {
           Console.note(
               out
                   + " works only if 'cluster token list' shows '"

@@ -53,9 +53,10 @@ public final class Ledger implements ReplicatedState {
     try {
       Change change = new Change(database);
       Effects effects = Effects.none();
+      Command command = Documents.read(bytes, Command.class);
       Command.Reply reply;
       try {
-        reply = execute(Documents.read(bytes, Command.class), change, effects);
+        reply = execute(command, change, effects);
       } catch (ApiException refusal) {
         change = new Change(database);
         effects = Effects.none();
@@ -67,6 +68,10 @@ public final class Ledger implements ReplicatedState {
       }
       change.put(Key.appliedIndex(), Key.then(new byte[0], index));
       database.write(change);
+      if (command instanceof Command.SetCredentials) {
+        // After a crash the node needs these to reach its peers, before it can apply the log again.
+        database.flush();
+      }
       for (Effects.Listener listener : listeners) {
         listener.applied(effects);
       }
