@@ -1,7 +1,6 @@
 package dev.tidemark.simulation;
 
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.protocol.client.LeaderCalls;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.stream.EventLoop;
@@ -10,8 +9,11 @@ import dev.tidemark.simulation.traffic.Playback;
 import dev.tidemark.simulation.traffic.Score;
 import dev.tidemark.simulation.traffic.Site;
 import dev.tidemark.simulation.traffic.Traffic;
+import dev.tidemark.worker.supervision.Machine;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /** Three simulated coordinators that no fault strikes. */
@@ -19,9 +21,10 @@ final class SimulatedSite implements Site {
   private static final long PATIENCE_MILLIS = 60_000;
 
   private final Cluster cluster;
-  private final Host host;
+
   private final EventLoop loop;
   private final Caller client;
+  private final Map<String, String> unfinished = new TreeMap<>();
 
   private SimulatedSite(Events events) {
     cluster =
@@ -34,7 +37,7 @@ final class SimulatedSite implements Site {
                         new Command.SetTeam(
                             new Team.Request(team.name(), team.weight(), List.of())))
                 .toList());
-    host = new Host("callers", events);
+    Host host = new Host("clients", events);
     loop = host.start();
     client = new Caller(cluster, host, loop, PATIENCE_MILLIS);
   }
@@ -47,7 +50,12 @@ final class SimulatedSite implements Site {
       events.runFor(1_000);
       History.Breach breach = site.cluster.promises.breach();
       if (breach != null || events.nowMillis() > 3 * 60_000L * traffic.minutes()) {
-        throw new IllegalStateException(traffic + ": " + Objects.toString(breach, "a run starves"));
+        throw new IllegalStateException(
+            traffic
+                + ": "
+                + Objects.toString(
+                    breach,
+                    "these do not end: " + site.unfinished.values().stream().limit(3).toList()));
       }
     }
     return score.join();
@@ -59,9 +67,11 @@ final class SimulatedSite implements Site {
   }
 
   @Override
-  public LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended) {
-    return new WorkerCalls(
-        new ModelWires(cluster, host, process, PATIENCE_MILLIS), (report, receipt) -> {});
+  public Machine startMachine() {
+    Host machine = new Host("worker", cluster.events);
+    EventLoop process = machine.start();
+    ModelWires wires = new ModelWires(cluster, machine, process, PATIENCE_MILLIS);
+    return new Machine(process, new WorkerCalls(wires, (report, receipt) -> {}), machine::kill);
   }
 
   @Override
@@ -78,6 +88,14 @@ final class SimulatedSite implements Site {
 
   @Override
   public CompletableFuture<RunStatus> status(String run) {
-    return client.call(0, node -> node.runs().status(run, -1, 0));
+    return client.call(0, node -> node.runs().status(run, -1, 0)).thenApply(this::note);
+  }
+
+  private RunStatus note(RunStatus run) {
+    unfinished.compute(
+        run.run(),
+        (id, before) ->
+            run.ended() ? null : run.commit() + " with " + run.saved() + " saved, " + run.queue());
+    return run;
   }
 }

@@ -29,7 +29,9 @@ public final class QueueText {
         state(queue).equals("queued")
             ? "place %d in team %s's %squeue"
                 .formatted(queue.place(), team, queue.background() ? "background " : "")
-            : "on " + Figures.count(queue.cores(), queue.background() ? "idle core" : "core");
+            : queue.cores() == 0
+                ? "starting"
+                : "on " + Figures.count(queue.cores(), queue.background() ? "idle core" : "core");
     Long millis = queue.endsInMillis();
     return where
         + (millis == null ? "" : ", about " + Figures.duration(millis) + " left")

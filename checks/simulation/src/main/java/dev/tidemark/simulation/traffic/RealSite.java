@@ -6,7 +6,6 @@ import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.Grant;
 import dev.tidemark.protocol.client.AccessClient;
 import dev.tidemark.protocol.client.ClusterClient;
-import dev.tidemark.protocol.client.LeaderCalls;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
@@ -14,6 +13,7 @@ import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.stream.EventLoop;
+import dev.tidemark.worker.supervision.Machine;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import java.util.concurrent.TimeUnit;
 
 /** Coordinators that run as processes, called over TLS. The workers are stubs in this JVM. */
 @SuppressWarnings("FutureReturnValueIgnored") // The loop reports what its tasks throw.
-public final class RealSite implements Site, EventLoop {
+public final class RealSite implements Site {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Threads.named("traffic-timer"));
   private final Executor thread = Executors.newSingleThreadExecutor(Threads.named("traffic"));
@@ -68,24 +68,35 @@ public final class RealSite implements Site, EventLoop {
 
   @Override
   public EventLoop loop() {
-    return this;
+    return new Loop();
+  }
+
+  private final class Loop implements EventLoop {
+    volatile boolean stopped;
+
+    @Override
+    public long nowMillis() {
+      return System.nanoTime() / 1_000_000;
+    }
+
+    @Override
+    public void after(long millis, Runnable task) {
+      timer.schedule(
+          () -> thread.execute(stopped ? () -> {} : task), millis, TimeUnit.MILLISECONDS);
+    }
   }
 
   @Override
-  public long nowMillis() {
-    return System.nanoTime() / 1_000_000;
-  }
-
-  @Override
-  public void after(long millis, Runnable task) {
-    timer.schedule(() -> thread.execute(task), millis, TimeUnit.MILLISECONDS);
-  }
-
-  @Override
-  public LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended) {
+  public Machine startMachine() {
     ClusterClient client = connect(worker);
-    ended.thenRunAsync(client::close, calls);
-    return client.leaderCalls();
+    Loop own = new Loop();
+    return new Machine(
+        own,
+        client.leaderCalls(),
+        () -> {
+          own.stopped = true;
+          calls.execute(client::close);
+        });
   }
 
   @Override

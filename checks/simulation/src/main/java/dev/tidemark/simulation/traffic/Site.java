@@ -7,11 +7,13 @@ import java.util.concurrent.CompletableFuture;
 
 /** The coordinators that take the traffic, simulated or real. */
 public interface Site {
-  /** Workers and clients share it. */
+  /** That of the clients. Every machine's runs on the same thread. */
   EventLoop loop();
 
-  /** For a process that has this loop, until it ends. */
-  LeaderCalls connectWorker(EventLoop process, CompletableFuture<?> ended);
+  /** What a worker runs on. Its loop runs nothing once it is stopped. */
+  record Machine(EventLoop loop, LeaderCalls leader, Runnable stop) {}
+
+  Machine startMachine();
 
   CompletableFuture<RunStatus> submit(Job job);
 

@@ -1,7 +1,5 @@
 package dev.tidemark.simulation.traffic;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -34,7 +32,7 @@ final class StubWorker {
   private static final int WARM_COMMITS = 3;
   private static final int WATCHDOG_MILLIS = 30_000;
 
-  private final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+  private final Site.Machine machine;
   private final LeaderLoops loops;
   private final EventLoop loop;
   private final HeldTrials held;
@@ -43,31 +41,14 @@ final class StubWorker {
 
   StubWorker(int number, Site site, Map<String, Job> byCommit) {
     this.byCommit = byCommit;
-    loop =
-        new EventLoop() {
-          @Override
-          public long nowMillis() {
-            return site.loop().nowMillis();
-          }
-
-          @Override
-          public void after(long millis, Runnable task) {
-            site.loop()
-                .after(
-                    millis,
-                    () -> {
-                      if (!ended.isDone()) {
-                        task.run();
-                      }
-                    });
-          }
-        };
+    machine = site.startMachine();
+    loop = machine.loop();
     runners = number << 16;
     held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, Traffic.SLOTS));
     loops =
         new LeaderLoops(
             held,
-            site.connectWorker(loop, ended),
+            machine.leader(),
             loop,
             commit -> new Subject(commit, List.of()),
             task -> loop.after(FETCH_MILLIS, task));
@@ -78,7 +59,7 @@ final class StubWorker {
   }
 
   CompletableFuture<?> leave(int noticeMillis) {
-    return loops.leave(noticeMillis).thenRun(() -> ended.complete(true));
+    return loops.leave(noticeMillis).thenRun(machine.stop());
   }
 
   private final class WaitingSlot implements TrialSlot {
@@ -98,8 +79,17 @@ final class StubWorker {
         held.nextChange().thenRun(() -> loop.execute(this::takeNext));
         return;
       }
+      begin(next);
+    }
+
+    private void begin(HeldTrials.Task next) {
       TrialId id = next.trial().id();
-      Job job = requireNonNull(byCommit.get(id.commit()));
+      Job job = byCommit.get(id.commit());
+      if (job == null) {
+        // The lease has overtaken the answer to the submit.
+        unlessCancelled(10, () -> begin(next));
+        return;
+      }
       boolean cold = !warm.remove(id.commit()) || next.trial().clean();
       warm.addFirst(id.commit());
       if (warm.size() > WARM_COMMITS) {
@@ -111,12 +101,16 @@ final class StubWorker {
           hangs
               ? WATCHDOG_MILLIS
               : Math.round(spread * job.trialMillis()) + (cold ? COLD_MILLIS : 0);
+      unlessCancelled(takesMillis, () -> finish(next));
+    }
+
+    private void unlessCancelled(long afterMillis, Runnable step) {
       int mine = ++turn;
       loop.after(
-          takesMillis,
+          afterMillis,
           () -> {
             if (mine == turn) {
-              finish(next);
+              step.run();
             }
           });
     }

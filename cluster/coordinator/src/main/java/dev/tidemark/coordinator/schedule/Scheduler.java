@@ -57,6 +57,7 @@ public final class Scheduler {
   private final ActiveRuns active;
   private final LoopLimit loopLimit;
   private final LeasePlanner planner;
+  private final Vanished vanished = new Vanished();
   private boolean closed;
 
   /** Made when it is asked for, and kept until the next tick. */
@@ -164,13 +165,22 @@ public final class Scheduler {
   public synchronized void goodbye(Heartbeat last) {
     WorkerState agent = fleet.remove(last.worker());
     if (agent != null) {
-      for (Heartbeat.Running cut : last.running()) {
-        active.of(cut.id().commit()).stream()
-            .filter(queue -> queue.needs(cut.id().seed()))
-            .forEach(queue -> queue.impasse.cutShort(agent, clock.monotonicMillis()));
-      }
+      cutShort(agent, last.running());
       active.letGo(agent, trial -> true);
       agent.answer(List.of());
+    }
+  }
+
+  /** A run that only waits for its turn is not failing, though it saves nothing. */
+  private void cutShort(WorkerState agent, List<Heartbeat.Running> trials) {
+    for (Heartbeat.Running cut : trials) {
+      active.of(cut.id().commit()).stream()
+          .filter(
+              queue ->
+                  queue.needs(cut.id().seed())
+                      && queue.heldTrials() > 0
+                      && (queue.hadTurn || !queue.loops.isProbe(cut.id().seed())))
+          .forEach(queue -> queue.impasse.cutShort(agent, clock.monotonicMillis()));
     }
   }
 
@@ -338,7 +348,9 @@ public final class Scheduler {
       LOG.info("Worker {} has gone silent, holding {} trials", silent.id, silent.holds.size());
       active.letGo(silent, trial -> true);
       silent.answer(List.of());
+      vanished.add(silent);
     }
+    vanished.forGood(fleet, nowMillis).forEach(agent -> cutShort(agent, agent.running));
     settle();
     List<Command.Stop> stops = new ArrayList<>();
     for (RunQueue queue : active.oldestFirst()) {

@@ -120,6 +120,34 @@ class ElasticFleetTest {
   }
 
   @Test
+  void aRunWhoseWorkersKeepVanishingBeforeATrialEndsEndsToo() {
+    fleet.add(6, 1, 240_000);
+    RunStatus run = fleet.submit("long", 100);
+    for (int oldest = 0; runs(run); oldest++) {
+      assertThat(fleet.nowMillis).as("simulated time").isLessThan(720_000);
+      fleet.runFor(30_000);
+      fleet.workers.get(oldest).alive = false;
+      fleet.add(1, 1, 240_000);
+    }
+
+    assertThat(fleet.state.status(run.run()).reason()).contains("Workers leave before");
+  }
+
+  @Test
+  void longTrialsSurviveWorkersThatAreOftenCutOff() {
+    List<Model> workers = fleet.add(6, 1, 900_000);
+    RunStatus run = fleet.state.submit("long", RunOptions.of(6, 0L, 0));
+    for (int turn = 0; runs(run) && turn < 100; turn++) {
+      fleet.runFor(10_000);
+      workers.get(turn % 6).alive = false;
+      fleet.runFor(20_000);
+      workers.get(turn % 6).alive = true;
+    }
+
+    assertThat(fleet.state.status(run.run()).outcome()).isEqualTo(RunStatus.Result.PASS);
+  }
+
+  @Test
   void aRunWhoseTrialsOutlastEveryWorkerEndsAndSaysSo() {
     fleet.add(6, 1, 240_000);
     RunStatus run = fleet.submit("long", 100);

@@ -1,0 +1,20 @@
+package dev.tidemark.simulation;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.simulation.traffic.Score;
+import dev.tidemark.simulation.traffic.Traffic;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The short form, on a tenth of the workers. {@code checks/simulation/traffic} plays any size. */
+class TrafficTest {
+  @ParameterizedTest
+  @CsvSource({"false, 1.2", "true, 1.35"})
+  void tenTeamsGetTheirSharesBesideABurstASoakAndAHangingCommit(boolean churn, double factor) {
+    Score score = SimulatedSite.play(new Traffic(1, 20, 10, 12.5, churn));
+
+    assertThat(score.onlySoundRunsPassed()).isTrue();
+    assertThat(score.factorOnMeanShare(0.95)).as("%s", score).isLessThan(factor);
+  }
+}
