@@ -44,6 +44,7 @@ final class RunnerBounds {
         .flatMap(warmUp -> warmUp.subject().jars().stream().map(Path::of))
         .filter(jar -> !jar.startsWith(Installation.home()))
         .forEach(shown::add);
+    launcher.jvmOptions().stream().flatMap(RunnerBounds::filesNamedIn).forEach(shown::add);
     Isolation isolation = new Isolation(shown, secretsAround(credentials));
     Optional<String> obstacle =
         options.noIsolation
@@ -56,6 +57,14 @@ final class RunnerBounds {
                 why),
         () -> LOG.info("Runners are isolated, and each may write {} MiB", scratch));
     return new Confinement(scratch, obstacle.isEmpty() ? isolation : null);
+  }
+
+  /** As in {@code -javaagent:/opt/agent.jar=on}. */
+  private static Stream<Path> filesNamedIn(String option) {
+    return Stream.of(option.split("[=:,]", -1))
+        .filter(word -> word.startsWith("/"))
+        .map(Path::of)
+        .filter(Files::isRegularFile);
   }
 
   /** {@code cluster up} keeps every node's credentials beside the worker's, or one folder down. */

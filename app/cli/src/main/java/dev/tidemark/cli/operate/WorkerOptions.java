@@ -47,8 +47,7 @@ final class WorkerOptions {
 
   @Option(
       names = "--no-isolation",
-      description =
-          "Lets runners see this machine's files and network, as a debugger or an agent needs.")
+      description = "Lets runners see this machine's files and network, as a debugger needs.")
   boolean noIsolation;
 
   @Mixin RunnerOptions runners;

@@ -22,6 +22,8 @@ public final class Logging {
     String asked = System.getenv("TIDEMARK_LOG");
     System.setProperty(PREFIX + "defaultLogLevel", Objects.requireNonNullElse(asked, libraries));
     System.setProperty(PREFIX + "log.dev.tidemark", Objects.requireNonNullElse(asked, own));
+    // It would write hundreds of lines for each heartbeat.
+    System.getProperties().putIfAbsent(PREFIX + "log.org.eclipse.jetty", libraries);
     System.setProperty(PREFIX + "showDateTime", "true");
     System.setProperty(PREFIX + "dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
     System.setProperty(PREFIX + "showShortLogName", "true");

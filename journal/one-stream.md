@@ -1,0 +1,51 @@
+# One stream for each worker
+
+**Problem.** A worker had three connections to the leader and one to each follower. After an election it made two more, and asked the followers ten times a second who led.
+With 400 stub workers, saving resumed after 4.1 s, and nine in ten workers were back after 7.7 s. 1,008 idle workers took 1.3 of the leader's cores. The goal is 5,000.
+
+## The transport
+
+| Option | Why not, or why |
+|---|---|
+| HTTP/2 | It gives one connection, and the API stays. But a coordinator cannot speak first, so the fleet would still have to ask who leads |
+| gRPC | It brings Netty, a second server and a second copy of every message |
+| A WebSocket with messages of its own | The plain calls must stay, since they are the released API and 0.6.0's workers make them during an upgrade. There would be two protocols |
+| **A WebSocket that carries the API's calls** | Chosen. Jetty is at both ends, and there is one table of routes. Each frame's certificate is checked, so retiring an authority ends its streams |
+
+None of the others was built. Bodies over 64 KiB and chunks go by plain calls, where they hold up no heartbeat. A local run has no stream.
+
+Workers neither probe nor retry during an election. They wait, and the winner tells them. If the leader is silent to a worker, a follower relays, as before. But it now uses one stream for all workers,
+so [the collapse in which relays made handshakes](a-thousand-workers.md) cannot recur. A worker that has reached any coordinator is served, and dials the others at leisure.
+
+An idle worker also asked for inquests each second. A heartbeat's reply now says when some wait, which halves its calls.
+
+## The leader's roofline
+
+5,000 workers of four slots, with trials of 4.7 s, make these calls each second. The costs are shares of a profile with 2,500 stubs.
+
+| | A second | Each | Cores |
+|---|---|---|---|
+| Frames in and out, with TLS, the kernel and waking threads | About 11,000 | 0.07 ms | 0.8 |
+| Heartbeats and leases | About 7,000 | 0.03 ms | 0.2 |
+| Reports: parsing, checking and scheduling | 4,255 | 0.08 ms | 0.35 |
+| The log, the state and the scheduler's tick | 4,255 | 0.14 ms | 0.6 |
+
+That is two of four cores, so **there is no tier**. Twice that fleet would need one, and the followers' relay is its beginning. What remains is mostly system calls and wake-ups, for one small message at a time.
+
+## People first
+
+- A stream's TLS hello offers the protocol `tidemark-worker`. The doorway reads that before it spends a handshake, lets all others go first, and keeps a tenth of the connections for them.
+- After an election, three calls of each worker arrive at once. They took all 48 threads, and receipts and people's reads queued behind them. Now half the cores compute them (`Lanes`).
+- I had written `exceptionallyAsync` for refusals, which changes threads on success too. That hand-over was about a tenth of an idle leader's CPU.
+
+## Measured
+
+All with **stubs**, once each, by `checks/bench/stub-fleet --coordinators 3 --cores-each 0`. Three coordinators and all the stubs shared eight cores, five of them with other work.
+
+| Workers | Build | Join | Idle leader, cores | Of the ideal | Acknowledgement, p99 | Loaded leader, cores | No save after a kill; a freeze |
+|---|---|---|---|---|---|---|---|
+| 400 | First | 28 s | 0.33 | 97.3% | 23 ms | 1.4 | |
+| 2,500 | First | 75 s | 0.49 | 98.1% | 531 ms | 1.8 | 5.8 s; 3.4 s |
+| 2,500 | Slower redials | 99 s | 0.50 | 98.9% | 384 ms | 1.3 | 4.4 s |
+
+The stubs' own side of the handshakes bounds the joins: it took more CPU than the three coordinators' together.
