@@ -15,6 +15,9 @@ and the jars, which hold the files and the previous release. Leases, verdicts, r
 **Not shared.** A trial that ran out of heap is saved for good, and a new label is the only way to try larger workers. So such content starts afresh, as does a commit with 500 real runs.
 Neither applies after a failure or an alarm. Jars that differ only in build stamps are other content: a job may read a stamp, and the cure for that is a new label.
 
+A model, testing the cluster, found two holes. The first commit could fail after its content had started afresh, and later labels then shared the newer commit's pass. So a content now lists all
+its commits, and a failure in one fails the runs of each. And a repeated submit was looked up under the label's own commit, which a sharing label does not have, so it could supersede a newer one.
+
 **Retention.** Any label's new run renews the commit, and all its labels expire together. So the pointers of a pipeline that never changes stay until the next harness version.
 
 ## Measured

@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.state;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
@@ -23,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * that run. The commit's book does not list echoes, so no verdict costs more for their number.
  */
 final class Sharing {
+  /** The commits of one content, oldest first. There are several if it was tried anew. */
+  private record Commits(List<String> ids) {}
+
   private Sharing() {}
 
   /** All that a trial depends on but its seed. */
@@ -32,7 +33,20 @@ final class Sharing {
 
   /** Makes a new commit the one that later labels of its content share. */
   static void offer(Change change, Commit commit, String content) {
-    change.putJson(key(commit.pipeline(), commit.harness(), content), commit.id());
+    List<String> ids = commitsOf(change, commit.pipeline(), commit.harness(), content);
+    ids.add(commit.id());
+    change.putJson(key(commit.pipeline(), commit.harness(), content), new Commits(ids));
+  }
+
+  static List<String> commitsOf(Rows rows, String pipeline, String harness, String content) {
+    Commits found = rows.get(key(pipeline, harness, content), Commits.class);
+    return new ArrayList<>(found == null ? List.of() : found.ids);
+  }
+
+  /** Its runs under any label, without echoes. */
+  static Stream<Run> runsOf(Rows rows, String commit) {
+    Book book = rows.get(Key.book(commit), Book.class);
+    return book == null ? Stream.empty() : load(rows, book.runs());
   }
 
   /**
@@ -42,16 +56,18 @@ final class Sharing {
    * alarm.
    */
   static @Nullable String find(Rows rows, String pipeline, String harness, String content) {
-    String commit = rows.get(key(pipeline, harness, content), String.class);
+    String commit = null;
+    for (String each : commitsOf(rows, pipeline, harness, content)) {
+      commit = each;
+      if (runsOf(rows, each)
+          .anyMatch(run -> run.failedSeed().isPresent() || run.tally.alarms.trials > 0)) {
+        return each;
+      }
+    }
     if (commit == null || Labels.wasOnlyRefused(rows, commit)) {
       return null;
     }
-    Book book = requireNonNull(rows.get(Key.book(commit), Book.class));
-    List<Run> runs = load(rows, book.runs()).toList();
-    if (runs.stream()
-        .anyMatch(run -> run.failedSeed().isPresent() || run.tally.alarms.trials > 0)) {
-      return commit;
-    }
+    List<Run> runs = runsOf(rows, commit).toList();
     boolean crowded = runs.size() >= Settings.load(rows).runsPerCommit() / 2;
     return crowded || runs.stream().anyMatch(run -> run.unfinished() > 0) ? null : commit;
   }
@@ -76,8 +92,12 @@ final class Sharing {
   /** Ends the sharing of a commit that expires, and returns the numbers of its echoes. */
   static List<Long> withdraw(Change change, Commit commit, Book book) {
     byte[] key = key(commit.pipeline(), book.harness(), book.content());
-    if (commit.id().equals(change.get(key, String.class))) {
+    List<String> others = commitsOf(change, commit.pipeline(), book.harness(), book.content());
+    others.remove(commit.id());
+    if (others.isEmpty()) {
       change.delete(key);
+    } else {
+      change.putJson(key, new Commits(others));
     }
     change.deleteRange(Key.echoesOf(book.number()), Key.echoesOf(book.number() + 1));
     return echoes(change, Key.echoesOf(book.number()));

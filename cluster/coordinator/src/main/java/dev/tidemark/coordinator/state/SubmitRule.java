@@ -71,10 +71,14 @@ final class SubmitRule {
   /** Returns the run's id. A refusal is thrown, and the change is then not written. */
   String apply(boolean mayRebind) {
     String id = accept == null ? null : submission.id();
-    Book book = id == null ? null : change.get(Key.book(name.id()), Book.class);
-    if (id != null && book != null) {
-      String answered = change.get(Key.submission(book.number(), id), String.class);
-      if (answered != null) {
+    String holder = shares ? Labels.holder(change, submission.pipeline(), label) : null;
+    for (String commit : holder == null ? List.of(name.id()) : List.of(name.id(), holder)) {
+      Book book = change.get(Key.book(commit), Book.class);
+      String answered =
+          id == null || book == null || !book.content().equals(content)
+              ? null
+              : change.get(Key.submission(book.number(), id), String.class);
+      if (answered != null && isOfThisLabel(answered)) {
         return answered;
       }
     }
@@ -83,6 +87,10 @@ final class SubmitRule {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
     }
     return plan.id();
+  }
+
+  private boolean isOfThisLabel(String run) {
+    return requireNonNull(Run.load(change, Plan.numberOf(run))).plan.label().equals(label);
   }
 
   private Run findOrBegin(boolean mayRebind) {

@@ -112,6 +112,40 @@ class SharingTest {
   }
 
   @Test
+  void aFailureThatComesAfterItsContentWasTriedAnewFailsEveryLabel() {
+    RunStatus first = submit("first", TWO);
+    state.save(
+        first.commitId(),
+        Verdict.inconclusive(0, "No heap"),
+        1,
+        1,
+        new Scheduler.Ruling(true, false, false));
+    RunStatus anew = passed("anew");
+    assertThat(anew.commitId()).isNotEqualTo(first.commitId());
+    assertThat(anew.outcome()).isEqualTo(Result.PASS);
+
+    state.save(first, failure(1), 1);
+
+    assertThat(now(anew).outcome()).isEqualTo(Result.FAIL);
+    assertThat(submit("later", TWO).failed()).isOne();
+  }
+
+  @Test
+  void aSharingLabelsRepeatedSubmitGetsItsRunAndSupersedesNothing() {
+    RunOptions branch = new RunOptions(2, 0L, 0, false, false, "main");
+    submit("first", TWO);
+    Submission same = LedgerFixture.submission("old", "same", branch);
+    Submission repeated =
+        new Submission(
+            "risk", "old", same.harness(), same.spec(), same.jars(), branch, 0, "its-id");
+    RunStatus old = submit(repeated);
+    RunStatus newer = submit(LedgerFixture.submission("newer", "other", branch));
+
+    assertThat(submit(repeated).run()).isEqualTo(old.run());
+    assertThat(now(newer).state()).isEqualTo(State.RUNNING);
+  }
+
+  @Test
   void anyDifferenceSharesNothingAndASharingLabelStaysBound() {
     RunStatus first = passed("first");
     Submission same = LedgerFixture.submission("same", "same", ONE);
