@@ -32,4 +32,16 @@ between its lives restarted both waits that end a stuck run. A time without work
 A trial that outlasts every worker was never reported, so no rule saw it. A goodbye now lists what it cuts short, and that starts the same roll call as a failure. Silence does not:
 two partitions would then end a sound run of ten-minute trials. So such a run stays open if machines only ever vanish without notice.
 
+## A blank worker
+
+The aim was its first standard `flink-risk` verdict within 15 s. That is **missed**: 29 s, once, with three runners on three cores of a busy machine and the JDK patch already cached.
+
+| | Seconds |
+|---|---|
+| The agent starts, connects and fetches the jar's list | 2.2 |
+| A runner starts, and loads and rehearses the job | 10 |
+| Its first trial; the second took 7 | 16.5 |
+
+So the cluster's part is small, and the rest is [what a cold runner costs](cold-runners.md). Given SIGTERM then, that worker finished and reported its three trials in 10 s.
+
 **Tests.** `HistoryTest`, `ElasticFleetTest`, and `WorkerIT` with a real worker.
