@@ -14,4 +14,4 @@ Only if the contract objects is the seed executed again without digits, and that
 
 **What did not go.** We meant to delete `oracle/fine`. Only its judge went: which copy owes how many digits is still its own rule, for the reason in the table's first row.
 
-**Cost.** A failing seed that drew digits takes one execution more than before. So does a case, which cannot know what its seed drew when it was made. A right job that does compute with digits takes 1.4 executions a seed, and took 2.
+**Cost.** A failing seed that drew digits takes one execution more than before. So does a case, which cannot know what its seed drew when it was made. A right job that does compute with digits takes 1.4 executions a seed by count, and took 2.

@@ -43,5 +43,6 @@ The price is the share of CPU at the spec's span: 38%, where it was half without
 ## What it costs
 
 - A run of one seed cannot pass such a job. One of two may not either: a job that writes only at midnight needed four in its test.
+- Each runner pays for one rehearsal of each commit. Cold, that took 2 CPU-s for a DataStream job and 6 for a SQL job. How much of that the first trial is then spared was not measured.
 - A failure of a long seed needs the controls that sparse traffic needs, also when no timer caused it.
 - A case, a pinned fault and the shrinker's specs draw nothing, since each was made for one span.
