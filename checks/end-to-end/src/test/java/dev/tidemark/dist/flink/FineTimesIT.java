@@ -66,6 +66,13 @@ class FineTimesIT {
   }
 
   @Test
+  void butNoJobIsHeldToTheDigitsOfTheRightEvent() throws Exception {
+    assertThat(run(FORMULAS + AVRO, "keeps-only-one-fraction").outcome())
+        .as("expected to fail: order-within-a-millisecond-passes")
+        .isEqualTo(Outcome.PASS);
+  }
+
+  @Test
   void soItDoesUnderAModel() throws Exception {
     rule = "model: {class: 'dev.tidemark.dist.flink.jobs.SeenJob$Model', stage: copy}";
     leastCents = 501;

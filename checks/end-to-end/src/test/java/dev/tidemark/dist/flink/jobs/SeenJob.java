@@ -68,6 +68,7 @@ public final class SeenJob {
           case "cuts" -> micros - below;
           case "takes-micros-for-millis" -> micros - below + 1_000 * below;
           case "rounds-up-and-keeps" -> below == 0 ? micros : micros + 1_000;
+          case "keeps-only-one-fraction" -> below == 0 ? micros : micros - below + 321;
           default -> micros;
         };
     payment.put("ts", (Long) payment.get("cents") > 500 ? copy : 0);
