@@ -22,7 +22,7 @@ record Commit(
     Sandbox sandbox) {
 
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
-    Queries queries = new Queries(written.contract());
+    Queries queries = new Queries(written.contract(), sandbox);
     Spec spec = queries.settle(written);
     Scenarios scenarios = Scenarios.of(spec, queries.copied(), queries.sketches());
     List<Stated> inModels =

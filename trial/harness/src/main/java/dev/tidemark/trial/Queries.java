@@ -1,10 +1,12 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.oracle.compare.Comparison;
 import dev.tidemark.oracle.compare.Observed;
 import dev.tidemark.oracle.compare.QueriedRows;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.oracle.rows.RowTexts;
+import dev.tidemark.query.JobCode;
 import dev.tidemark.query.Query;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Contract;
@@ -20,12 +22,23 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** The queries of a contract's outputs. They run outside the trial, on the real JDK. */
+/**
+ * The queries of a contract's outputs. Only those that call the job's functions run in its sandbox.
+ */
 final class Queries {
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
 
-  Queries(Contract contract) {
-    contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name)));
+  Queries(Contract contract, Sandbox sandbox) {
+    JobCode job =
+        work ->
+            sandbox.runTrial(
+                0,
+                () -> 0,
+                code -> {
+                  work.run();
+                  return true;
+                });
+    contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name, job)));
   }
 
   /** The spec, with the opaque fields ignored of which no query says anything. */

@@ -1,33 +1,30 @@
 package dev.tidemark.query;
 
-import dev.tidemark.query.run.Shelf;
 import dev.tidemark.query.sql.Program;
-import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
+import java.util.Set;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.RelFactories;
 import org.apache.calcite.tools.RelBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** The watermarks at which rows of a plan with {@link ClosedWindows} become final. */
 final class DueTimes {
   private DueTimes() {}
 
-  static NavigableSet<Long> of(RelNode plan, Shelf shelf) throws SQLException {
-    NavigableSet<Long> times = new TreeSet<>();
-    new Program(boundsOf(plan))
-        .run(
-            shelf,
-            row -> {
-              if (row.get(0) instanceof LocalDateTime bound && row.get(1) instanceof Number wait) {
-                times.add(bound.toInstant(ZoneOffset.UTC).toEpochMilli() + wait.longValue());
-              }
-            });
-    return times;
+  static Program programOf(RelNode plan) {
+    return new Program(boundsOf(plan));
+  }
+
+  /** Adds the time that a row of that program tells. */
+  static void add(List<@Nullable Object> row, Set<Long> times) {
+    if (row.get(0) instanceof LocalDateTime bound && row.get(1) instanceof Number wait) {
+      times.add(bound.toInstant(ZoneOffset.UTC).toEpochMilli() + wait.longValue());
+    }
   }
 
   /** A bound and its milliseconds, from the last steps that still have one. */

@@ -4,6 +4,7 @@ import com.google.common.collect.Maps;
 import dev.tidemark.query.sketch.Sketch;
 import dev.tidemark.query.sql.Changes;
 import dev.tidemark.query.sql.Dialect;
+import dev.tidemark.query.sql.JobFunction;
 import dev.tidemark.query.sql.Program;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
@@ -24,7 +25,6 @@ import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeFormatterBuilder;
 import java.time.temporal.ChronoField;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +35,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -59,6 +60,8 @@ public final class Query {
 
   private final Contract contract;
   private final String name;
+  private final JobCode job;
+  private final List<JobFunction> functions = new ArrayList<>();
   private final boolean byWindow;
   private final boolean neverDeletes;
   private final Contract.Output output;
@@ -74,10 +77,15 @@ public final class Query {
    * @throws BadInputException if the output's query cannot be run
    */
   public Query(Contract contract, String name) {
-    this(contract, name, UnaryOperator.identity());
+    this(contract, name, JobCode.NONE);
   }
 
-  private Query(Contract contract, String name, UnaryOperator<RelNode> narrowing) {
+  public Query(Contract contract, String name, JobCode job) {
+    this(contract, name, job, UnaryOperator.identity());
+  }
+
+  private Query(Contract contract, String name, JobCode job, UnaryOperator<RelNode> narrowing) {
+    this.job = job;
     this.contract = contract;
     this.name = name;
     Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
@@ -94,7 +102,14 @@ public final class Query {
     }
     try {
       String sql = Objects.requireNonNull(stated.query());
-      Dialect dialect = new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest));
+      if (JobFunction.anyIn(sql)) {
+        job.run(
+            () ->
+                functions.addAll(
+                    JobFunction.declaredIn(sql, Thread.currentThread().getContextClassLoader())));
+      }
+      Dialect dialect =
+          new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest), functions);
       freshPlan = () -> dialect.plan(sql);
       RelNode plan = freshPlan.get();
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
@@ -171,25 +186,22 @@ public final class Query {
   /** The rows that a watermark has made final. Empty unless each row is that of one window. */
   public Optional<Query> ofWindowsClosedBy(long watermark) {
     return byWindow
-        ? Optional.of(new Query(contract, name, plan -> ClosedWindows.only(plan, watermark)))
+        ? Optional.of(new Query(contract, name, job, plan -> ClosedWindows.only(plan, watermark)))
         : Optional.empty();
   }
 
   /** The watermarks that make rows final. Empty unless each row is that of one window. */
   public NavigableSet<Long> dueTimes(TrueEvents seed) throws SQLException {
-    events = seed;
-    try {
-      return byWindow
-          ? DueTimes.of(freshPlan.get(), seed.newShelf())
-          : Collections.emptyNavigableSet();
-    } finally {
-      events = null;
+    NavigableSet<Long> due = new TreeSet<>();
+    if (byWindow) {
+      run(DueTimes.programOf(freshPlan.get()), seed, row -> DueTimes.add(row, due));
     }
+    return due;
   }
 
   /** The rows that are the same however the ties of a top-N are broken. */
   public Query withoutTies() {
-    return new Query(contract, name, Ties::leftOutOf);
+    return new Query(contract, name, job, Ties::leftOutOf);
   }
 
   /**
@@ -200,19 +212,29 @@ public final class Query {
    */
   public void run(TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
       throws SQLException {
+    run(
+        program,
+        seed,
+        values -> {
+          Map<String, @Nullable Object> row = new HashMap<>();
+          for (RelDataTypeField column : columns) {
+            row.put(column.getName(), asWritten(column.getName(), values.get(column.getIndex()), inTable));
+          }
+          rows.accept(expected.flat(row));
+        });
+  }
+
+  private void run(Program plan, TrueEvents seed, Consumer<List<@Nullable Object>> rows)
+      throws SQLException {
     events = seed;
     try {
-      program.run(
-          seed.newShelf(),
-          values -> {
-            Map<String, @Nullable Object> row = new HashMap<>();
-            for (RelDataTypeField column : columns) {
-              row.put(
-                  column.getName(),
-                  asWritten(column.getName(), values.get(column.getIndex()), inTable));
-            }
-            rows.accept(expected.flat(row));
-          });
+
+      JobCode place = functions.isEmpty() ? Runnable::run : job;
+      place.run(() -> plan.run(seed.newShelf(), rows));
+    } catch (RuntimeException | LinkageError | AssertionError e) {
+      // A constant is computed when its class is loaded.
+      throw new SQLException(Program.reason(e), e);
+
     } finally {
       events = null;
     }

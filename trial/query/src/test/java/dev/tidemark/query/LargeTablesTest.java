@@ -72,7 +72,7 @@ class LargeTablesTest {
             (name, input) ->
                 tables.put(name, new InputTable(tables.size(), input, false, () -> events)));
     Multiset<List<@Nullable Object>> rows = HashMultiset.create();
-    new Program(new Dialect(tables, tables).plan(sql)).run(shelf, rows::add);
+    new Program(new Dialect(tables, tables, List.of()).plan(sql)).run(shelf, rows::add);
     return rows;
   }
 

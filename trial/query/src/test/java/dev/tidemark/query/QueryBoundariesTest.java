@@ -74,6 +74,7 @@ class QueryBoundariesTest {
           SELECT id, SUM(price) OVER (PARTITION BY k ORDER BY ts) > 100 AS big FROM t               | >       | >=
           SELECT id FROM t WHERE k LIKE 'zz%' OR qty > 77777                                        | >       | >=
           WITH m AS (SELECT k, window_start AS w, COUNT(*) AS n FROM MINUTES GROUP BY k, window_start) SELECT k FROM m GROUP BY k HAVING SUM(n) >= 7 | >= | >
+          WITH m AS (SELECT k, window_start AS w, SUM(qty) AS n FROM MINUTES GROUP BY k, window_start) SELECT w FROM m GROUP BY w HAVING MAX(n) > 30000000 | > | >=
           SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
           SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
           SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=

@@ -329,6 +329,11 @@ public final class Sketch {
         window = rows.window;
         columns.add(column.replace("#", "window."));
       } else {
+        if (column.startsWith("window.") && rows.window.shape() == Stage.Shape.SLIDING) {
+          // The rows of one earlier window have one time, so a slice need not be the whole trial.
+          long size = rows.window.sizeMillis();
+          window = Drawing.window(Stage.Shape.SLIDING, size, size, rows.window.offsetMillis());
+        }
         key.add(column);
         columns.add(column);
       }
@@ -348,7 +353,7 @@ public final class Sketch {
       columns.add(name);
     }
     Stage stage = drawing.stage(rows.stream, key, window, null, fields, null);
-    return drawing.fits(stage) ? new Rows(drawing.add(stage), columns, ALL_TIME) : null;
+    return drawing.fits(stage) ? new Rows(drawing.add(stage), columns, window) : null;
   }
 
   private @Nullable Rows joined(Join join, Rows left, Rows right) {

@@ -43,6 +43,7 @@ public final class Dialect {
 
   private final RelDataTypeFactory types = Types.factory();
   private final Set<String> columns = new HashSet<>();
+  private final Functions functions;
   private final CalciteCatalogReader catalog;
 
   private final CalciteCatalogReader narrowest;
@@ -50,7 +51,11 @@ public final class Dialect {
   /**
    * @param narrowest the same tables, with the fewest digits that a job could declare for them
    */
-  public Dialect(Map<String, ? extends Table> tables, Map<String, ? extends Table> narrowest) {
+  public Dialect(
+      Map<String, ? extends Table> tables,
+      Map<String, ? extends Table> narrowest,
+      List<JobFunction> ofTheJob) {
+    functions = new Functions(ofTheJob);
     catalog = catalogOf(tables);
     tables.values().forEach(table -> columns.addAll(table.getRowType(types).getFieldNames()));
     this.narrowest = catalogOf(narrowest);
@@ -66,9 +71,13 @@ public final class Dialect {
   }
 
   public static SqlNode parse(String sql) {
+    String query =
+        JobFunction.DECLARATION
+            .matcher(sql)
+            .replaceAll(each -> each.group().replaceAll("\\S", " "));
     SqlNode parsed;
     try {
-      parsed = SqlParser.create(sql, SYNTAX).parseStmt();
+      parsed = SqlParser.create(query, SYNTAX).parseStmt();
     } catch (SqlParseException e) {
       throw new IllegalArgumentException(e.getMessage(), e);
     }
@@ -141,6 +150,7 @@ public final class Dialect {
   }
 
   private SqlValidator validator(String sql) {
-    return new Validator(catalog, () -> Validator.roundedProducts(narrowest, read(sql)));
+    return new Validator(
+        functions, catalog, () -> Validator.roundedProducts(functions, narrowest, read(sql)));
   }
 }

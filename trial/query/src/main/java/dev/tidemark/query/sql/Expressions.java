@@ -63,6 +63,9 @@ final class Expressions extends RexShuttle {
     RelDataType type = call.getType();
     List<RexNode> operands = call.getOperands();
     String name = call.getOperator().getName();
+    if (call.getOperator() instanceof JobFunction function) {
+      return function.callWith(operands, type, calls);
+    }
     Optional<Method> own = Functions.methodOf(call.getOperator(), operands.size());
     if (own.isPresent()) {
       return calls.of(own.get(), type, argumentsOf(own.get(), operands));

@@ -25,6 +25,7 @@ import org.apache.calcite.sql.SqlWindowTableFunction;
 import org.apache.calcite.sql.fun.SqlLibrary;
 import org.apache.calcite.sql.fun.SqlLibraryOperatorTableFactory;
 import org.apache.calcite.sql.fun.SqlLibraryOperators;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.OperandTypes;
 import org.apache.calcite.sql.type.ReturnTypes;
 import org.apache.calcite.sql.type.SqlOperandTypeChecker;
@@ -83,6 +84,21 @@ final class Functions implements SqlOperatorTable {
                       "CUMULATE",
                       Objects.requireNonNull(new SqlHopTableFunction().getOperandTypeChecker()))))
           .collect(Collectors.toMap(SqlOperator::getName, function -> function));
+
+  private final List<JobFunction> ofTheJob;
+
+  Functions(List<JobFunction> ofTheJob) {
+    this.ofTheJob = ofTheJob;
+  }
+
+  /** Flink would call its own, unless the job's is a temporary system function. */
+  static void requireFree(String name) {
+    if (OWN.containsKey(name)
+        || SqlStdOperatorTable.instance().getOperatorList().stream()
+            .anyMatch(each -> each.getName().equals(name))) {
+      throw new IllegalArgumentException(name + " is built in, so declare yours by another name");
+    }
+  }
 
   private static SqlOperator declared(String name) {
     List<Method> methods = Objects.requireNonNull(METHODS.get(name));
@@ -145,7 +161,13 @@ final class Functions implements SqlOperatorTable {
       SqlSyntax syntax,
       List<SqlOperator> found,
       SqlNameMatcher matcher) {
-    SqlOperator own = name.isSimple() ? OWN.get(name.getSimple().toUpperCase(Locale.ROOT)) : null;
+    String upper = name.isSimple() ? name.getSimple().toUpperCase(Locale.ROOT) : "";
+    SqlOperator own =
+        ofTheJob.stream()
+            .filter(each -> each.getName().equals(upper))
+            .<SqlOperator>map(each -> each)
+            .findFirst()
+            .orElse(OWN.get(upper));
     if (own != null && syntax == SqlSyntax.FUNCTION) {
       found.add(own);
     } else {

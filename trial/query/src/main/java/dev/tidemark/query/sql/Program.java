@@ -3,7 +3,6 @@ package dev.tidemark.query.sql;
 import com.google.common.base.Throwables;
 import dev.tidemark.query.run.Rows;
 import dev.tidemark.query.run.Shelf;
-import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -93,25 +92,19 @@ public final class Program {
   }
 
   /**
-   * Gives each row. A date or a time is one of {@code java.time}, with no zone.
-   *
-   * @throws SQLException if the query fails on its tables' rows, as by dividing by zero
+   * Gives each row. A date or a time is one of {@code java.time}, with no zone. It throws if the
+   * query fails on its tables' rows, as by dividing by zero.
    */
-  public void run(Shelf shelf, Consumer<List<@Nullable Object>> out) throws SQLException {
-    try {
-      rows.forEach(
-          shelf,
-          held -> {
-            List<@Nullable Object> row = new ArrayList<>(held.length);
-            for (RelDataTypeField column : columns) {
-              row.add(value(held[column.getIndex()], column.getType().getSqlTypeName()));
-            }
-            out.accept(row);
-          });
-    } catch (RuntimeException | LinkageError e) {
-      // A constant is computed when its class is loaded.
-      throw new SQLException(reason(e), e);
-    }
+  public void run(Shelf shelf, Consumer<List<@Nullable Object>> out) {
+    rows.forEach(
+        shelf,
+        held -> {
+          List<@Nullable Object> row = new ArrayList<>(held.length);
+          for (RelDataTypeField column : columns) {
+            row.add(value(held[column.getIndex()], column.getType().getSqlTypeName()));
+          }
+          out.accept(row);
+        });
   }
 
   private static @Nullable Object value(@Nullable Object held, SqlTypeName type) {

@@ -79,7 +79,7 @@ final class UsedForms {
         addIf(join.getConditionType() == JoinConditionType.USING, "USING");
       } else if (call instanceof SqlWithItem item) {
         addIf(item.recursive.booleanValue(), "WITH RECURSIVE");
-      } else if (!call.isA(PUNCTUATION)) {
+      } else if (!call.isA(PUNCTUATION) && !(call.getOperator() instanceof JobFunction)) {
         function(call, "");
       }
       parts.forEach(this::visit);

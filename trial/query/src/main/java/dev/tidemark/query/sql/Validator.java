@@ -61,15 +61,19 @@ final class Validator extends SqlValidatorImpl {
 
   private final Map<SqlParserPos, Integer> roundedByTheseTypes;
 
-  Validator(CalciteCatalogReader tables, Supplier<Map<SqlParserPos, Integer>> rounded) {
-    this(tables, Suppliers.memoize(rounded::get), new HashMap<>());
+  Validator(
+      Functions functions,
+      CalciteCatalogReader tables,
+      Supplier<Map<SqlParserPos, Integer>> rounded) {
+    this(functions, tables, Suppliers.memoize(rounded::get), new HashMap<>());
   }
 
   private Validator(
+      Functions functions,
       CalciteCatalogReader tables,
       Supplier<Map<SqlParserPos, Integer>> rounded,
       Map<SqlParserPos, Integer> roundedByTheseTypes) {
-    super(new Functions(), tables, tables.getTypeFactory(), SETTINGS);
+    super(functions, tables, tables.getTypeFactory(), SETTINGS);
     this.rounded = rounded;
     this.roundedByTheseTypes = roundedByTheseTypes;
   }
@@ -82,9 +86,10 @@ final class Validator extends SqlValidatorImpl {
             .allMatch(type -> type != null && SqlTypeUtil.isNumeric(type));
   }
 
-  static Map<SqlParserPos, Integer> roundedProducts(CalciteCatalogReader tables, SqlNode query) {
+  static Map<SqlParserPos, Integer> roundedProducts(
+      Functions functions, CalciteCatalogReader tables, SqlNode query) {
     Map<SqlParserPos, Integer> all = new HashMap<>();
-    new Validator(tables, () -> all, all).validate(query);
+    new Validator(functions, tables, () -> all, all).validate(query);
     return all;
   }
 

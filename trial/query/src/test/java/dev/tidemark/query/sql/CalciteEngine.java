@@ -7,7 +7,6 @@ import dev.tidemark.query.run.RowSink;
 import dev.tidemark.query.run.Scannable;
 import dev.tidemark.query.run.Shelf;
 import dev.tidemark.query.sql.Engine.Answer;
-import java.sql.SQLException;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -66,7 +65,12 @@ final class CalciteEngine implements Engine {
     List<List<@Nullable Object>> rows = new ArrayList<>();
     Map<Integer, String> failed = new HashMap<>();
     try {
-      RelNode plan = new Dialect(tables, tables).plan(question.sql());
+      RelNode plan =
+          new Dialect(
+                  tables,
+                  tables,
+                  JobFunction.declaredIn(question.sql(), CalciteEngine.class.getClassLoader()))
+              .plan(question.sql());
       Program program = new Program(plan);
       if (question.rowByRow()) {
         runEachRow(program, tables.get("t"), rows, failed);
@@ -79,13 +83,12 @@ final class CalciteEngine implements Engine {
               .map(column -> Engine.type(column.getType().toString()))
               .toList();
       return new Answer(types, rows, failed, null);
-    } catch (SQLException | RuntimeException | AssertionError e) {
+    } catch (RuntimeException | LinkageError | AssertionError e) {
       return Answer.none(Program.reason(e));
     }
   }
 
-  private static void requireTheSameInBuckets(Program program, List<List<@Nullable Object>> rows)
-      throws SQLException {
+  private static void requireTheSameInBuckets(Program program, List<List<@Nullable Object>> rows) {
     Multiset<List<@Nullable Object>> cramped = HashMultiset.create();
     program.run(new Shelf(null, () -> {}, 0, 2), cramped::add);
     if (!cramped.equals(HashMultiset.create(rows))) {
@@ -100,8 +103,8 @@ final class CalciteEngine implements Engine {
       table.shown = all.subList(place, place + 1);
       try {
         program.run(new Shelf(null, () -> {}), rows::add);
-      } catch (SQLException e) {
-        failed.put(place, e.getMessage());
+      } catch (RuntimeException | LinkageError e) {
+        failed.put(place, Program.reason(e));
       }
     }
   }
@@ -109,7 +112,7 @@ final class CalciteEngine implements Engine {
   /** The forms that the query's own check finds in it. */
   static List<String> formsIn(Question question) {
     Map<String, Rows> tables = tablesOf(question);
-    return List.copyOf(new Dialect(tables, tables).formsIn(question.sql()));
+    return List.copyOf(new Dialect(tables, tables, List.of()).formsIn(question.sql()));
   }
 
   private static Map<String, Rows> tablesOf(Question question) {

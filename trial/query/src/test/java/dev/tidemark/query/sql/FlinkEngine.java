@@ -95,7 +95,15 @@ final class FlinkEngine implements Engine {
       tables.dropTemporaryView(name);
       tables.createTemporaryView(name, rows, schema.build());
     }
-    var result = tables.sqlQuery(asked.get(question).sql());
+    var result =
+        tables.sqlQuery(
+            JobFunction.DECLARATION
+                .matcher(asked.get(question).sql())
+                .replaceAll(
+                    function -> {
+                      tables.executeSql(function.group());
+                      return "";
+                    }));
     tables
         .toChangelogStream(result, Schema.derived(), ChangelogMode.all())
         .map(change -> apply(change, answers.get(question).rows()), Types.BOOLEAN)

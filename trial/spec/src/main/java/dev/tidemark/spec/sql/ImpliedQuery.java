@@ -16,7 +16,11 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
   void fill(Table sink, Draft query) {
     List<Token> tokens = query.given() ? Token.in(query.text()) : List.of();
     Cursor cursor = new Cursor(tokens);
-    List<String> columns = List.of();
+    while (new Cursor(cursor.rest()).creates("FUNCTION")) {
+      cursor = new Cursor(cursor.rest().stream().dropWhile(token -> !token.is(";")).skip(1).toList());
+    }
+    String functions = cursor.rest().size() < tokens.size() ? query.text().substring(0, cursor.peek().start()) : "";
+List<String> columns = List.of();
     if (cursor.take("INSERT", "INTO")) {
       if (!cursor.name().equals(sink.name)) {
         throw query.error("this output's table is " + sink.name);
@@ -40,7 +44,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
               .collect(Collectors.joining(", ", "SELECT ", " FROM `@rows`"));
     }
     if (!parts.isEmpty()) {
-      query.replace("WITH " + String.join(", ", parts) + " (" + text + ")");
+      query.replace(functions + "WITH " + String.join(", ", parts) + " (" + text + ")");
     }
   }
 
