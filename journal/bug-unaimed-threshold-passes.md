@@ -27,6 +27,14 @@ A text that a plain `string` is compared with becomes one of its values. Until t
 
 Subqueries become joins before the sketch is drawn. The branches of a union give their columns the same names and scales. Where a join cannot be drawn, one side goes on alone.
 
+## Patterns and nulls
+
+A model, testing SQL scripts, then found that a job passed without its query's `NOT LIKE 'TEST%'`, `IS NOT NULL` and `COALESCE`. No text matched, and no column of a script was ever null.
+
+- A pattern gives an undescribed field three texts: the shortest that matches, and that with a letter before and after it.
+- A script's column is null now and then if the script or a query tests it for null. Nulls in every nullable column were not built: a right job may crash on a null in its sink's key.
+- Where the spec's own values rule such a test out, it is listed.
+
 ## Models
 
 The first plan was to read the constants in the class files and draw them as values. That meets `amount > LIMIT`, but not `position + quantity > LIMIT`, and state is why a team writes a model.

@@ -72,9 +72,9 @@ class QueryBoundariesTest {
           SELECT id FROM (SELECT id, SUM(qty) OVER (PARTITION BY k ORDER BY ts RANGE INTERVAL '1' MINUTE PRECEDING) AS s FROM t) WHERE s > 3000000 | > | >=
           SELECT id, SUM(qty) OVER (PARTITION BY k ORDER BY ts, id ROWS 3 PRECEDING) > 2000000 AS big FROM t | > | >=
           SELECT id, SUM(price) OVER (PARTITION BY k ORDER BY ts) > 100 AS big FROM t               | >       | >=
-          SELECT id FROM t WHERE k LIKE 'zz%' OR qty > 77777                                        | >       | >=
+          SELECT id FROM t WHERE k LIKE '%17' OR qty > 77777                                        | >       | >=
           WITH m AS (SELECT k, window_start AS w, COUNT(*) AS n FROM MINUTES GROUP BY k, window_start) SELECT k FROM m GROUP BY k HAVING SUM(n) >= 7 | >= | >
-          WITH m AS (SELECT k, window_start AS w, SUM(qty) AS n FROM MINUTES GROUP BY k, window_start) SELECT w FROM m GROUP BY w HAVING MAX(n) > 30000000 | > | >=
+          WITH m AS (SELECT k, window_start AS w, SUM(qty) AS n FROM MINUTES GROUP BY k, window_start) SELECT w FROM m GROUP BY w HAVING SUM(n) > 60000000 | > | >=
           SELECT id FROM t JOIN caps c ON t.k = c.k AND c.ts <= t.ts WHERE qty > cap                | >       | >=
           SELECT id FROM t ASOF JOIN caps c MATCH_CONDITION c.ts <= t.ts ON t.k = c.k WHERE ROUND(qty * price, 2) > cap | > | >=
           SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY id ORDER BY ts) AS n FROM t) WHERE n = 1 AND qty > 77 | > | >=
@@ -111,6 +111,8 @@ class QueryBoundariesTest {
       textBlock =
           """
           SELECT id FROM t WHERE CHAR_LENGTH(k) * qty > 900                            | CHAR_LENGTH(k) * qty > 900
+          SELECT id FROM t WHERE k NOT LIKE 'TEST%'                                    | LIKE(k, 'TEST%')
+          SELECT COALESCE(qty, 0) AS qty FROM t                                        | qty IS NULL
           SELECT id FROM t WHERE CASE WHEN k LIKE 'k%' THEN qty ELSE -qty END > 77     | CASE(LIKE(k, 'k%'), qty, -(qty)) > 77
           """)
   void whatTheSketchCannotDrawIsListed(String sql, String comparison) throws SQLException {

@@ -17,13 +17,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query in the words of Flink and of the job's script gives the rows of one in plain words. */
 class ScriptQueriesTest {
   private static final String SCRIPT =
       """
       CREATE TABLE fills (
-        k STRING, fill ROW<qty BIGINT, price BIGINT>, ts BIGINT, at_time AS TO_TIMESTAMP_LTZ(ts, 3),
+        k STRING, side STRING, venue STRING, fill ROW<qty BIGINT, price BIGINT>, ts BIGINT, at_time AS TO_TIMESTAMP_LTZ(ts, 3),
         worth AS fill.qty * fill.price, WATERMARK FOR at_time AS at_time - INTERVAL '5' SECOND
       ) WITH ('connector' = 'kafka', 'topic' = 'fills', 'format' = 'json');
       CREATE TABLE rates (
@@ -31,9 +32,9 @@ class ScriptQueriesTest {
       ) WITH ('connector' = 'upsert-kafka', 'topic' = 'rates', 'key.format' = 'raw', 'value.format' = 'json');
       CREATE TABLE sink (a STRING, b BIGINT) WITH ('connector' = 'kafka', 'topic' = 'sink', 'format' = 'json');
       CREATE VIEW fill AS SELECT k, fill.qty, -- in lots
-        worth, at_time FROM fills WHERE fill.qty <> 7;
+        worth, venue, at_time FROM fills WHERE fill.qty <> 7;
       CREATE VIEW big (name, amount) AS SELECT k, fill.qty FROM fill WHERE worth >= 2.5e3;
-      INSERT INTO sink SELECT f.k, rate FROM fill f JOIN rates FOR SYSTEM_TIME AS OF f.at_time r ON f.k = r.k;
+      INSERT INTO sink SELECT f.k, rate FROM fill f JOIN rates FOR SYSTEM_TIME AS OF f.at_time r ON f.k = r.k WHERE venue <> 'OTC';
       """;
 
   private static final String SPEC =
@@ -45,12 +46,16 @@ class ScriptQueriesTest {
 
   @TempDir private Path folder;
 
-  private List<Map<String, Object>> rows(String sql, long seed) throws Exception {
+  private List<Map<String, Object>> rows(String sql, long seed, boolean aimed) throws Exception {
     Files.writeString(folder.resolve("job.sql"), SCRIPT);
     Spec spec = SpecFile.parse(SPEC.formatted(sql), folder, List.of());
-    Workload events = Scenarios.of(spec).create(seed, getClass().getClassLoader()).workload();
+
     List<Map<String, Object>> rows = new ArrayList<>();
     Query query = new Query(spec.contract(), "sink");
+    Workload events =
+        Scenarios.of(spec, Map.of(), aimed ? Map.of("sink", query.sketch()) : Map.of())
+            .create(seed, getClass().getClassLoader())
+            .workload();
     assertThat(query.sketch().unseen()).isEmpty();
     query.run(new TrueEvents(spec.contract(), events, () -> {}), false, rows::add);
     return rows;
@@ -72,15 +77,33 @@ class ScriptQueriesTest {
           """)
   void bothGiveTheSameRows(String flinks, String plain) throws Exception {
     for (int seed = 0; seed < 2; seed++) {
-      assertThat(HashMultiset.create(rows(flinks, seed)))
+      assertThat(HashMultiset.create(rows(flinks, seed, false)))
           .isNotEmpty()
-          .isEqualTo(HashMultiset.create(rows(plain, seed)));
+          .isEqualTo(HashMultiset.create(rows(plain, seed, false)));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "side LIKE 'TEST%'",
+        "side LIKE '%TEST%' AND side NOT LIKE 'TEST%'",
+        "venue LIKE 'X%'",
+        "venue = 'LSE'",
+        "STARTSWITH(LOWER(side), 'b')",
+        "REGEXP(side, '^TEST.*')",
+        "venue IS NULL",
+        "n IS NULL",
+        "COALESCE(f.n, -1) < 0"
+      })
+  void whatAQueryTestsForIsInTheEvents(String test) throws Exception {
+    assertThat(rows("SELECT k FROM (SELECT *, fill.qty AS n FROM fills) f WHERE " + test, 0, true))
+        .isNotEmpty();
   }
 
   @Test
   void anInsertIntoAnotherTableIsRefused() {
-    assertThatThrownBy(() -> rows("INSERT INTO rates SELECT * FROM big", 0))
+    assertThatThrownBy(() -> rows("INSERT INTO rates SELECT * FROM big", 0, false))
         .hasMessageContaining("this output's table is sink");
   }
 }

@@ -63,7 +63,7 @@ public final class FormulaScope {
                     name ->
                         new Gap(
                             name,
-                            "no event is aimed at its boundary (to meet it by chance, narrow the fields' ranges)",
+                            "no event is aimed at its boundary (give the fields values that meet it)",
                             false)))
         .toList();
   }

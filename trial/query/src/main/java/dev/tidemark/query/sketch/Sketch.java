@@ -75,20 +75,28 @@ public final class Sketch {
   private static final String RANK = "#rank";
 
   private final Drawing drawing;
+  private final ValueTests tests;
   private final Unseen unseen = new Unseen();
   private final Map<String, Integer> frames = new LinkedHashMap<>();
 
   /** The fields that hold the totals of {@code OVER}, for the projection in hand. */
   private final Map<RexNode, String> overs = new HashMap<>();
 
-  private Sketch(Drawing drawing) {
+  private Sketch(Drawing drawing, ValueTests tests) {
+    this.tests = tests;
     this.drawing = drawing;
   }
 
   public static QuerySketch of(RelNode plan, Contract contract, String output) {
-    Sketch sketch = new Sketch(new Drawing(contract, output));
+    String sql = Objects.requireNonNull(contract.outputs().get(output)).query();
+    Sketch sketch =
+        new Sketch(
+            new Drawing(contract, output), new ValueTests(contract, Objects.requireNonNull(sql)));
     sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
-    return new QuerySketch(sketch.drawing.graph(), sketch.frames, sketch.unseen.in(plan));
+    return new QuerySketch(
+        sketch.drawing.graph(),
+        sketch.frames,
+        Stream.concat(sketch.unseen.in(plan).stream(), sketch.tests.unreached.stream()).toList());
   }
 
   private Optional<Rows> rowsOf(RelNode step) {
@@ -256,7 +264,10 @@ public final class Sketch {
     Rows rows = incoming;
     for (RexCall part :
         Stream.concat(unseen.in(step, expression).stream(), textTestsIn(expression)).toList()) {
-      String formula = formulaOf(part, rows, step, true);
+      String formula =
+          ValueTests.hasAPattern(part)
+              ? sampled(part, rows, step)
+              : formulaOf(part, rows, step, true);
       if (formula != null) {
         if (formula.equals(formulaOf(part, rows, step, false))) {
           unseen.draw(step, part);
@@ -268,12 +279,25 @@ public final class Sketch {
     return rows;
   }
 
+  /** In place of a pattern, a comparison with some texts that put it to the test. */
+  private @Nullable String sampled(RexCall test, Rows rows, RelNode step) {
+    String text = formulaOf(test.getOperands().get(0), rows, step, true);
+    String formula =
+        String.join(
+            " or ",
+            tests.samplesFor(test, text == null ? null : text.replace("`", "")).stream()
+                .map(sample -> text + " == '" + sample + "'")
+                .toList());
+    return drawing.fits(plain(rows.stream, Map.of("any", formula), null)) ? formula : null;
+  }
+
   /** A field that nobody has described takes the texts of these as its values. */
   private static Stream<RexCall> textTestsIn(RexNode expression) {
     if (!(expression instanceof RexCall call)) {
       return Stream.empty();
     }
-    return call.isA(List.of(SqlKind.EQUALS, SqlKind.NOT_EQUALS, SqlKind.SEARCH))
+    return (call.isA(List.of(SqlKind.EQUALS, SqlKind.NOT_EQUALS, SqlKind.SEARCH))
+                || ValueTests.hasAPattern(call))
             && SqlTypeUtil.isCharacter(call.getOperands().get(0).getType())
         ? Stream.of(call)
         : call.getOperands().stream().flatMap(Sketch::textTestsIn);

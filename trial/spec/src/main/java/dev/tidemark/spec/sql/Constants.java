@@ -1,6 +1,7 @@
 package dev.tidemark.spec.sql;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,9 +12,13 @@ record Constants(Set<String> texts, IntSummaryStatistics numbers) {
   private static final int WIDEST_CODES = 20;
 
   static Constants of(Catalog catalog, String column) {
+    return of(catalog.queries, column);
+  }
+
+  static Constants of(Collection<Statement> queries, String column) {
     Constants found = new Constants(new LinkedHashSet<>(), new IntSummaryStatistics());
     String name = column.substring(column.lastIndexOf('.') + 1);
-    for (Statement query : catalog.queries) {
+    for (Statement query : queries) {
       for (Cursor cursor = query.cursor(); cursor.hasMore(); ) {
         Token token = cursor.next();
         if (token.isName() && token.text().equals(name)) {
@@ -29,6 +34,9 @@ record Constants(Set<String> texts, IntSummaryStatistics numbers) {
       test.items().forEach(item -> add(item.peek()));
     } else if (test.take("=") || test.take("<", ">") || test.take("!", "=")) {
       add(test.peek());
+    } else if ((test.take("LIKE") || test.take("NOT", "LIKE"))
+        && test.peek().kind() == Token.Kind.STRING) {
+      texts.addAll(LikePatterns.samplesOf(test.peek().text()));
     }
   }
 

@@ -33,6 +33,7 @@ public final class ImpliedSpec {
     Map<Table, Draft> inputs =
         implied.inputs(
             contract.at("inputs"),
+            new TestedValues(implied.catalog, contract.at("outputs")),
             keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
     implied.outputs(contract, new ImpliedQuery(implied.catalog, inputs));
     // SQL's watermarks start at 0, so every event before 1970 is late.
@@ -55,7 +56,7 @@ public final class ImpliedSpec {
             .toList();
   }
 
-  private Map<Table, Draft> inputs(Draft inputs, long keyCount) {
+  private Map<Table, Draft> inputs(Draft inputs, TestedValues tested, long keyCount) {
     if (catalog.sources().isEmpty()) {
       throw catalog.script.error(
           catalog.queries.iterator().next().line(), "this reads no table that the script declares");
@@ -79,8 +80,10 @@ public final class ImpliedSpec {
     ends.forEach(
         (table, input) -> {
           input.at("key").fill(keys.like(leader.getKey(), shared.texts(), table));
+          List<String> described = List.copyOf(input.at("fields").keys());
           new ImpliedInput(catalog, table, input, keyCount)
               .fill(inputs.keys().indexOf(input.key()) == 0);
+          tested.addTo(input, table, described);
         });
     return ends;
   }

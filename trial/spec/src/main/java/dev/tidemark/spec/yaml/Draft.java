@@ -68,10 +68,14 @@ public final class Draft {
 
   public void fill(List<String> texts) {
     if (!given() && !texts.isEmpty()) {
-      Node list = new Node(Kind.LIST, origin, "");
-      texts.forEach(text -> list.items.add(new Node(Kind.SCALAR, origin, text)));
-      put(list);
+      replace(texts);
     }
+  }
+
+  public void replace(List<String> texts) {
+    Node list = new Node(Kind.LIST, origin, "");
+    texts.forEach(text -> list.items.add(new Node(Kind.SCALAR, origin, text)));
+    put(list);
   }
 
   public void replace(String text) {
