@@ -10,7 +10,7 @@ A query refused temporal joins, sessions, `GROUP BY TUMBLE`, `bid.price` and the
 |---|---|---|
 | Window groups, `SESSION`, `window_time` | Rewrite the parsed text to table functions | Flink's own parser, which needs Flink's own copy of Calcite |
 | `FOR SYSTEM_TIME AS OF` | A mark in the join's condition, which becomes an as-of join with the table's versions | Calcite's snapshots, which are for tables and not for views |
-| A script's views and computed columns | Put them before the query, when the spec is read | Reading the script in each runner. A changed view would then be no changed contract |
+| A script's views, computed columns and functions | The query spells them out | Borrowing them from the script. That was built first, and a wrong view then passed |
 | The job's functions | Run that query in the job's sandbox | Calling them outside, where a clock or a hash would not replay |
 
 A filter on a versioned table must not go below the join, or an older version matches. So only the primary key finds the version.
@@ -22,7 +22,7 @@ The query merges them. A job that parts them is treated as one that breaks a tie
 
 ## Nexmark
 
-Each `INSERT` was its own job's query, unchanged, on the Kafka DDL: six seeds of 4,000 events. The specs trusted the replaced sink, lost watermarks and upstream transactions, and left out zombies.
+Each `INSERT` was its own job's query, unchanged, on the Kafka DDL, with Nexmark's three views in a `WITH`: six seeds of 4,000 events. The specs trusted the replaced sink, lost watermarks and upstream transactions, and left out zombies.
 
 | Queries | Result |
 |---|---|

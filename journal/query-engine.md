@@ -18,13 +18,14 @@ A translation could mend many of those, at the price of a second dialect to hold
 
 | CPU-s, with making the events | Calcite's steps, 3 GiB | DuckDB, 128 + 256 MiB | Ours, 384 MiB | Ours, ten times the events |
 |---|---|---|---|---|
-| `TUMBLE`, sums of decimal products | 5.0 | 1.5 | 3.2 | @T |
-| `HOP` of five panes, top 10 | 28.8 | 3.5 | 6.8 | @H |
-| Deduplication | 2.1 | 1.3 | 0.8 | @D |
-| As-of join | 5.8 | 2.4 | 1.4 | @A |
-| Interval join of 1 s, with few pairs | 7.3 | 1.2 | 0.9 | @I |
+| `TUMBLE`, sums of decimal products | 5.0 | 1.5 | 3.2 | 20 |
+| `HOP` of five panes, top 10 | 28.8 | 3.5 | 6.8 | 125 |
+| Deduplication | 2.1 | 1.3 | 0.8 | 16 |
+| As-of join | 5.8 | 2.4 | 1.4 | 11 |
+| Interval join of 1 s, with few pairs | 7.3 | 1.2 | 0.9 | 11 |
 
 Those are single runs on a busy machine, after one of 100,000 events, so the JVM's figures hold much compiling. There were 2 million events, 10 ms apart, with 50,000 string keys. All three gave the same totals.
+The last column ran in the same heap, while tests shared its cores. `HOP` and deduplication then cost 18 and 20 times as much, and not the 13 that was the aim. Why was not profiled.
 
 DuckDB groups twice as fast. That is one to three seconds of a trial whose job takes 15 to 30, so the dialect decided.
 

@@ -218,7 +218,9 @@ public final class Query {
         values -> {
           Map<String, @Nullable Object> row = new HashMap<>();
           for (RelDataTypeField column : columns) {
-            row.put(column.getName(), asWritten(column.getName(), values.get(column.getIndex()), inTable));
+            row.put(
+                column.getName(),
+                asWritten(column.getName(), values.get(column.getIndex()), inTable));
           }
           rows.accept(expected.flat(row));
         });

@@ -105,7 +105,7 @@ record Instance(
       } else {
         List<@Nullable Object> values = new ArrayList<>(operand.values());
         // Flink turns comparisons with constants into ranges, in which NaN has another place.
-        values.removeIf(each -> each == null || each.equals(Double.NaN));
+        values.removeIf(each -> each == null || each.equals(Double.NaN) || each.equals(Float.NaN));
         left.put(column.getKey(), new Operand(operand.type() + " NOT NULL", values, false));
         kept.add(value);
       }

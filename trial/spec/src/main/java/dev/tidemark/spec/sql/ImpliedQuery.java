@@ -17,10 +17,14 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
     List<Token> tokens = query.given() ? Token.in(query.text()) : List.of();
     Cursor cursor = new Cursor(tokens);
     while (new Cursor(cursor.rest()).creates("FUNCTION")) {
-      cursor = new Cursor(cursor.rest().stream().dropWhile(token -> !token.is(";")).skip(1).toList());
+      cursor =
+          new Cursor(cursor.rest().stream().dropWhile(token -> !token.is(";")).skip(1).toList());
     }
-    String functions = cursor.rest().size() < tokens.size() ? query.text().substring(0, cursor.peek().start()) : "";
-List<String> columns = List.of();
+    String functions =
+        cursor.rest().size() < tokens.size()
+            ? query.text().substring(0, cursor.peek().start())
+            : "";
+    List<String> columns = List.of();
     if (cursor.take("INSERT", "INTO")) {
       if (!cursor.name().equals(sink.name)) {
         throw query.error("this output's table is " + sink.name);
