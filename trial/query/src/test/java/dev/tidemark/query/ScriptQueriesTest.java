@@ -67,9 +67,9 @@ class ScriptQueriesTest {
       quoteCharacter = '"',
       textBlock =
           """
-          INSERT INTO sink SELECT * FROM big; | SELECT k AS a, `fill.qty` AS b FROM fills WHERE `fill.qty` <> 7 AND `fill.qty` * `fill.price` >= 2500
+          INSERT INTO sink WITH fill AS (SELECT k, fill.qty, fill.qty * fill.price AS worth FROM fills WHERE fill.qty <> 7) SELECT k, fill.qty FROM fill WHERE worth >= 2.5e3; | SELECT k AS a, `fill.qty` AS b FROM fills WHERE `fill.qty` <> 7 AND `fill.qty` * `fill.price` >= 2500
           INSERT INTO sink (b, a) SELECT f.fill.qty AS k, k FROM fills f | SELECT k AS a, `fill.qty` AS b FROM fills
-          WITH big AS (SELECT k, qty FROM fill) SELECT * FROM big | SELECT k, `fill.qty` AS qty FROM fills WHERE `fill.qty` <> 7
+          WITH fill AS (SELECT k, fill.qty, fill.qty * fill.price AS worth FROM fills WHERE fill.qty <> 7), big AS (SELECT k, qty FROM fill) SELECT * FROM big | SELECT k, `fill.qty` AS qty FROM fills WHERE `fill.qty` <> 7
           SELECT f.ts, r.rate FROM fills f JOIN rates FOR SYSTEM_TIME AS OF f.at_time r ON f.k = r.k AND rate > 500 \
             | SELECT f.ts, rate FROM fills f ASOF JOIN rates_changes r MATCH_CONDITION f.ts >= r.ts ON f.k = r.k WHERE NOT is_delete AND rate > 500
           SELECT f.ts, r.k FROM fills f LEFT JOIN rates FOR SYSTEM_TIME AS OF f.ts AS r ON f.k = r.k \
@@ -99,6 +99,12 @@ class ScriptQueriesTest {
   void whatAQueryTestsForIsInTheEvents(String test) throws Exception {
     assertThat(rows("SELECT k FROM (SELECT *, fill.qty AS n FROM fills) f WHERE " + test, 0, true))
         .isNotEmpty();
+  }
+
+  @Test
+  void theScriptsViewsAreNotLent() {
+    assertThatThrownBy(() -> rows("SELECT * FROM big", 0, false))
+        .hasMessageContaining("the script's view big");
   }
 
   @Test
