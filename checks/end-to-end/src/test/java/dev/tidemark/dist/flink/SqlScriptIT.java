@@ -138,6 +138,31 @@ class SqlScriptIT {
   }
 
   @Test
+  void aStringFitsItsColumn() throws IOException {
+    String script =
+        SCRIPT
+            .replace("card STRING,", "card VARCHAR(4), ccy CHAR(1),")
+            .replace(
+                "FROM payments GROUP", "FROM payments WHERE CHAR_LENGTH(card || ccy) <= 5 GROUP");
+    assertThat(verdicts(script)).map(Verdict::outcome).containsOnly(Outcome.PASS);
+  }
+
+  @Test
+  void inAnotherZoneAQueryMustMoveItsTimes() throws IOException {
+    String select = "SELECT HOUR(%s) AS tier, COUNT(*) AS cards FROM payments GROUP BY HOUR(%<s)";
+    String script =
+        ("SET 'table.local-time-zone' = 'GMT+05:30';" + SCRIPT)
+            .replace("ts TIMESTAMP(3)", "ts TIMESTAMP_LTZ(3)")
+            .replace("SELECT tier, COUNT(*) FROM cards GROUP BY tier", select.formatted("ts"));
+    String query = "contract.outputs.tiers.query=" + select;
+    assertThatThrownBy(() -> verdicts(script, query.formatted("ts")))
+        .hasMessageContaining("a query's are in UTC");
+    assertThat(verdicts(script, query.formatted("TIMESTAMPADD(MINUTE, 330, ts)")))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.PASS);
+  }
+
+  @Test
   void aQueryCannotTakeItsLogicFromTheScript() {
     String query =
         "contract.outputs.tiers.query=SELECT tier, COUNT(*) AS cards FROM %s GROUP BY tier";

@@ -10,6 +10,8 @@ import java.util.OptionalLong;
 
 /** Fills in what a source's table says of its input. */
 record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
+  private static final int LONGEST_SUFFIX = 12;
+
   /** The keys are described once, by the first input. */
   void fill(boolean first) {
     refuseWhatCannotRun();
@@ -124,6 +126,12 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
       if (!tested.codes(type).isEmpty()) {
         field.fill(tested.codes(type));
       }
+    }
+    if (description.equals("string")
+        && type.size(Integer.MAX_VALUE) < column.length() + LONGEST_SUFFIX) {
+      // A bare number fits where the usual text, which starts with the column's name, would not.
+      boolean key = input.at("key").texts().contains(column);
+      field.fill("string #" + (key ? "" : type.size(0) == 1 ? " 9" : " 99"));
     }
     if (!description.isEmpty()) {
       field.fill(description);

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -13,6 +14,11 @@ import java.util.stream.Stream;
  * sink's columns. Each that it uses becomes a part of a WITH, so a stored query needs no script.
  */
 record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
+  private static final Pattern BY_THE_CALENDAR =
+      Pattern.compile(
+          "(?i)\\b((TUMBLE|HOP|CUMULATE|SESSION|DATE_FORMAT|EXTRACT|YEAR|QUARTER|MONTH|WEEK|DAYOF\\w+|HOUR|MINUTE)\\s*\\("
+              + "|TO\\s+(HOUR|DAY|MONTH|YEAR)\\b|AS\\s+(DATE|TIME|TIMESTAMP)\\b)");
+
   void fill(Table sink, Draft query) {
     List<Token> tokens = query.given() ? Token.in(query.text()) : List.of();
     Cursor cursor = new Cursor(tokens);
@@ -67,6 +73,24 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
     return cast.isEmpty() ? name : "CAST(%s AS %s) AS %s".formatted(name, cast, name);
   }
 
+  /** A query's calendar is UTC's. One that moves its times has seen to that itself. */
+  private void refuseAnotherZone(Statement query, Draft place) {
+    String zone = catalog.settings.getOrDefault("table.local-time-zone", "UTC");
+    for (Table table : inputs.keySet()) {
+      ColumnType type = table.columns.get(table.rowtime);
+      if (!zone.matches("(Etc/)?(UTC|GMT|Z)([+-]0[0:]*)?")
+          && !table.rowtime.isEmpty()
+          && (type == null || type.name().equals("TIMESTAMP_LTZ"))
+          && query.sources().contains(table.name)
+          && BY_THE_CALENDAR.matcher(query.text()).find()
+          && query.mentions("TIMESTAMPADD", "(") == 0) {
+        throw place.error(
+            "the script's windows and dates are in %s, and a query's are in UTC. Move its times first, as in TIMESTAMPADD(MINUTE, 330, %s). For a zone with summer time, leave the query out"
+                .formatted(zone, table.rowtime));
+      }
+    }
+  }
+
   /** A query that took its logic from the script would follow the script's mistakes. */
   private void refuseBorrowedLogic(Statement query, Draft place) {
     String cure =
@@ -85,7 +109,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
             if (query.sources().contains(table.name)
                 && !name.equals(table.rowtime)
                 && query.mentions(name) > 0
-                && query.mentions("AS", name) == 0
+                && query.mentions("AS", name) + query.mentions("as", name) == 0
                 && inputs.keySet().stream().noneMatch(other -> other.columns.containsKey(name))) {
               throw place.error(
                   cure.formatted("computed column " + name, spelled(expression) + " AS " + name));
@@ -96,6 +120,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
 
   private List<String> definitionsFor(Statement query, Draft place) {
     refuseBorrowedLogic(query, place);
+    refuseAnotherZone(query, place);
     List<String> parts = new ArrayList<>();
     inputs.forEach(
         (table, input) -> definitionOf(table, input, query).ifPresent(part -> parts.add(0, part)));
