@@ -200,6 +200,7 @@ public final class Harness implements AutoCloseable {
 
   /** Runs one trial, and shows all of it to a recording. */
   public Verdict run(long seed, Progress progress, Recording recording) {
+    OldGeneration.tidy();
     if (rehearsal == null && Rehearsal.suits(spec())) {
       Observations seen =
           new Executor(commit, 0, progress, lookBacks.millis(commit, 0, progress))

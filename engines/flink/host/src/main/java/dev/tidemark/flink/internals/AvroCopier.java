@@ -77,7 +77,13 @@ final class AvroCopier implements Copier {
     for (Field field : type.getDeclaredFields()) {
       if (names.contains(field.getName()) && !Modifier.isStatic(field.getModifiers())) {
         Copier copier = values.get(names.indexOf(field.getName()));
-        parts.put(field, value -> checked(field, value, copier.copy(value)));
+        boolean shared =
+            isAlwaysShared(
+                field,
+                get(copy, field.getName()),
+                call(fields.get(names.indexOf(field.getName())), "schema"));
+        parts.put(
+            field, shared ? Copiers.SHARED : value -> checked(field, value, copier.copy(value)));
       }
     }
     return parts.size() < fields.size()
@@ -89,6 +95,13 @@ final class AvroCopier implements Copier {
   private static @Nullable Object checked(
       Field field, @Nullable Object value, @Nullable Object copy) {
     return copy == value ? value : field.getType().cast(copy);
+  }
+
+  /** If one string or symbol is shared then all are, and none need be fetched to see its class. */
+  private boolean isAlwaysShared(Field field, @Nullable Object sample, Object schema) {
+    Class<?> type = field.getType();
+    Object any = type == String.class ? "" : type.isEnum() ? sample : null;
+    return any != null && unchangedBy(get(flinks, "avroData"), schema).test(any);
   }
 
   private Copier ofGeneric(Class<?> type, Object schema, Copier[] copiers) {
