@@ -48,7 +48,7 @@ class KeysByBytesIT {
     "least-key, first-key"
   })
   void aMapIsRocksDbsInASeedThatCopies(String right, String wrong) throws Exception {
-    KeysTrials trials = new KeysTrials(folder, "2.3", 16);
+    KeysTrials trials = new KeysTrials(folder, "2.3", 4);
 
     assertThat(trials.outcomes(STEP + right)).containsOnly(PASS);
     assertThat(trials.verdicts(STEP + wrong))
@@ -56,7 +56,12 @@ class KeysByBytesIT {
         .allMatch(
             verdict ->
                 verdict.coverage().contains("hosting/with-copied-state")
-                    == (verdict.outcome() == FAIL));
+                    == (verdict.outcome() == FAIL))
+        .allMatch(
+            verdict ->
+                verdict.scope().notChecked().stream()
+                        .anyMatch(gap -> gap.what().contains("RocksDB"))
+                    == (verdict.outcome() == PASS));
   }
 
   /** A comparison asks only that a job agree with itself, and a cluster has one order. */

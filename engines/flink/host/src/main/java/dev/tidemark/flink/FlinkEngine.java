@@ -44,6 +44,7 @@ final class FlinkEngine implements Engine {
   private final Supplier<Versions> submission;
   private Versions versions;
   private final boolean clusterCopiesState;
+  private final boolean heapIsAssumed;
   private final Set<String> noRowAdded = new HashSet<>();
   private @Nullable LongPredicate firings;
   private @Nullable OrderTap order;
@@ -51,7 +52,12 @@ final class FlinkEngine implements Engine {
   /**
    * @param submission runs the main method of every version
    */
-  FlinkEngine(Trial trial, Supplier<Versions> submission, boolean clusterCopiesState) {
+  FlinkEngine(
+      Trial trial,
+      Supplier<Versions> submission,
+      boolean clusterCopiesState,
+      boolean heapIsAssumed) {
+    this.heapIsAssumed = heapIsAssumed;
     this.clusterCopiesState = clusterCopiesState;
     this.trial = trial;
     this.submission = submission;
@@ -120,6 +126,10 @@ final class FlinkEngine implements Engine {
   public void report(Hazards hazards) {
     versions().forEach(version -> version.own().report(hazards));
     trial.backends().report(versions(), hazards);
+    if (!clusterCopiesState && !heapIsAssumed && leavesBackendOpen()) {
+      hazards.untried(
+          "state as RocksDB keeps it", "only one seed in four copies state, so run four in a row");
+    }
     versions().stream()
         .flatMap(version -> version.uncheckedAssigners().stream())
         .forEach(name -> hazards.leftOut("watermarks that " + name + " assigns"));
@@ -221,10 +231,13 @@ final class FlinkEngine implements Engine {
   @Override
   public List<String> coverage() {
     String shortcuts = Shortcuts.cell(trial.shortcuts());
-    return clusterCopiesState
-            && versions().stream().anyMatch(each -> each.own().leavesBackendOpen())
+    return clusterCopiesState && leavesBackendOpen()
         ? List.of(shortcuts, COPIED_STATE_CELL)
         : List.of(shortcuts);
+  }
+
+  private boolean leavesBackendOpen() {
+    return versions().stream().anyMatch(each -> each.own().leavesBackendOpen());
   }
 
   @Override

@@ -97,7 +97,10 @@ public final class FlinkEngineProvider implements EngineProvider {
             Hosting.of(seed).shortcuts(),
             Ticks.of(spec, Hosting.of(seed).shortcuts()));
     return new FlinkEngine(
-        trial, () -> Versions.submit(spec, userCode, bindings, seed, keeping), keeping.copies());
+        trial,
+        () -> Versions.submit(spec, userCode, bindings, seed, keeping),
+        keeping.copies(),
+        spec.assume().has(Assumption.HEAP_STATE_BACKEND));
   }
 
   @Override

@@ -18,10 +18,16 @@ record Hosting(boolean shortcuts, boolean losesStatics, boolean copiesState) {
   /** Copying costs time, and a mistake that it shows is in nearly every trial that copies. */
   private static final int SEEDS_PER_COPYING = 4;
 
+  /** Some even seeds copy too, or none without shortcuts ever would. */
+  private static final int SEEDS_PER_EVEN_COPYING = 34;
+
+  /** Any four seeds in a row host a job in both ways, as to statics and as to copies. */
   static Hosting of(long seed) {
-    SplittableRandom random = new SplittableRandom(seed);
+    int turn = Math.floorMod(seed, SEEDS_PER_COPYING);
     return new Hosting(
-        Shortcuts.takenBy(seed), random.nextBoolean(), random.nextInt(SEEDS_PER_COPYING) == 0);
+        Shortcuts.takenBy(seed),
+        turn == 2 || (turn != 1 && new SplittableRandom(seed).nextBoolean()),
+        turn == 3 || Math.floorMod(seed, SEEDS_PER_EVEN_COPYING) == 2 * Shortcuts.PERIOD);
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -26,6 +27,7 @@ public final class Hazards {
   private final Set<Hazard> missed = new LinkedHashSet<>();
   private final Set<Hazard> met = new LinkedHashSet<>();
   private final Set<Assumed> trusted = new LinkedHashSet<>();
+  private final Map<String, String> untried = new TreeMap<>();
   private final SortedSet<String> leftOut = new TreeSet<>();
   private final Map<Check, SortedSet<String>> notChecked = new EnumMap<>(Check.class);
 
@@ -87,6 +89,15 @@ public final class Hazards {
    */
   public void notChecked(Check check, String why) {
     notChecked.computeIfAbsent(check, unused -> new TreeSet<>()).add(why);
+  }
+
+  /** This seed does not try something that others do. A run with none of those lists it. */
+  public void untried(String what, String why) {
+    untried.put(what, why);
+  }
+
+  public Map<String, String> untried() {
+    return Collections.unmodifiableMap(untried);
   }
 
   /** Something that the job writes, and that the contract does not speak of. */
