@@ -17,6 +17,9 @@ None of the others was built. Bodies over 64 KiB and chunks go by plain calls, w
 Workers neither probe nor retry during an election. They wait, and the winner tells them. If the leader is silent to a worker, a follower relays, as before. But it now uses one stream for all workers,
 so [the collapse in which relays made handshakes](a-thousand-workers.md) cannot recur. A worker that has reached any coordinator is served, and dials the others at leisure.
 
+The simulation runs this code on a network that loses and reorders frames. In 2 of 10,000 histories a worker missed a deposed leader's notice, and stayed with it for ever: its refusals kept the line from
+going quiet, so no ping was sent. A refusal now asks for a new notice.
+
 An idle worker also asked for inquests each second. A heartbeat's reply now says when some wait, which halves its calls.
 
 ## The leader's roofline
@@ -49,3 +52,7 @@ All with **stubs**, once each, by `checks/bench/stub-fleet --coordinators 3 --co
 | 2,500 | Slower redials | 99 s | 0.50 | 98.9% | 384 ms | 1.3 | 4.4 s |
 
 The stubs' own side of the handshakes bounds the joins: it took more CPU than the three coordinators' together.
+
+All three runs came before `Lanes` and the mended hand-over, whose gains are not measured. **5,000 workers were not run,** nor twenty kills and freezes, so the roofline is an extrapolation.
+
+In the fault suite, with six stub workers on streams, saving resumed after 17 losses of the leader in 0.84 s at the median and 1.96 s at worst.

@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The short form. {@code checks/simulation/sweep} runs more. */
 class HistoryTest {
@@ -35,6 +37,13 @@ class HistoryTest {
             "runs abandoned, inconclusive",
             "runs cancelled, inconclusive",
             "submissions refused");
+  }
+
+  /** A witness that its own machine strikes off, and two workers with a stale notice. */
+  @ParameterizedTest
+  @ValueSource(longs = {6453, 7417, 8284})
+  void aRareHistoryKeepsEveryPromise(long seed) {
+    assertThat(History.of(seed, null).breach()).isNull();
   }
 
   @Test

@@ -172,7 +172,8 @@ final class InconclusiveQuorum {
     seen.lastAtMillis = nowMillis;
     firstDoubtAtMillis = Math.min(firstDoubtAtMillis, nowMillis);
     weighExceptions(verdict.seed());
-    if (settle(seen, agent, nowMillis)) {
+    // An exception from its machine's other process may just have struck its word off.
+    if (seen.has(agent) && settle(seen, agent, nowMillis)) {
       seen.like(agent).commonCause().ifPresent(confirmedCauses::add);
       return true;
     }

@@ -193,6 +193,10 @@ public final class Streams {
     pending.put(++lastId, each);
     if (chosen != null) {
       chosen.trouble = error.message();
+      // Refusals keep a line from going quiet, so a stale notice would never be renewed.
+      if (!overloaded) {
+        chosen.pingIfQuietFor(0, loop.nowMillis());
+      }
       if (!chosen.leads() && !overloaded) {
         lines.tryAnotherRelay();
         advance();
