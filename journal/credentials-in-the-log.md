@@ -33,3 +33,4 @@ still cannot know the authority, so the manual asks for two rounds: trust first,
 ## Limits
 
 All workers still share one key. An open connection of the log is not cut when its authority is retired; API calls and workers' frames are checked one by one.
+The leader takes a follower's word for a relayed worker. So a follower that missed a retirement was seen to relay such a worker for a moment after a partition healed. The cure is to relay the certificate's issuer too; that is not built.

@@ -36,17 +36,19 @@ slots, with trials of 0.5 to 10 s and cold starts of 1.5 s. It has 42 commits of
 | Simulated, 1, steady | 1.42 | 1.26 | 1.12 | 9.4 s, 12.0 s | 61 s |
 | Simulated, 1, churn | 1.93 | 1.26 | 1.14 | 8.8 s, 11.8 s | 122 s |
 | Simulated, 2, steady | 1.39 | 1.20 | 1.10 | 12.8 s, 45 s | 97 s |
+| Three real ones, 2, steady, 15 minutes | 1.24 | 1.16 | 1.12 | **15.8 s**, the worst of 11 | 107 s |
+| Three real ones, 2, churn, 15 minutes | 1.29 | 1.19 | 1.13 | **16.5 s**, the worst of 11 | 171 s |
 
-I tuned on seed 1 only. No run starved. The 45 s were those of a team's second run of 200 trials of 10 s in three minutes, right at the limit of "small".
+The real coordinators were processes on a busy machine, and had the whole burst in a quarter of the time. I tuned on seed 1 only. No run starved. The 45 s were those of a team's second run of 200 trials of 10 s in three minutes, right at the limit of "small".
 On a fleet of 160 cores with commits of six trials a core, an earlier build had B = 1.46, since cold starts were then 17% of the burst's work.
 
-**The forecast misses its target.** Over the three lines above, the end that was shown was within 25% for:
+**The forecast misses its target.** Over the five lines of the new scheduler, the end that was shown was within 25% for:
 
 | | At first | Half-way |
 |---|---|---|
-| Commits | 52 to 69% | 98 to 100% |
-| The burst's commits | 13 to 100% | 78 to 83% |
-| Small runs | 52 to 62% | 38 to 55% |
+| Commits | 27 to 69% | 98 to 100% |
+| The burst's commits | 0 to 100% | 78 to 100% |
+| Small runs | 36 to 62% | 38 to 73% |
 
 The first figure cannot know who submits next, nor the cost of a pipeline that this leader has not timed. A small run takes about 8 s, and is some 2 s off.
 Costs could be read from stored runs after an election; that is not built.
