@@ -36,8 +36,12 @@ The rest of the trial was the same within that, at about 3.1, 17 and 26 s.
 | Events by their place in the log, and no hash for a model's keys | 2.3 + 0.5 | 6.9 + 4.6 | |
 | `window`, for comparison | 0.25 + 0.3 | | |
 
+Side by side, with no profiler, a whole trial of `flink-risk` costs 6.49 as `stages` and 3.82 as `window`, which is **1.7 times** as much. That is one run of six seeds. Before, it was about 2.2.
+
 In a heap of 3 GiB, `checks/bench/oracle-size` has the judge peak at 327 MiB of `flink-desks`' 843, and at 246 of `exposure`'s 753. A smaller heap gives it a smaller budget, but its indexes stay.
-`flink-desks` still ran out of a heap of 1 GiB, and tenfold `flink-risk` out of 512 MiB, both while the host restored the job's state.
+`flink-desks` still ran out of a heap of 1 GiB, and tenfold `flink-risk` out of 512 MiB, both while the host restored the job's state. The latter passes in 1 GiB, where the collector takes 59 of its 128 CPU-seconds.
+
+The frozen corpus kept the outcomes and kinds of finding of all its 1,154 verdicts. The planted bugs' rates over many seeds were not measured again.
 
 ## Wrong guesses
 
