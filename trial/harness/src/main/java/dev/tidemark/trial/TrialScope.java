@@ -210,9 +210,9 @@ final class TrialScope {
   private void leftOutOfResults(String name, Guarantee guarantee) {
     boolean byKey = Objects.requireNonNull(contract.outputs().get(name)).ordersKeys();
     boolean wholeRows = contract.basis() == Basis.MODEL || contract.basis() == Basis.FAULT_FREE;
-    if (wholeRows
-        && guarantee == Guarantee.EXACTLY_ONCE
-        && !(byKey && contract.basis() == Basis.MODEL)) {
+    boolean knowsOrder =
+        contract.basis() == Basis.MODEL || spec.pipeline().engine() == PipelineSpec.Engine.FLINK;
+    if (wholeRows && guarantee == Guarantee.EXACTLY_ONCE && !(byKey && knowsOrder)) {
       add(
           "the order of rows in " + name,
           contract.basis() == Basis.MODEL

@@ -23,8 +23,12 @@ public interface OrderTap {
    */
   Keyed operator(String id, String name);
 
-  /** Says that a planner chose the job's operators, and with them its retractions. */
-  void planned();
+  /**
+   * Says that a planner chose the job's operators, and with them its retractions.
+   *
+   * @return whether places are still of use
+   */
+  boolean planned();
 
   /** A record with a key is written to a topic. */
   void sent(String output, Envelope record, Place place, Stretch stretch, long nowMillis);

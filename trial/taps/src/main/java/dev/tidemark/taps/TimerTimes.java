@@ -20,17 +20,19 @@ public final class TimerTimes {
 
   private final NavigableSet<Long> earliest = new TreeSet<>();
   private long last = Long.MIN_VALUE;
+  private long tooLate = Long.MAX_VALUE;
+  private long previous = Long.MAX_VALUE;
 
   public void add(long time) {
     // The last of all is meant for the end, and fires no sooner in production.
-    if (time == Long.MAX_VALUE) {
+    if (time == Long.MAX_VALUE || time == previous) {
       return;
     }
+    previous = time;
     last = Math.max(last, time);
-    if ((earliest.size() < KEPT || time < earliest.last())
-        && earliest.add(time)
-        && earliest.size() > KEPT) {
+    if (time < tooLate && earliest.add(time) && earliest.size() > KEPT) {
       earliest.pollLast();
+      tooLate = earliest.last();
     }
   }
 

@@ -68,8 +68,9 @@ public final class MadeOrder implements OrderTap {
 
   /** Flink's own plan for a filtered total writes an update as a delete and an insert. */
   @Override
-  public void planned() {
+  public boolean planned() {
     updates.clear();
+    return spec.contract().outputs().values().stream().anyMatch(Contract.Output::ordersKeys);
   }
 
   @Override

@@ -20,6 +20,7 @@ final class Makers {
   private final List<String> ids = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
   private final BitSet withOwnOrder = new BitSet();
+  private final BitSet withNoOrder = new BitSet();
   private final LatestValues causeByLane = new LatestValues();
   private long tasks;
   private long ranks;
@@ -29,6 +30,7 @@ final class Makers {
    */
   Supplier<Place> partitionOf(String input, boolean byKey) {
     int maker = numberOf("input " + input, "read from '" + input + "'");
+    withNoOrder.set(maker, !byKey);
     long task = ++tasks;
     return () -> {
       long rank = ++ranks;
@@ -51,7 +53,9 @@ final class Makers {
     if (!inHand.isKnown()) {
       return new Place(maker, lane, rank, rank, null);
     }
-    if (passesOrderOn(maker)) {
+    if (withNoOrder.get(inHand.maker())) {
+      withOwnOrder.set(maker);
+    } else if (passesOrderOn(maker)) {
       long before = causeByLane.put(lane, inHand.lane());
       withOwnOrder.set(maker, before != LatestValues.NONE && before != inHand.lane());
     }

@@ -2,11 +2,13 @@ package dev.tidemark.flink.internals;
 
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.java.functions.KeySelector;
+import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.windowing.windows.Window;
 
-/** The private parts of Flink's keyed operators that a stage is observed through. */
+/** The private parts of Flink's keyed operators and of their state. */
 public final class KeyedInternals {
   private KeyedInternals() {}
 
@@ -20,6 +22,11 @@ public final class KeyedInternals {
         Reflection.set(operator, "stateKeySelector" + input, wrapper.apply(selector, input));
       }
     }
+  }
+
+  /** The serializer of the job's own values, in a state with a time to live. */
+  public static TypeSerializer<?> valuesOf(TtlSerializer<?> timed) {
+    return Reflection.<TypeSerializer<?>[]>get(timed, "fieldSerializers")[1];
   }
 
   /** For an open window operator: the last time of the window that its trigger was asked about. */

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.LongSerializer;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.core.memory.DataOutputSerializer;
 
 /** Compares keys as RocksDB and ForSt do: by their serialized bytes, and never by equals. */
@@ -32,7 +33,40 @@ final class ByteOrder<T> implements Comparator<T> {
     if (serializer instanceof LongSerializer) {
       return Long.compareUnsigned((Long) one, (Long) other);
     }
-    return Arrays.compareUnsigned(bytesOf(one), bytesOf(other));
+    if (serializer instanceof StringSerializer
+        && one instanceof String a
+        && other instanceof String b) {
+      return compareTexts(a, b);
+    }
+    buffer.clear();
+    append(one);
+    int between = buffer.length();
+    append(other);
+    byte[] both = buffer.getSharedBuffer();
+    return Arrays.compareUnsigned(both, 0, between, both, between, buffer.length());
+  }
+
+  /** Flink writes a string's length plus one, and then each character, as varints. */
+  private static int compareTexts(String one, String other) {
+    if (one.length() != other.length()) {
+      return compareVarints(one.length() + 1, other.length() + 1);
+    }
+    for (int i = 0; i < one.length(); i++) {
+      if (one.charAt(i) != other.charAt(i)) {
+        return compareVarints(one.charAt(i), other.charAt(i));
+      }
+    }
+    return 0;
+  }
+
+  /** Of two different numbers. The lowest seven bits come first. */
+  private static int compareVarints(int one, int other) {
+    int order = Integer.compare(firstByte(one), firstByte(other));
+    return order != 0 ? order : compareVarints(one >>> 7, other >>> 7);
+  }
+
+  private static int firstByte(int varint) {
+    return varint < 0x80 ? varint : (varint & 0x7F) | 0x80;
   }
 
   /** A key that the job's later changes do not reach. */
@@ -42,11 +76,15 @@ final class ByteOrder<T> implements Comparator<T> {
 
   byte[] bytesOf(T key) {
     buffer.clear();
+    append(key);
+    return buffer.getCopyOfBuffer();
+  }
+
+  private void append(T key) {
     try {
       serializer.serialize(key, buffer);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return buffer.getCopyOfBuffer();
   }
 }

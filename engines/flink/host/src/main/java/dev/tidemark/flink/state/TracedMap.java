@@ -1,6 +1,7 @@
 package dev.tidemark.flink.state;
 
 import dev.tidemark.flink.lineage.Cell;
+import dev.tidemark.flink.storage.CompactMap;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -30,7 +31,9 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   /** Flink's serializer gives a hash map at every copy and restore. */
   private Map<U, Cell<V>> entriesOf(Cell<Map<U, Cell<V>>> outer) {
     if (!keeping.copies()) {
-      outer.value = table.compacted(outer.value);
+      if (!(outer.value instanceof CompactMap)) {
+        outer.value = table.compacted(outer.value);
+      }
     } else if (!(outer.value instanceof TreeMap)) {
       Map<U, Cell<V>> sorted = new TreeMap<>(order);
       sorted.putAll(outer.value);
@@ -112,7 +115,12 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   @Override
   public Iterable<Map.Entry<U, V>> entries() {
     Map<U, Cell<V>> map = map();
-    return () -> new View<>(walk(map), this::shown);
+    return () ->
+        keeping == Keeping.OBJECTS
+                && map instanceof CompactMap<U, Cell<V>> compact
+                && compact.isDense()
+            ? compact.<Map.Entry<U, V>>walk(HeapEntry::new)
+            : new View<>(walk(map), this::shown);
   }
 
   @Override
@@ -140,33 +148,42 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry) {
     return entry instanceof SortedEntries.Read<U, V> read
         ? new SortedEntry(read)
-        : new HeapEntry(entry.getKey(), entry.getValue());
+        : new HeapEntry(0, CompactMap.held(entry.getKey()), entry.getValue());
   }
 
   private final class HeapEntry implements Map.Entry<U, V> {
-    private final U key;
-    private final Cell<V> cell;
+    private final long keyBits;
+    private final @Nullable Object heldKey;
+    private final Object cell;
 
-    HeapEntry(U key, Cell<V> cell) {
-      this.key = key;
+    HeapEntry(long keyBits, @Nullable Object heldKey, Object cell) {
+      this.keyBits = keyBits;
+      this.heldKey = heldKey;
       this.cell = cell;
     }
 
+    /** Many a walk reads only keys, and so never needs the cell's memory. */
+    @SuppressWarnings("unchecked")
+    private Cell<V> cell() {
+      return (Cell<V>) cell;
+    }
+
     @Override
+    @SuppressWarnings("unchecked")
     public U getKey() {
-      return key;
+      return (U) CompactMap.keyOf(keyBits, heldKey);
     }
 
     @Override
     public V getValue() {
-      return tracer.scanned(cell);
+      return tracer.scanned(cell());
     }
 
     @Override
     public V setValue(V value) {
-      V before = cell.value;
-      cell.value = value;
-      tracer.written(cell);
+      V before = cell().value;
+      cell().value = value;
+      tracer.written(cell());
       return before;
     }
   }

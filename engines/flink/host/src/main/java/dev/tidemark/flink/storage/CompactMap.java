@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * entries, a map that grows large hands over to a hash map. No value is null.
  */
 @SuppressWarnings("unchecked")
-final class CompactMap<K, V> extends AbstractMap<K, V> {
+public final class CompactMap<K, V> extends AbstractMap<K, V> {
   private static final int MOST_ENTRIES = 2_048;
   private static final int FIRST_BUCKETS = 16;
   private static final Object NULL_KEY = new Object();
@@ -50,7 +51,9 @@ final class CompactMap<K, V> extends AbstractMap<K, V> {
     }
     int buckets = size == 0 ? FIRST_BUCKETS : Integer.highestOneBit((size * 4 - 1) / 3) * 2;
     CompactMap<K, V> map = new CompactMap<>(buckets, Math.max(2, size));
-    map.putAll(hashed);
+    if (size > 0) {
+      map.putAll(hashed);
+    }
     return map;
   }
 
@@ -135,7 +138,12 @@ final class CompactMap<K, V> extends AbstractMap<K, V> {
   }
 
   private static @Nullable Object objectOf(@Nullable Object key) {
-    return key instanceof Long ? null : key == null ? NULL_KEY : key;
+    return key instanceof Long ? null : held(key);
+  }
+
+  /** For {@link #keyOf}, whatever the bits. */
+  public static Object held(@Nullable Object key) {
+    return key == null ? NULL_KEY : key;
   }
 
   private int bucketOf(long bits) {
@@ -198,12 +206,17 @@ final class CompactMap<K, V> extends AbstractMap<K, V> {
     }
   }
 
-  @SuppressWarnings({"ReferenceEquality", "NullAway"})
   private K keyAt(int at) {
-    if (keys == null || keys[at] == null) {
-      return (K) (Long) keyBits[at];
+    return (K) keyOf(keyBits[at], keys == null ? null : keys[at]);
+  }
+
+  /** A key from the two parts in which a map holds it. */
+  @SuppressWarnings({"ReferenceEquality", "NullAway"})
+  public static Object keyOf(long bits, @Nullable Object held) {
+    if (held == null) {
+      return bits;
     }
-    return keys[at] == NULL_KEY ? null : (K) keys[at];
+    return held == NULL_KEY ? null : held;
   }
 
   @Override
@@ -240,13 +253,31 @@ final class CompactMap<K, V> extends AbstractMap<K, V> {
       public Iterator<Entry<K, V>> iterator() {
         return large != null
             ? large.entrySet().iterator()
-            : new Walk<>() {
-              @Override
-              public Entry<K, V> next() {
-                int at = step();
-                return new SimpleImmutableEntry<>(keyAt(at), (V) values[at]);
-              }
-            };
+            : walk(
+                (bits, held, value) ->
+                    new SimpleImmutableEntry<>((K) keyOf(bits, held), (V) value));
+      }
+    };
+  }
+
+  /** False once it has handed over to a hash map. */
+  public boolean isDense() {
+    return large == null;
+  }
+
+  /** Makes an entry. Its key is not boxed and its value not cast, as the job may need neither. */
+  public interface Entries<T> {
+    T of(long keyBits, @Nullable Object heldKey, Object value);
+  }
+
+  /** For a dense map. */
+  public <T> Iterator<T> walk(Entries<T> entries) {
+    return new Walk<>() {
+      @Override
+      public T next() {
+        int at = step();
+        return entries.of(
+            keyBits[at], keys == null ? null : keys[at], Objects.requireNonNull(values[at]));
       }
     };
   }

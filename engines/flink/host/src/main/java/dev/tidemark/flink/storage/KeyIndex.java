@@ -79,7 +79,7 @@ final class KeyIndex {
     return Integer.toUnsignedLong(key.hashCode());
   }
 
-  private static int spread(int keyHash) {
+  static int spread(int keyHash) {
     int hash = keyHash * 0x9E3779B1;
     return hash ^ hash >>> 15;
   }

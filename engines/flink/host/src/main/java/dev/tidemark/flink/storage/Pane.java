@@ -1,18 +1,29 @@
 package dev.tidemark.flink.storage;
 
 import dev.tidemark.flink.lineage.Cell;
+import dev.tidemark.flink.lineage.SpentMark;
 import java.util.Arrays;
+import java.util.Objects;
+import org.apache.flink.runtime.state.ttl.TtlValue;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The live slots of one namespace. Nearly all records go to the newest window, whose small arrays
  * stay in the processor's cache while those of older windows lie cold.
  *
- * <p>A snapshot shares the arrays, and the first change after it copies them. A slot keeps its
- * number while it holds anything. An empty one keeps its key until the pane needs the room.
+ * <p>A snapshot shares the arrays, and the first change to one of its slots copies them. A slot
+ * keeps its number while it holds anything. An empty one keeps its key until the pane needs the
+ * room.
  */
 final class Pane extends SlotArray {
+  /** With more, the keys are ids rather than accounts, and few come again. */
+  static final int MANY_KEYS = 1 << 16;
+
   final Object namespace;
+
+  // For Panes.
+  final int hash;
+  final long serial;
 
   /** The pane that was used after this one last time, as for the next of a record's windows. */
   @Nullable Pane follower;
@@ -29,12 +40,16 @@ final class Pane extends SlotArray {
 
   private boolean dropped;
 
-  /** What the snapshots hold, until the pane next changes. */
-  private @Nullable SlotArray shared;
+  /** Snapshots read the slots before this one in the very same arrays. */
+  private int sharedSlots;
 
-  Pane(Object namespace) {
+  private boolean sharesTimers;
+
+  Pane(Object namespace, int hash, long serial) {
     super(new long[WORDS]);
     this.namespace = namespace;
+    this.hash = hash;
+    this.serial = serial;
   }
 
   boolean isEmpty() {
@@ -52,31 +67,32 @@ final class Pane extends SlotArray {
   /** Lets go of the arrays, since a list of timers may still name the pane. */
   void drop() {
     dropped = true;
-    words = new long[0];
+    words = NO_WORDS;
+    stamps = NO_WORDS;
     refs = NO_REFS;
     index = KeyIndex.NONE;
     used = 0;
     follower = null;
-    shared = null;
   }
 
   SlotArray snapshot() {
-    if (shared == null) {
-      shared = share();
-    }
-    return shared;
+    sharedSlots = used;
+    sharesTimers = true;
+    return share();
   }
 
-  private void beforeChange() {
-    if (shared != null) {
-      unshare();
+  private void beforeChange(int slot) {
+    if (slot < sharedSlots) {
+      resize(Math.min(capacity(), used + used / 16 + 1));
     }
   }
 
-  private void unshare() {
-    resize(Math.min(capacity(), used + used / 16 + 1));
-    otherTimers = otherTimers == null ? null : otherTimers.copy();
-    shared = null;
+  private @Nullable TimerSet ownTimers() {
+    if (sharesTimers) {
+      otherTimers = otherTimers == null ? null : otherTimers.copy();
+      sharesTimers = false;
+    }
+    return otherTimers;
   }
 
   private int capacity() {
@@ -85,6 +101,8 @@ final class Pane extends SlotArray {
 
   private void resize(int capacity) {
     words = Arrays.copyOf(words, capacity * WORDS);
+    stamps = stamps.length == 0 ? NO_WORDS : Arrays.copyOf(stamps, capacity * STAMPS);
+    sharedSlots = 0;
     refs = refsPerSlot == 0 ? NO_REFS : Arrays.copyOf(refs, capacity * refsPerSlot);
   }
 
@@ -94,7 +112,6 @@ final class Pane extends SlotArray {
 
   /** Adds an empty slot for a key that has none. */
   int add(long keyBits, @Nullable Object key) {
-    beforeChange();
     if (used == capacity() && firstFree == KeyIndex.ABSENT) {
       makeRoom();
     }
@@ -104,12 +121,26 @@ final class Pane extends SlotArray {
     } else {
       firstFree = (int) words[slot * WORDS + NUMBER];
     }
+    beforeChange(slot);
     words[slot * WORDS + KEY] = keyBits;
     if (key != null || refsPerSlot > 0) {
-      setRef(slot, 0, key);
+      setRef(slot, 0, slot >= MANY_KEYS && key instanceof String text ? stored(slot, text) : key);
     }
     KeyIndex.add(index, this, slot);
     return slot;
+  }
+
+  /** What stands for a key. The texts only grow, so they take only a slot's first. */
+  private Object stored(int slot, String key) {
+    if (slot < used - 1) {
+      return key;
+    }
+    if (texts == null) {
+      texts = new KeyTexts();
+    }
+    long place = texts.add(key);
+    setStamp(slot, TEXT_AT, place);
+    return place == KeyTexts.UNFIT ? key : texts;
   }
 
   private void makeRoom() {
@@ -121,6 +152,7 @@ final class Pane extends SlotArray {
       if (flags(slot) != 0 || !hasIndex()) {
         KeyIndex.add(index, this, slot);
       } else {
+        beforeChange(slot);
         words[slot * WORDS + NUMBER] = firstFree;
         firstFree = slot;
       }
@@ -140,7 +172,7 @@ final class Pane extends SlotArray {
   }
 
   private void setFlags(int slot, int flags) {
-    beforeChange();
+    beforeChange(slot);
     long before = words[slot * WORDS + FLAGS];
     slotsInUse += (flags != 0 ? 1 : 0) - ((int) before != 0 ? 1 : 0);
     words[slot * WORDS + FLAGS] = (before & -1L << Integer.SIZE) | Integer.toUnsignedLong(flags);
@@ -157,7 +189,7 @@ final class Pane extends SlotArray {
   }
 
   void setEpoch(int slot, int epoch) {
-    beforeChange();
+    beforeChange(slot);
     words[slot * WORDS + FLAGS] =
         (long) epoch << Integer.SIZE | Integer.toUnsignedLong(flags(slot));
   }
@@ -171,13 +203,29 @@ final class Pane extends SlotArray {
   }
 
   /** Sets the first table's value, where it has no cell. */
-  void setNumber(int slot, int kind, long bits, long lineage) {
-    beforeChange();
+  void setNumber(int slot, int type, Cell<?> cell) {
+    beforeChange(slot);
+    int kind = cell.hasMarks() ? type | NumberKind.MARKED : type;
     if ((flags(slot) & KIND_MASK) != kind << KIND_SHIFT) {
       setFlags(slot, (flags(slot) & ~KIND_MASK) | kind << KIND_SHIFT);
     }
-    words[slot * WORDS + NUMBER] = bits;
-    words[slot * WORDS + LINEAGE] = lineage;
+    Object number = cell.value;
+    if (number instanceof TtlValue<?> timed) {
+      setStamp(slot, USED_AT, timed.getLastAccessTimestamp());
+      number = timed.getUserValue();
+    }
+    if (cell.hasMarks()) {
+      setStamp(slot, MARK_AT, SpentMark.timestampOn(cell));
+    }
+    words[slot * WORDS + NUMBER] = NumberKind.bits(kind, Objects.requireNonNull(number));
+    words[slot * WORDS + LINEAGE] = cell.hasMarks() ? SpentMark.lineageOn(cell) : cell.lineage();
+  }
+
+  private void setStamp(int slot, int which, long time) {
+    if (stamps.length == 0) {
+      stamps = new long[capacity() * STAMPS];
+    }
+    stamps[slot * STAMPS + which] = time;
   }
 
   /** The list for a time, if the pane knows it. */
@@ -189,7 +237,6 @@ final class Pane extends SlotArray {
   /** Notes a timer that the slot does not have. */
   @SuppressWarnings("ReferenceEquality")
   void addTimer(int slot, TimerList list) {
-    beforeChange();
     if (list == firstTimers || (firstTimers == null && list != secondTimers)) {
       if (firstTimerCount++ == 0) {
         firstTimers = list;
@@ -205,10 +252,12 @@ final class Pane extends SlotArray {
       }
       setFlags(slot, flags(slot) | SECOND_TIMER);
     } else {
-      if (otherTimers == null) {
-        otherTimers = new TimerSet();
+      TimerSet others = ownTimers();
+      if (others == null) {
+        others = new TimerSet();
+        otherTimers = others;
       }
-      otherTimers.add(slot, list.queue, list.time);
+      others.add(slot, list.queue, list.time);
       hold(slot, 1);
     }
   }
@@ -231,8 +280,7 @@ final class Pane extends SlotArray {
   }
 
   private boolean removeOtherTimer(int slot, int queue, long time) {
-    beforeChange();
-    TimerSet others = otherTimers;
+    TimerSet others = ownTimers();
     if (others == null || !others.remove(slot, queue, time)) {
       return false;
     }

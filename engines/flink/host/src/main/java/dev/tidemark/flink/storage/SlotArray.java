@@ -1,6 +1,8 @@
 package dev.tidemark.flink.storage;
 
 import dev.tidemark.flink.lineage.Cell;
+import dev.tidemark.flink.lineage.SpentMark;
+import org.apache.flink.runtime.state.ttl.TtlValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,9 +12,12 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * words  KEY      a Long key itself, or any other key's hash code
- *        FLAGS    epoch (32 bits), cells and other timers (28), kind of number (2), timers (2)
+ *        FLAGS    epoch (32 bits), cells and other timers (25), kind of number (5), timers (2)
  *        NUMBER   the first table's value, if it is a plain number
- *        LINEAGE  that value's lineage
+ *        LINEAGE  that value's lineage, or its mark's
+ * stamps USED_AT  when that value was last used, if it has a time to live
+ *        MARK_AT  its mark's timestamp
+ *        TEXT_AT  where the key lies, if the texts stand in its place among the refs
  * refs   the key unless it is in the words, then each table's cell
  * </pre>
  *
@@ -29,18 +34,26 @@ class SlotArray {
   static final int NUMBER = 2;
   static final int LINEAGE = 3;
 
+  static final int STAMPS = 3;
+  static final int USED_AT = 0;
+  static final int MARK_AT = 1;
+  static final int TEXT_AT = 2;
+  static final long[] NO_WORDS = {};
+
   static final int FIRST_TIMER = 1;
   static final int SECOND_TIMER = 2;
   static final int KIND_SHIFT = 2;
-  static final int KIND_MASK = 3 << KIND_SHIFT;
-  static final int ONE_HOLDING = 16;
+  static final int KIND_MASK = ((1 << NumberKind.BITS) - 1) << KIND_SHIFT;
+  static final int ONE_HOLDING = 1 << (KIND_SHIFT + NumberKind.BITS);
 
   static final int NO_QUEUE = -1;
   static final @Nullable Object[] NO_REFS = {};
 
   long[] words;
+  long[] stamps = NO_WORDS;
   @Nullable Object[] refs = NO_REFS;
   int refsPerSlot;
+  @Nullable KeyTexts texts;
 
   /** The slots from here on have never held anything. Some before may be empty. */
   int used;
@@ -60,7 +73,9 @@ class SlotArray {
   /** Shares the arrays, which nobody may change from now on. */
   final SlotArray share() {
     SlotArray same = new SlotArray(words);
+    same.stamps = stamps;
     same.refs = refs;
+    same.texts = texts;
     same.refsPerSlot = refsPerSlot;
     same.used = used;
     same.firstTime = firstTime;
@@ -75,6 +90,7 @@ class SlotArray {
     SlotArray numbers = share();
     numbers.refs = NO_REFS;
     numbers.refsPerSlot = 0;
+    numbers.texts = null;
     return numbers;
   }
 
@@ -88,8 +104,10 @@ class SlotArray {
   }
 
   /** Null if the key is in the words. */
+  @SuppressWarnings("ReferenceEquality")
   final @Nullable Object keyObject(int slot) {
-    return refsPerSlot == 0 ? null : refs[slot * refsPerSlot];
+    Object key = refsPerSlot == 0 ? null : refs[slot * refsPerSlot];
+    return texts != null && key == texts ? texts.get(stamps[slot * STAMPS + TEXT_AT]) : key;
   }
 
   final Object key(int slot) {
@@ -114,8 +132,17 @@ class SlotArray {
   /** Fills a cell with the slot's number, and returns it. */
   final Cell<Object> readNumber(int slot, Cell<Object> into) {
     int kind = (flags(slot) & KIND_MASK) >> KIND_SHIFT;
-    into.value = NumberKind.box(kind, words[slot * WORDS + NUMBER]);
-    into.setLineage(words[slot * WORDS + LINEAGE]);
+    Object number = NumberKind.box(kind, words[slot * WORDS + NUMBER]);
+    into.assign(null);
+    into.value =
+        (kind & NumberKind.EXPIRES) == 0
+            ? number
+            : new TtlValue<>(number, stamps[slot * STAMPS + USED_AT]);
+    if ((kind & NumberKind.MARKED) == 0) {
+      into.setLineage(words[slot * WORDS + LINEAGE]);
+    } else {
+      SpentMark.putOn(into, words[slot * WORDS + LINEAGE], stamps[slot * STAMPS + MARK_AT]);
+    }
     return into;
   }
 

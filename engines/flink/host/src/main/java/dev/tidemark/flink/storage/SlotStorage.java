@@ -30,6 +30,7 @@ import org.apache.flink.streaming.api.operators.InternalTimerService;
 import org.apache.flink.streaming.api.operators.Triggerable;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.util.StateMigrationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * State and timers built for simulation. Most snapshots are never restored, so one shares all that
@@ -42,6 +43,7 @@ public final class SlotStorage<K> implements Storage<K> {
   private final int keyGroups;
   private final List<Column> tables = new ArrayList<>();
   private final CopyOnUse snapshots = new CopyOnUse(tables);
+  private @Nullable SlotTable<?, ?> firstTable;
 
   /** Each timer service has two queues: at twice its place for event time, then processing time. */
   private final List<Column> services = new ArrayList<>();
@@ -50,7 +52,7 @@ public final class SlotStorage<K> implements Storage<K> {
 
   SlotStorage(TypeSerializer<K> keys, KeyGroupRange range, int keyGroups) {
     this.keys = keys;
-    slots = new Slots(NumberKind.writtenBy(keys) == NumberKind.LONG);
+    slots = new Slots(keys);
     this.range = range;
     this.keyGroups = keyGroups;
   }
@@ -92,7 +94,12 @@ public final class SlotStorage<K> implements Storage<K> {
 
   /** A table, which from now on is written with the given serializers. */
   <N, V> SlotTable<N, V> declareTable(Column table) throws StateMigrationException {
-    return new SlotTable<>(slots, snapshots, table.declareIn(tables), table);
+    int place = table.declareIn(tables);
+    SlotTable<N, V> declared = new SlotTable<>(slots, snapshots, place, table);
+    if (place == 0) {
+      firstTable = declared;
+    }
+    return declared;
   }
 
   /**
@@ -121,13 +128,20 @@ public final class SlotStorage<K> implements Storage<K> {
 
   @Override
   public void setKey(K key) {
-    int group =
-        KeyGroupRangeAssignment.assignToKeyGroup(
-            Objects.requireNonNull(key, "A key must not be null."), keyGroups);
-    if (!range.contains(group)) {
-      throw KeyGroupRangeOffsets.newIllegalKeyGroupException(group, range);
+    packLastNumber();
+    if (!slots.isVouchedFor(Objects.requireNonNull(key, "A key must not be null."))) {
+      int group = KeyGroupRangeAssignment.assignToKeyGroup(key, keyGroups);
+      if (!range.contains(group)) {
+        throw KeyGroupRangeOffsets.newIllegalKeyGroupException(group, range);
+      }
     }
     slots.setKey(key);
+  }
+
+  private void packLastNumber() {
+    if (firstTable != null) {
+      firstTable.packLast();
+    }
   }
 
   @Override
@@ -169,6 +183,7 @@ public final class SlotStorage<K> implements Storage<K> {
       // As on Flink's backends, an operator that declares no state may be removed in an upgrade.
       return DoneFuture.of(SnapshotResult.empty());
     }
+    packLastNumber();
     Layout layout = new Layout(keys(), keyGroups, List.copyOf(tables), List.copyOf(services));
     SlotArchive archive = new SlotArchive(slots.asTheyAre(), layout);
     snapshots.barrierPassed();

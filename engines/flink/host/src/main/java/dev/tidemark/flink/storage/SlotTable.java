@@ -4,6 +4,7 @@ import static dev.tidemark.flink.storage.KeyIndex.ABSENT;
 
 import dev.tidemark.flink.lineage.Cell;
 import dev.tidemark.flink.lineage.CellSerializer;
+import dev.tidemark.flink.lineage.SpentMark;
 import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +19,11 @@ final class SlotTable<N, V> implements Table<N, V> {
 
   /** Lent out for whichever plain number was last looked up. */
   private Cell<Object> lent = new Cell<>(0);
+
+  /** Where a number was last kept in a cell, as its mark might still change. */
+  private @Nullable Pane lastPane;
+
+  private int lastSlot;
 
   SlotTable(Slots slots, CopyOnUse snapshots, int place, Column column) {
     this.slots = slots;
@@ -64,17 +70,38 @@ final class SlotTable<N, V> implements Table<N, V> {
 
   @SuppressWarnings("ReferenceEquality")
   void set(Pane pane, int slot, Cell<V> cell) {
-    if (numberKind != NumberKind.NONE
-        && NumberKind.of(cell.value) == numberKind
-        && !cell.hasMarks()
-        && pane.cell(slot, place) == null) {
-      pane.setNumber(slot, numberKind, NumberKind.bits(numberKind, cell.value), cell.lineage());
+    if (fitsInWords(cell) && pane.cell(slot, place) == null) {
+      pane.setNumber(slot, numberKind, cell);
       return;
+    }
+    if (numberKind != NumberKind.NONE) {
+      lastPane = pane;
+      lastSlot = slot;
     }
     snapshots.beforeUse(pane, slot);
     pane.setCell(slot, place, cell);
     if (cell == lent) {
       lent = new Cell<>(0);
+    }
+  }
+
+  private boolean fitsInWords(Cell<?> cell) {
+    return numberKind != NumberKind.NONE
+        && NumberKind.of(cell.value) == numberKind
+        && (!cell.hasMarks() || SpentMark.isOn(cell));
+  }
+
+  /** Call it between two calls into the operator. The record of a number may have had its row. */
+  void packLast() {
+    Pane pane = lastPane;
+    if (pane == null) {
+      return;
+    }
+    lastPane = null;
+    Cell<Object> cell = pane.isDropped() ? null : pane.cell(lastSlot, place);
+    if (cell != null && fitsInWords(cell)) {
+      pane.setCell(lastSlot, place, null);
+      pane.setNumber(lastSlot, numberKind, cell);
     }
   }
 

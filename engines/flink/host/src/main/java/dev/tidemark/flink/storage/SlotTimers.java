@@ -43,6 +43,7 @@ final class SlotTimers<K, N> implements ReleaseTimerService<N> {
   @SuppressWarnings("unchecked")
   private InternalTimer<K, N> enter(Pane pane, int slot, long time) {
     K key = (K) pane.key(slot);
+    slots.vouchFor(key);
     setting.operator().setCurrentKey(key);
     slots.expect(pane, slot);
     return new TimerHeapInternalTimer<>(time, key, (N) pane.namespace);

@@ -2,10 +2,9 @@ package dev.tidemark.flink.storage;
 
 import static dev.tidemark.flink.storage.KeyIndex.ABSENT;
 
-import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,16 +18,18 @@ final class Slots {
   private static final int NOT_LOOKED_UP = -2;
   private static final long NOT_HASHED = -1;
 
-  private final Map<Object, Pane> panes = new LinkedHashMap<>();
+  private final Panes panes = new Panes();
   private final ReadAhead readAhead = new ReadAhead();
   private final boolean longKeys;
+  private final boolean immutableKeys;
 
   /** Stands for a namespace that has no slots. */
-  private final Pane noPane = new Pane(new Object());
+  private final Pane noPane = new Pane(new Object(), 0, 0);
 
   /** Null if the bits are the key. */
   private @Nullable Object key;
 
+  private @Nullable Object vouchedFor;
   private long keyBits;
   private Pane pane = noPane;
 
@@ -40,11 +41,9 @@ final class Slots {
 
   private int routeLength;
 
-  /**
-   * @param longKeys whether a {@code Long} key may be kept as its bits
-   */
-  Slots(boolean longKeys) {
-    this.longKeys = longKeys;
+  Slots(TypeSerializer<?> keys) {
+    longKeys = NumberKind.writtenBy(keys) == NumberKind.LONG;
+    immutableKeys = longKeys || keys instanceof StringSerializer;
   }
 
   void setKey(Object current) {
@@ -59,11 +58,21 @@ final class Slots {
     routeLength = 0;
   }
 
+  /** Says that the next key is a slot's own, so that it need not be checked. */
+  void vouchFor(Object next) {
+    vouchedFor = immutableKeys ? next : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isVouchedFor(Object next) {
+    return next == vouchedFor;
+  }
+
   /** Spares the look-up of a slot that is known to be under the current key. */
   void expect(Pane known, int knownSlot) {
     pane = known;
     slot = knownSlot;
-    if (key instanceof String) {
+    if (immutableKeys) {
       keyBits = known.keyBits(knownSlot);
     }
   }
@@ -118,7 +127,8 @@ final class Slots {
     Pane next = pane.follower;
     if (next == null || next.isDropped() || !namespace.equals(next.namespace)) {
       next = panes.get(namespace);
-      pane.follower = next;
+      // A small pane is seldom used twice, and asking it would only wait for memory.
+      pane.follower = next != null && next.hasIndex() ? next : null;
     }
     pane = next == null ? noPane : next;
     slot = NOT_LOOKED_UP;
@@ -131,8 +141,7 @@ final class Slots {
   @SuppressWarnings("ReferenceEquality")
   private int add(Object namespace) {
     if (pane == noPane) {
-      pane = new Pane(namespace);
-      panes.put(namespace, pane);
+      pane = panes.add(namespace);
     }
     slot = pane.add(keyBits, key);
     return slot;
@@ -141,7 +150,7 @@ final class Slots {
   /** Drops a pane if it is empty. */
   void release(Pane used) {
     if (used.isEmpty() && !used.isDropped()) {
-      panes.remove(used.namespace);
+      panes.remove(used);
       used.drop();
       pane = noPane;
       slot = NOT_LOOKED_UP;
@@ -150,8 +159,8 @@ final class Slots {
 
   /** All slots, in arrays that will not change. The cells in them still may. */
   List<Saved> asTheyAre() {
-    List<Saved> saved = new ArrayList<>(panes.size());
-    panes.values().forEach(each -> saved.add(new Saved(each.namespace, each.snapshot())));
-    return saved;
+    return panes.oldestFirst().stream()
+        .map(each -> new Saved(each.namespace, each.snapshot()))
+        .toList();
   }
 }

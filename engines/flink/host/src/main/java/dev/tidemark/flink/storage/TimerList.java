@@ -15,6 +15,10 @@ final class TimerList {
 
   final int queue;
   final long time;
+
+  /** Most lists of a process function or of sessions have no other. */
+  private int first = KeyIndex.ABSENT;
+
   private int[] slots = NO_SLOTS;
   private Pane[] laterPanes = NO_PANES;
   private @Nullable Pane headPane;
@@ -31,11 +35,17 @@ final class TimerList {
   }
 
   boolean isEmpty() {
-    return head == size;
+    return head == size && first == KeyIndex.ABSENT;
   }
 
   @SuppressWarnings("ReferenceEquality")
   void add(Pane pane, int slot) {
+    if (tailPane == null) {
+      headPane = pane;
+      tailPane = pane;
+      first = slot;
+      return;
+    }
     if (pane != tailPane) {
       beginRun(pane);
     }
@@ -43,15 +53,11 @@ final class TimerList {
   }
 
   private void beginRun(Pane pane) {
-    if (tailPane == null) {
-      headPane = pane;
-    } else {
-      if (panesAdded == laterPanes.length) {
-        laterPanes = Arrays.copyOf(laterPanes, 2 * panesAdded + 1);
-      }
-      laterPanes[panesAdded++] = pane;
-      append(NEXT_PANE);
+    if (panesAdded == laterPanes.length) {
+      laterPanes = Arrays.copyOf(laterPanes, 2 * panesAdded + 1);
     }
+    laterPanes[panesAdded++] = pane;
+    append(NEXT_PANE);
     tailPane = pane;
   }
 
@@ -64,6 +70,11 @@ final class TimerList {
 
   /** Takes the next slot, which is one of {@link #pane()}. */
   int poll(ReadAhead reader) {
+    if (first != KeyIndex.ABSENT) {
+      int slot = first;
+      first = KeyIndex.ABSENT;
+      return slot;
+    }
     if (slots[head] == NEXT_PANE) {
       head++;
       headPane = laterPanes[panesTaken++];

@@ -6,6 +6,7 @@ import dev.tidemark.flink.doubt.TracedOperator;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.Place;
+import java.util.List;
 import org.apache.flink.api.common.functions.RichFunction;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
@@ -32,10 +33,12 @@ record PlacedRows<T>(
     if (order == null) {
       return;
     }
-    for (AbstractStreamOperator<?> operator : Internals.operatorsOf(chain)) {
-      if (isPlanned(operator.getClass())) {
-        order.planned();
-      }
+    List<AbstractStreamOperator<?>> operators = Internals.operatorsOf(chain);
+    if (operators.stream().anyMatch(each -> isPlanned(each.getClass())) && !order.planned()) {
+      task.showOrderTo(null);
+      return;
+    }
+    for (AbstractStreamOperator<?> operator : operators) {
       if (mayHaveKeyedState(operator)) {
         TracedOperator named = TracedOperator.of(operator.getOperatorConfig());
         OrderTap.Keyed tap = order.operator(named.id(), named.name());

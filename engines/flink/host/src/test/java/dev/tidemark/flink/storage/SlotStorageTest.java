@@ -14,6 +14,7 @@ import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
+import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.common.typeutils.base.array.LongPrimitiveArraySerializer;
 import org.apache.flink.api.java.tuple.Tuple2;
@@ -89,7 +90,7 @@ class SlotStorageTest {
 
   @Test
   void whenMoreTimesAreSetThanAreRemembered_eachTimerFiresOnceAndInOrder() throws Exception {
-    Slots slots = new Slots(true);
+    Slots slots = new Slots(LongSerializer.INSTANCE);
     TimerQueue queue = new TimerQueue(slots, 0);
     for (long key = 0; key < 3; key++) {
       slots.setKey(key);
@@ -119,7 +120,7 @@ class SlotStorageTest {
 
   @Test
   void whenAFiringTimerSetsAnEarlierOne_itFiresBeforeTheRest() throws Exception {
-    Slots slots = new Slots(true);
+    Slots slots = new Slots(LongSerializer.INSTANCE);
     TimerQueue queue = new TimerQueue(slots, 0);
     slots.setKey("key");
     LongStream.of(30, 10, 20, 10, 25, 40).forEach(time -> queue.add("window", time));
@@ -141,7 +142,7 @@ class SlotStorageTest {
 
   @Test
   void whenLongKeysShareAHash_eachKeepsItsOwnTimersInOrder() throws Exception {
-    Slots slots = new Slots(true);
+    Slots slots = new Slots(LongSerializer.INSTANCE);
     TimerQueue queue = new TimerQueue(slots, 0);
     List<Long> keys = LongStream.range(0, 100).map(half -> half << 32 | half).boxed().toList();
     for (long key : keys) {
@@ -158,7 +159,7 @@ class SlotStorageTest {
 
   @Test
   void whenATimeHasFired_aTimerSetForItAgainFiresAgain() throws Exception {
-    Slots slots = new Slots(true);
+    Slots slots = new Slots(LongSerializer.INSTANCE);
     TimerQueue queue = new TimerQueue(slots, 0);
     slots.setKey("key");
     List<Long> fired = new ArrayList<>();
