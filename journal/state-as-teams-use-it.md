@@ -18,7 +18,7 @@ A histogram of a job that deduplicates showed six or seven objects for each id: 
 | `flink-desks` | 35.7 (4.9), 36.1 (5.7) | 27.5 (2.8) |
 | `flink-visits` | 15.2, 16.8 | 14.6, 17.3 |
 
-The later builds of the first two rows also had ten minutes of other changes, and lacked the pages of keys and the unboxed keys. The changes were not timed one by one. Sessions gain nothing that shows through the noise.
+The later builds of the first two rows also had ten minutes of other changes, and lacked the pages of keys and the unboxed keys. The changes were not timed one by one. Sessions gain nothing that shows through the noise: under a far higher load, seeds 3 and 4 took 17.0 and 10.4 before, and 17.6 and 12.4 after.
 
 **What failed.** Reading ahead for due timers, and for each key's last two session panes, moved the waits into the reading loops. State cost 0.765 of the sources' time in `flink-visits` with it, and 0.758 without.
 
