@@ -28,8 +28,11 @@ Each `INSERT` was its own job's query, unchanged, on the Kafka DDL, with Nexmark
 |---|---|
 | q0 to q5, q7, q8, q10, q11, q14 to q18, q20 to q22 | 18 pass all six. q8 has only 0 to 4 rows |
 | q19 | Five pass. One fails, also without a query, and passes on RocksDB: a row that ties is in the top 10 twice after a restore. Flink's `AppendOnlyTopNFunction` adds to a list that it got from heap state, which would explain it. No MiniCluster was tried |
-| q9 | Two pass. Four are inconclusive, since generated auctions share ids and so rows tie |
+| q9 | One passes. Five are inconclusive, since generated auctions share ids and so rows tie |
 | q12, q13 | Refused: they need processing time |
 | q6, q23 | Refused: q6 names a column before it exists, and Flink 2.3 cannot parse q23 either |
+
+At 2 million events q5, q11, q15 and q17 passed one cold trial each, in 89, 50, 46 and 50 CPU-s. The job took 32 to 39 of those, and the query of q5, q11 and q17 took 1 to 4.
+q5 also spent 7 s aiming and 28 s collecting garbage, probably because its second group was drawn as one window over the whole trial. That is mended, and was not timed again.
 
 q21 first passed with no row, as no `channel` was `apple`. [Such texts are now drawn](bug-unaimed-threshold-passes.md).
