@@ -138,6 +138,18 @@ class SqlScriptIT {
   }
 
   @Test
+  void andCutsItsTimes() throws IOException {
+    String insert = "SELECT cents / 100, MAX(ts) FROM payments GROUP BY cents / 100";
+    String script =
+        SCRIPT
+            .replace("cards BIGINT", "cards TIMESTAMP(0)")
+            .replace("SELECT tier, COUNT(*) FROM cards GROUP BY tier", insert);
+    assertThat(verdicts(script, "contract.outputs.tiers.query=INSERT INTO tiers " + insert))
+        .map(Verdict::outcome)
+        .containsOnly(Outcome.PASS);
+  }
+
+  @Test
   void aStringFitsItsColumn() throws IOException {
     String script =
         SCRIPT

@@ -25,7 +25,7 @@ final class TableJobs {
           Stream.of(Stream.of(example), host, Stream.of(libraries))
               .flatMap(some -> some)
               .map(Path::toString)
-              .filter(name -> name.endsWith(".jar"))
+              .filter(name -> name.endsWith(".jar") && !name.contains("/connectors/"))
               .collect(Collectors.joining(File.pathSeparator));
     }
     Path source = Files.writeString(folder.resolve(className + ".java"), text);

@@ -50,7 +50,7 @@ record Formats(Catalog catalog, Table table) {
           || table.options.containsKey("key.fields-prefix")) {
         throw catalog.refusal(
             table,
-            "EXCEPT_KEY can be read only with JSON values, JSON or string keys, and no prefix");
+            "EXCEPT_KEY can be read only with JSON values, JSON keys or one string as the primary key, and no prefix");
       }
       output.at("key-in-value").fill("false");
     }

@@ -58,7 +58,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
     }
   }
 
-  /** An INSERT casts a number to its column's type. */
+  /** An INSERT casts a number or a time to its column's type. */
   private static String stored(Table sink, String column) {
     ColumnType type = sink.columns.get(column);
     String cast =
@@ -67,6 +67,8 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs) {
             : switch (type.name()) {
               case "DECIMAL" -> "DECIMAL(" + type.size(10) + ", " + type.scale() + ")";
               case "DOUBLE", "FLOAT" -> type.name();
+              case "TIMESTAMP", "TIMESTAMP_LTZ" ->
+                  type.size(6) < 3 ? "TIMESTAMP(" + type.size(6) + ")" : "";
               default -> "";
             };
     String name = quoted(List.of(column));
