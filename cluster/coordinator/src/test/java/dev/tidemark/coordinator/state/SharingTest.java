@@ -120,11 +120,14 @@ class SharingTest {
         1,
         1,
         new Scheduler.Ruling(true, false, false));
+    age(RETENTION - 1);
     RunStatus anew = passed("anew");
     assertThat(anew.commitId()).isNotEqualTo(first.commitId());
     assertThat(anew.outcome()).isEqualTo(Result.PASS);
 
     state.save(first, failure(1), 1);
+    stop(first, State.CANCELLED);
+    age(RETENTION - 1);
 
     assertThat(now(anew).outcome()).isEqualTo(Result.FAIL);
     assertThat(submit("later", TWO).failed()).isOne();
