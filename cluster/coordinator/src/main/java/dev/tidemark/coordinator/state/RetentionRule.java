@@ -46,8 +46,25 @@ final class RetentionRule {
         });
   }
 
-  /** Writes the book, and counts the commit's age from now. */
+  /**
+   * Writes the book, and counts the commit's age from now. The other commits of its content are
+   * kept with it, since a failure of theirs fails its runs.
+   */
   static void renew(Change change, String id, Book book) {
+    renewAlone(change, id, book);
+    for (String other : othersOfContent(change, id, book)) {
+      renewAlone(change, other, requireNonNull(change.get(Key.book(other), Book.class)));
+    }
+  }
+
+  private static List<String> othersOfContent(Change change, String id, Book book) {
+    String pipeline = requireNonNull(Run.load(change, book.runs().get(0))).plan.pipeline();
+    List<String> others = Sharing.commitsOf(change, pipeline, book.harness(), book.content());
+    others.remove(id);
+    return others;
+  }
+
+  private static void renewAlone(Change change, String id, Book book) {
     long ageMillis = Counters.load(change).ageMillis();
     change.delete(Key.expiry(book.usedAtAgeMillis(), book.number()));
     change.put(Key.expiry(ageMillis, book.number()), id.getBytes(UTF_8));
@@ -56,7 +73,9 @@ final class RetentionRule {
 
   private static void expire(Change change, String id, Book book) {
     Commit commit = requireNonNull(change.get(Key.commit(id), Commit.class));
-    if (Deployments.isDeployed(change, commit.pipeline(), id)) {
+    if (Deployments.isDeployed(change, commit.pipeline(), id)
+        || othersOfContent(change, id, book).stream()
+            .anyMatch(other -> Deployments.isDeployed(change, commit.pipeline(), other))) {
       return;
     }
     Jar.digests(commit.jars()).forEach(sha256 -> addUsers(change, sha256, -1));

@@ -248,12 +248,6 @@ final class SubmitRule {
     }
     change.put(Key.then(Key.runsOf(submission.pipeline()), number), new byte[0]);
     RetentionRule.renew(change, commit, book);
-    // A failure of one of these fails this run, and must not expire before it.
-    for (String other : Sharing.commitsOf(change, submission.pipeline(), book.harness(), content)) {
-      if (!other.equals(commit)) {
-        RetentionRule.renew(change, other, requireNonNull(change.get(Key.book(other), Book.class)));
-      }
-    }
     change.putJson(Key.pipeline(submission.pipeline()), history);
     change.putJson(
         Key.counters(),

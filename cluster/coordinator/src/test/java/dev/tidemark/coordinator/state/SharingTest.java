@@ -130,6 +130,9 @@ class SharingTest {
     age(RETENTION - 1);
 
     assertThat(now(anew).outcome()).isEqualTo(Result.FAIL);
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "anew", null), 0));
+    age(2 * RETENTION);
+    assertThat(now(anew).outcome()).as("while it is deployed").isEqualTo(Result.FAIL);
     assertThat(submit("later", TWO).failed()).isOne();
   }
 
