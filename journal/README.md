@@ -32,6 +32,14 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Outlasting the contract's durations](outlasting-durations.md)
 - [Digits below a millisecond, in one execution](fine-digits-in-one-execution.md)
 - [A seed draws its span](seeds-draw-spans.md)
+- [Tokens, teams and authorities in the log](credentials-in-the-log.md)
+- [Stages in flat rows](flat-stages.md)
+- [Taking Flink's SQL as a query](flink-sql-as-a-query.md)
+- [Hooks, copies and lineage, for jobs other than `flink-risk`](hooks-and-copies.md)
+- [Isolating runners](isolating-runners.md)
+- [A model is played once, and a comparison lets go](model-played-once.md)
+- [Running a query: Calcite's expressions, in steps of our own](query-engine.md)
+- [Ten jobs, and their rooflines](the-ten.md)
 
 ## Finding bugs
 
@@ -129,6 +137,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The previous release is what was deployed](deployed-release.md)
 - [Waiting earns a place](waiting-earns-a-place.md)
 - [Labels with equal content share their verdicts](shared-verdicts.md)
+- [Dividing the fleet among teams](fair-share.md)
+- [Workers that leave](leaving-workers.md)
+- [One stream for each worker](one-stream.md)
+- [State as teams use it](state-as-teams-use-it.md)
 
 ## The speed of a trial
 
@@ -171,7 +183,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-None.
+- [A job that orders microseconds by their milliseconds passes](bug-order-within-a-millisecond-passes.md)
 
 ## Bugs that were fixed in 0.7.0
 
@@ -198,6 +210,10 @@ None.
 - [A job passed with 20 days where its model, or its spec, had 30](bug-model-compares-with-a-month-passes.md)
 - [A job with `>=` for `>` passed where no input was aimed at the threshold](bug-unaimed-threshold-passes.md)
 - [Rows in a wrong order pass where the contract predicts none](bug-unpredicted-order-passes.md)
+- [A sick machine confirmed its own exception](bug-exception-confirmed-by-its-own-machine.md)
+- [A short run never draws a hazard, and passes without saying so](bug-hazard-never-drawn-passes.md)
+- [A script's spec took too little from its DDL, and its query too much](bug-script-misread.md)
+- [A job that kept the last row to arrive passed a query for the newest](bug-sparse-input-has-no-disorder.md)
 
 ## Bugs that were fixed in 0.6.0
 
