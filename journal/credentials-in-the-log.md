@@ -21,7 +21,7 @@ cluster. Any token that could submit could cancel any run, and the reason was "C
 Below cluster version 0.7 the leader writes the bare commands, since every token is then the default team's.
 
 Each node checks tokens itself, and a client takes a 401 as final. So a change waits up to 2 s for every member to apply it, and a node that knows
-that it lags answers 503 to a token that it does not know. The consensus module did not change: it is handed a trust manager that follows the log.
+that it lags says so in its 401, which sends the client on to the next. It first answered 503, and the fault suite rightly held it to the 401 of the released API. The consensus module did not change: it is handed a trust manager that follows the log.
 
 ## What went wrong
 

@@ -51,9 +51,7 @@ final class Authenticator {
         && authorization != null
         && isBearer(authorization)
         && !keyring.isCurrent()) {
-      throw new ApiException(
-          ApiError.Code.UNAVAILABLE,
-          "This coordinator does not know the token, but it is not up to date");
+      throw new ApiException(ApiError.Code.UNAUTHENTICATED, ApiError.NOT_UP_TO_DATE);
     }
     if (caller == null) {
       throw new ApiException(
