@@ -24,6 +24,7 @@ final class ModelSearch {
   private static final int[] WANTED = {5, 2, 2};
 
   private static final int ROUNDS = 24;
+  private static final int LAST_ATTEMPTS = 4 * ROUNDS;
 
   /** After so many failures it leaves the ranges that nobody stated. */
   private static final int NARROW_FAILURES = 3;
@@ -92,6 +93,14 @@ final class ModelSearch {
             attempt(each, which);
           }
         }
+      }
+    }
+    // Equal sides may be rare, as those of a product are, and they matter most.
+    for (Comparison each : open) {
+      for (int left = LAST_ATTEMPTS;
+          left > 0 && each.isMoved && !each.isMet && drafts.work < limit;
+          left--) {
+        attempt(each, 0);
       }
     }
     return comparisons.values().stream()
