@@ -11,6 +11,7 @@ import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
+import dev.tidemark.workload.KeyFields;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.math.BigDecimal;

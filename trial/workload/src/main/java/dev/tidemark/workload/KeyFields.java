@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.rows;
+package dev.tidemark.workload;
 
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectReader;
@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /** Reads the fields of a row that only its record's key holds. */
-final class KeyFields {
+public final class KeyFields {
   private static final ObjectReader OBJECTS =
       Json.MAPPER
           .readerForMapOf(Object.class)
@@ -21,7 +21,8 @@ final class KeyFields {
   private KeyFields() {}
 
   /** The key is a JSON object, or else the text of the one field that is named. */
-  static Map<String, Object> addTo(Map<String, Object> value, byte[] key, List<String> names) {
+  public static Map<String, Object> addTo(
+      Map<String, Object> value, byte[] key, List<String> names) {
     Map<String, Object> row = new TreeMap<>();
     try {
       Map<String, Object> members = OBJECTS.readValue(key);
