@@ -80,3 +80,21 @@ an upsert wakes the JVM three times, and a wake across cores doubles the CPU tim
 
 **Not done.** ARM64 is shipped and untried. macOS and musl have no server. A query of an output's table is still refused, since the oracle cannot tell what a sink skipped because of it.
 The server's memory is not counted in a runner's limit.
+
+## Bugs that trials find in Flink's connector
+
+`JdbcSink.builder().buildExactlyOnce(...)` of `flink-connector-jdbc` 3.3.0 commits a transaction in `snapshotState`, before its checkpoint
+is complete. A restart then writes the rows again:
+
+```sh
+./tidemark run examples/flink-jdbc/tidemark.yaml --trials 100 --set pipeline.options.sink=xa \
+  --set contract.outputs.spending.guarantee=exactly-once \
+  --set 'pipeline.tables.spending=CREATE TABLE spending (card text, window_start timestamptz, payments int, cents int)'
+```
+
+With 5,000 events, 55 of the first 100 seeds have duplicates, and 31 others cannot restart. `RealBugsIT` in `checks/sinks`, with `-Dreal-bugs`, shows it with no part of
+Tidemark: on a MiniCluster and PostgreSQL 15, one failed checkpoint leaves 675 rows for 600. `SinkFidelityIT` there checks that an upsert leaves the same
+table in a trial and in PostgreSQL.
+
+`JdbcSink.exactlyOnceSink` of 3.2.0 fails with `lost` in about one trial in 30. After a scale-down, each task rolls back the prepared transactions of the
+subtasks that are gone, though another may be about to commit them. `withRecoveredAndRollback(false)` avoids that. This has not been run on a cluster.
