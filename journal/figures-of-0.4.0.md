@@ -305,3 +305,13 @@ of its cores for the first four rows and 4 for the rest, which are from 0.2.0. T
 | After commit | 10 | 50 | 100 | 150 | 200 | 250 | 300 |
 |---|---|---|---|---|---|---|---|
 | MiB | 341 | 349 | 356 | 358 | 358 | 360 | 360 |
+
+## Storage and reports under stub load
+
+**Measured on 0.4.0,** with stub workers and synthetic verdicts. Three coordinators, each a process with 1 GiB of heap and TLS, shared one
+disk with the load generator on a virtual machine of 32 cores.
+
+| Benchmark and arguments | Result |
+|---|---|
+| `StorageLoad 50000000`, on 20 of the cores | 92 bytes a verdict in the database, and 104 with the log. All came from one worker; many add up to 4 bytes. Under load, a killed leader is ready again in 4.5 s, and a blank node in 20 s |
+| `ReportLoad 1000 22000 200`: 1,000 stub workers, three runs | 21,650 verdicts a second in each, against a target of 20,000. Acknowledged in 10 to 12 ms at the median, and in 88, 53 and **108** ms at p99, so one run missed the target of 100 |
