@@ -332,3 +332,89 @@ previous release. Each correct job passed, each wrong one failed, and every repl
 
 **Tests that changed** were read against their earlier forms. One had become looser: the twin of a time to live that is too short had lost its own, so
 nothing showed that a long one passes. It has its day again, with the assumption that such a job now needs.
+
+## The figures that the manual gave for 0.5.0
+
+The figures that follow are of release 0.5.0. No run below lost, changed or doubled a verdict, let progress fall, gave a false pass or missed a time limit. The clusters and their load
+ran on virtual machines of 8 AMD EPYC cores, on JDK 17.
+
+| `checks/faultsuite/run --full-disks` | `--coordinators 3 --seed 9203` | `--coordinators 5 --seed 9205` |
+|---|---|---|
+| Minutes of faults | 27 | 28 |
+| Faults of coordinators | 504 | 506 |
+| Verdicts saved: **stub**; real | 2,015,457; 2,591 | 2,249,074; 2,481 |
+| Leader lost: times; median; worst | 117; 0.9 s; 1.6 s | 106; 0.9 s; 1.9 s |
+| Leader sick: times; median; worst | 21; 3.0 s; 3.9 s | 18; 3.1 s; 4.2 s |
+| Followers lost: worst | 0.1 s | 0.1 s |
+| Majority back, from the launch of its JVMs: times; worst | 52; 5.5 s | 42; 6.7 s |
+| The Flink example afterwards: correct; planted | Passes; fails | Passes; fails |
+
+"Leader lost" includes a few one-way partitions that the leader survives. Every second coordinator is on a tmpfs, where a sync costs nothing.
+
+| Also held | What it saw |
+|---|---|
+| `run --operations --from` 0.4.0, `--seed 9307` | 202,489 stub verdicts and 266 real ones. The worst failover took 1.7 s |
+| `rolling-upgrade` from 0.4.0 | 495 repeated submissions, and 126 commits gated meanwhile. 15 old passes and 17 old fails replayed with their saved digests, and 4 old cases showed their bugs |
+| `real-jobs`, seed 9301, without the cancels | 63 faults. All 406 verdicts equal those without faults. The small run took 10.4 s, behind a queue of 274 s |
+| `real-jobs`, seed 9302, with 2 minutes of random faults in place of 5 | 35 faults and 6 cancels. All 449 verdicts equal those without faults. The small run took 8.4 s |
+| `one-bad-machine` | Each of its five stories |
+
+### Losing power on separate machines
+
+Five coordinators each had a virtual machine of 2 cores, after `tidemark prepare`, and all that they sent was delayed by 12 ms. From a sixth, two runs of
+`--attach --minutes 7` (seeds 9309 and 9310) saved 1,370,709 **stub** verdicts and 1,408 real ones, and 12 replays gave the saved digests. Power was cut
+12 times, dropping unsynced writes. `--check --phases` took the longest gap between saves from each fault, or from the last JVM's launch, to the next fault.
+
+| Power lost: times; worst | The leader and a follower (3 s) | All (10 s) |
+|---|---|---|
+| On disks that sync within a millisecond | 4; 1.9 s | 4; 7.3 s |
+| On disks of 200 operations a second | 2; 1.5 s | 2; 6.0 s |
+
+The machines kept their page cache through a loss of power. A cluster that lost all power waits for its slowest node.
+
+## What the scripts and the load cover in 0.7.0
+
+| Script | What must hold |
+|---|---|
+| `real-jobs` | The reference, Flink and `compare` examples, correct and with a planted bug, get the very verdicts and exit codes that a cluster without faults gives. Leaders, workers and runners are killed, paused and wiped, and workers' disks fill up |
+| | Failures get a cause that never changes, and replays give the saved digests |
+| | 200 trials behind 40 larger runs end within 30 s, though the leader and a worker die. Equal runs end in turn |
+| | One of two rivals gets a refused commit's label, for good. `--supersede`, `--fail-fast` and `--failed-first` do as they say |
+| | After three cancels in mid-trial, the same runners give the verdicts of a cluster without any |
+| | Six metrics of the cluster without faults are true |
+| `one-bad-machine` | A worker with 32 MiB of heap gets nothing saved while the able ones are paused, even under a new leader. The run says why it waits, and then passes |
+| | `--patience 5` ends a command after 5 to 8 s, whether the coordinators are dead or silent. By default it rides out 40 s of outage |
+| | With one of three coordinators stopped, `may-stop` and `cluster down` refuse a second |
+| | Of two operators who ask `may-stop` at once, one is told yes. A new leader remembers it, and that node's restart ends it |
+| | A jar that differs only in build stamps gets the same run, also after the leader is wiped. Any other is refused by name |
+| `one-sick-worker` | Right and wrong jobs get the very verdicts of a sound cluster while one of three workers has a damaged jar, a failing, full or hung disk, no descriptors, too little heap or a broken JDK, or loses its chunks or its leader in mid-fetch |
+| `rolling-upgrade` | Under load, a submission without `--seed` gets the same run and seeds from every leader, at every stage of an upgrade |
+| | The new release's `run` is refused, and binds nothing, while an old coordinator is left |
+| | A commit stays on its harness version. With no worker of it, its open run ends inconclusive, keeps every verdict, gets no more, and asks for a new label |
+| | The new command replays and explains old passes and fails, of the reference and the Flink example |
+| | The old release's verdicts, backup and cases open whole. A new backup holds the kept release |
+| `standard-trials` | 1,000 standard trials pass, each with a trace of its own, though the leader and a worker die |
+
+| Who | Does |
+|---|---|
+| Six **stub** workers | Make verdicts up: passing, failing, hanging, leaking and flaky. Each execution has a random mark, so one that is lost and redone shows. They restart, and pause past their leases and then report old work |
+| One broken stub worker | Finds every trial inconclusive |
+| Two real workers | Run the reference pipeline on 20,000 events, correct and with `gap-duplicate`, on streams that a tap records. They are killed and frozen |
+| Six submitters | Resubmit, race a rival under one label, cancel, ask for more seeds, and lose their connection in mid-upload |
+| Twelve readers | Use a fresh client for each read. Ten ask one random coordinator only, so that a deposed leader gets to answer |
+
+Reports, submissions, statuses and listings are recorded with their content, verdicts as hashes. Leases and heartbeats are
+recorded in brief. At the end the workers stop, and all coordinators are killed and restarted. Everything is read, the
+leader is killed, and everything is read again.
+
+| Step | What must hold |
+|---|---|
+| Upgrade | Each coordinator in turn moves from `--from` to this build, and saving resumes in time |
+| Rights | On every coordinator, each of four credentials opens its own among 28 routes, and no or a wrong token opens none |
+| Limits | Too many trials, and a spec, jar, unpacked jar, chunk or request that is too large, are refused by name within 3 s |
+| Members | Two are added, and the leader and a dead member are removed |
+| Backup | It is made just after the leader was killed |
+| `declare-gone` | All are killed and one stays dead. The rest name it, serve once it is declared gone, and replace it |
+| Restore | A new cluster has every run, verdict and jar from before the backup began, and nothing foreign |
+| Retention of 10 s | A commit's verdicts, runs, spec and chunks go together and not early, and an unclaimed chunk goes too. Its label is refused even after a full restart with a wiped disk. A shared chunk stays |
+| Damage | A chunk that is damaged on two of three is served whole, and healed |

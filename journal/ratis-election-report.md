@@ -52,3 +52,7 @@ adapter. With it the schedule above gave one leader a term in 100 of 100 runs.
 - `StateMachineUpdater.reload` ends by setting `RUNNING`, which overwrites a `RELOAD` that a second snapshot has set meanwhile.
 - `TruncateLog` syncs neither the file nor its folder.
 - `SegmentedRaftLog.get` loads an evicted segment outside the lock, so a purge can delete the file first. This one we have provoked.
+
+## Searching for more races
+
+`DelaySearch` holds threads around locks, syncs and hand-offs, by a seed. Jars after its last argument replace the build's: with `tidemark-consensus.jar` and `ratis-server.jar` of 0.4.0, 3 of 171 histories had two leaders.
