@@ -41,3 +41,10 @@ With their windows and formulas removed, the six example pipelines passed all of
 `examples/flink-json/compare.yaml` passes a whole run of 20,000. Of the
 reference pipeline's 30 [planted bugs](../docs/detection.md), 40 such trials each caught 17: every one about commits, state or
 restores, but for the two that need a late event. The other 11 are mistakes of logic or about watermarks.
+
+## What boundary probes add
+
+| `lateness-off-by-one`, reference pipeline, 20,000 events, 500 keys, seeds 1000 to 1199 | Failed trials |
+|---|---|
+| Default edges | 154 of 200 |
+| `workload.edges.boundary-probes=never` | 0 of 200 |
