@@ -21,7 +21,8 @@ import java.util.Locale;
 /**
  * Runs seeds from 1 in this JVM, and prints one line on what they cost. CPU time is the whole
  * process's, with its collector and compilers. A trial that does not pass ends the measurement.
- * With the property {@code weigh}, the last seed then runs again for its live heap.
+ * With the property {@code weigh}, the last seed then runs again for its live heap. The property
+ * {@code skip} leaves out that many seeds after the warm-up, so that JVMs can share a range.
  */
 public final class TimedTrials implements Recording {
   private static final int WEIGHINGS = 20;
@@ -38,6 +39,7 @@ public final class TimedTrials implements Recording {
     LoadedSpec loaded = SpecFile.load(Path.of(arguments[0]), sets);
     int warmUps = Integer.parseInt(arguments[1]);
     int trials = Integer.parseInt(arguments[2]);
+    int first = 1 + warmUps + Integer.getInteger("skip", 0);
     try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
       double opened = cpuSeconds();
       new TimedTrials().run(harness, 1, warmUps);
@@ -45,7 +47,7 @@ public final class TimedTrials implements Recording {
       long warmWritten = ownFigure("io", "wchar:");
       long warmNanos = System.nanoTime();
       TimedTrials measured = new TimedTrials();
-      measured.run(harness, 1 + warmUps, trials);
+      measured.run(harness, first, trials);
       double cpu = (cpuSeconds() - warm) / trials;
       long rows = measured.rowsCommitted / trials;
       // In one write, since several runners may share the output.
@@ -63,7 +65,7 @@ public final class TimedTrials implements Recording {
               (ownFigure("io", "wchar:") - warmWritten) / trials / 1_000_000));
       if (Boolean.getBoolean("weigh")) {
         measured.run(
-            harness, warmUps + trials, Duration.ofMillis((long) (cpu * 1_000 / WEIGHINGS)));
+            harness, first + trials - 1, Duration.ofMillis((long) (cpu * 1_000 / WEIGHINGS)));
         System.out.println((measured.mostLiveBytes >> 20) + " MiB live");
       }
     }
