@@ -15,6 +15,9 @@ The tutorial taught `window`, while the page on contracts said to begin with `st
 | Rewrite each page around what its reader does | Chosen |
 
 A sentence stayed if a user would act on it, or if it limits what a pass proves. Thresholds, odds and retry rules went, since they stand beside their code.
+The twelve pages on jobs, contracts, faults and causes went from 23,800 words to 12,000. Running the new examples showed that one lacked its output for dead letters,
+and that the page had not said that a window needs the guard under a query too.
+
 The measurements below stood only in the manual, and describe older builds.
 
 ## Jobs built for other Flink releases

@@ -5,7 +5,7 @@ pipeline:
   jars: target/flink-risk.jar
   entry-point: com.example.risk.Main
   parallelism: 4
-  consumers: # oldest first; they run side by side
+  consumers: # oldest first; trials upgrade and roll back between them
     old: {reader: v2}
     new: {reader: v3}
 
