@@ -56,6 +56,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Planted bugs live outside the correct code](planted-bugs-as-subclasses.md)
 - [A frozen corpus of verdicts](frozen-corpus.md)
 - [Tests in two tiers](tests-in-tiers.md)
+- [A manual by task](the-manual.md)
 - [Generated Flink jobs](generated-jobs.md)
 - [Measuring a spec on its own job](strength.md)
 
