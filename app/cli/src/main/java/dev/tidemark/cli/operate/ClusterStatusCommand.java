@@ -11,9 +11,11 @@ import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.report.text.ClusterText;
 import dev.tidemark.verdict.Json;
 import java.io.IOException;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -60,11 +62,21 @@ final class ClusterStatusCommand implements Callable<Integer> {
     return ExitCode.PASS;
   }
 
+  /** Coordinators that refuse the caller, or are out of its reach, may well have a leader. */
+  static String whyNoLeader(Collection<NodeStatus> nodes) {
+    return nodes.stream().allMatch(node -> node.role().equals("down"))
+        ? nodes.stream()
+            .map(NodeStatus::detail)
+            .distinct()
+            .collect(Collectors.joining("\n  ", "No coordinator gave its status:\n  ", ""))
+        : "No coordinator leads.";
+  }
+
   private Overview ask() {
     try (ClusterClient client = cluster.connect()) {
       Map<String, NodeStatus> nodes = client.coordinators();
       if (nodes.values().stream().noneMatch(node -> node.leader() != null)) {
-        return new Overview(nodes, List.of(), List.of(), "No coordinator leads.");
+        return new Overview(nodes, List.of(), List.of(), whyNoLeader(nodes.values()));
       }
       try {
         return new Overview(

@@ -4,6 +4,7 @@ import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.security.Identity;
+import dev.tidemark.protocol.security.PemFields;
 import dev.tidemark.protocol.security.SecretFiles;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,8 @@ public record CoordinatorConfig(
     SubmissionRules.require(
         landmark == null || landmark.matches("[0-9]{1,18}:[0-9]{1,18}"),
         "'landmark' must be two numbers, as in \"3:1200\"");
+    PemFields.requireCertificates("authority", authority);
+    PemFields.requireCertificates("workerAuthority", workerAuthority);
   }
 
   public static CoordinatorConfig read(Path file) {

@@ -10,12 +10,14 @@ import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
+import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -115,8 +117,7 @@ public final class Administration {
   public void backup(Path file) {
     try {
       // Only its owner can read such a file, and a backup holds every jar and spec.
-      Path partial =
-          Files.createTempFile(file.toAbsolutePath().resolveSibling(""), "backup-", ".partial");
+      Path partial = SecretFiles.createPartial(file);
       partial.toFile().deleteOnExit();
       try {
         download(partial);
@@ -145,7 +146,8 @@ public final class Administration {
               if (status != 200) {
                 return new Answer(status, body.readNBytes(Limits.REQUEST_BYTES));
               }
-              try (OutputStream out = Files.newOutputStream(partial)) {
+              try (OutputStream out =
+                  Files.newOutputStream(partial, StandardOpenOption.TRUNCATE_EXISTING)) {
                 body.transferTo(out);
               }
               return new Answer(status, new byte[0]);

@@ -47,6 +47,10 @@ public record ClusterFile(
         throw new BadInputException("coordinator '" + url + "' is not like https://HOST:PORT");
       }
     }
+    PemFields.requireCertificates("authority", authority);
+    if (workerAuthority != null) {
+      PemFields.requireCertificates("workerAuthority", workerAuthority);
+    }
   }
 
   public static ClusterFile read(Path file) {

@@ -7,6 +7,11 @@ package dev.tidemark.protocol.security;
  * code, so their key must open no door that is meant for a coordinator.
  */
 public record Identity(String certificate, String key) {
+  public Identity {
+    PemFields.requireCertificates("certificate", certificate);
+    PemFields.requireKey("key", key);
+  }
+
   @Override
   public String toString() {
     return "Identity[hidden]";

@@ -26,6 +26,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -110,12 +111,35 @@ public final class SecretFiles {
         folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
   }
 
+  /**
+   * Makes an empty file that only its owner can read, to be filled and then moved to {@code file}.
+   * It deletes what killed writers of that file left. Of two live writers, the earlier fails.
+   */
+  public static Path createPartial(Path file) throws IOException {
+    Path folder = file.toAbsolutePath().resolveSibling("");
+    String prefix = file.getFileName() + ".";
+    Pattern leftover = Pattern.compile(Pattern.quote(prefix) + "\\d+\\.partial");
+    // A drop folder for backups may be writable and not readable.
+    if (Files.isReadable(folder)) {
+      for (Path each : Folders.list(folder)) {
+        if (leftover.matcher(String.valueOf(each.getFileName())).matches()) {
+          Files.deleteIfExists(each);
+        }
+      }
+    }
+    return Files.createTempFile(folder, prefix, ".partial");
+  }
+
   /** Replaces the file in one step. Only its owner can read it. */
   public static void write(Path file, Object value) {
     try {
       Path folder = Files.createDirectories(requireNonNull(file.toAbsolutePath().getParent()));
-      Path partial = Files.createTempFile(folder, ".", ".partial");
-      Files.write(partial, YAML.writeValueAsBytes(value), StandardOpenOption.SYNC);
+      Path partial = createPartial(file);
+      Files.write(
+          partial,
+          YAML.writeValueAsBytes(value),
+          StandardOpenOption.WRITE,
+          StandardOpenOption.SYNC);
       Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
       Folders.sync(folder);
     } catch (IOException e) {

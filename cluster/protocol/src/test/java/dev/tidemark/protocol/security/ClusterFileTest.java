@@ -12,10 +12,28 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class ClusterFileTest {
+  private static final String PEM =
+      """
+      -----BEGIN CERTIFICATE-----
+      MIIBbjCCAROgAwIBAgIURSZnYgxH/l/LhVahdAQPgPkwVvEwCgYIKoZIzj0EAwIw
+      DDEKMAgGA1UEAwwBdDAeFw0yNzAxMDkwMDAxMjhaFw0yNzAxMTAwMDAxMjhaMAwx
+      CjAIBgNVBAMMAXQwWTATBgcqhkjOPQIBBggqhkjOPQMBBwNCAATA6alXRU8mt6nx
+      Pm9U3SuoOpA2Veh+w5rmrVrKf/UY9CJLhjuyBftvoCnOpOl0LOP+MvBJfNlP8yB0
+      TYKo8+9Yo1MwUTAdBgNVHQ4EFgQUjE3Kov+nPlD3bna6AfZG1kQPzeAwHwYDVR0j
+      BBgwFoAUjE3Kov+nPlD3bna6AfZG1kQPzeAwDwYDVR0TAQH/BAUwAwEB/zAKBggq
+      hkjOPQQDAgNJADBGAiEAoFHePOHTf0WntpXmVaRU5h1Cy+y8BWV2JdahM2RBPrcC
+      IQCFGn/QXxHW+j+GYeywqDhCShqFERE2SdjJDXK2Yk7F1g==
+      -----END CERTIFICATE-----
+      """;
+  private static final String AUTHORITY = "authority: " + quoted(PEM) + "\n";
   private static final String GOOD =
-      "version: 1\ncoordinators:\n- https://a.example:7400\nauthority: pem\ntoken: s3cret\n";
+      "version: 1\ncoordinators:\n- https://a.example:7400\n" + AUTHORITY + "token: s3cret\n";
 
   @TempDir Path folder;
+
+  private static String quoted(String pem) {
+    return '"' + pem.replace("\n", "\\n") + '"';
+  }
 
   private ClusterFile read(String text) throws IOException {
     return ClusterFile.read(Files.writeString(folder.resolve("client.yaml"), text));
@@ -37,7 +55,7 @@ class ClusterFileTest {
 
   @Test
   void aWrongFileIsExplainedWithoutQuotingItsToken() {
-    assertThatThrownBy(() -> read(GOOD.replace("authority: pem\n", "")))
+    assertThatThrownBy(() -> read(GOOD.replace(AUTHORITY, "")))
         .hasMessageContaining("'authority' is missing");
     assertThatThrownBy(() -> read(GOOD + "tokn: x\n")).hasMessageContaining("unknown key 'tokn'");
     assertThatThrownBy(() -> read(GOOD.replace("https", "http")))
@@ -73,6 +91,33 @@ class ClusterFileTest {
     assertThatThrownBy(() -> read("token: other\n" + GOOD))
         .hasMessageContaining("line 6 repeats a key");
     assertThatThrownBy(() -> read(GOOD + "---\n" + GOOD)).isInstanceOf(BadInputException.class);
+  }
+
+  @Test
+  void damagedPemIsNamedByFileAndField() {
+    String cut = quoted(PEM.substring(0, PEM.length() / 2));
+    String identity = "identity:\n  certificate: " + quoted(PEM) + "\n";
+    assertThatThrownBy(() -> read(GOOD.replace(quoted(PEM), cut)))
+        .hasMessageContaining("client.yaml: 'authority' is not a certificate");
+    assertThatThrownBy(() -> read(GOOD + "workerAuthority: " + cut))
+        .hasMessageContaining("client.yaml: 'workerAuthority' is not a certificate");
+    assertThatThrownBy(() -> read(GOOD + identity.replace(quoted(PEM), cut)))
+        .hasMessageContaining("client.yaml: identity: 'certificate' is not a certificate");
+    assertThatThrownBy(() -> read(GOOD + identity))
+        .hasMessageContaining("client.yaml: identity: 'key' is missing");
+    assertThatThrownBy(() -> read(GOOD + identity + "  key: s3cret"))
+        .hasMessageContaining("client.yaml: identity: 'key' is not an EC key")
+        .hasMessageNotContaining("s3cret");
+  }
+
+  @Test
+  void aWriteDeletesWhatAKilledWriteOfThatFileLeft() throws IOException {
+    Path copy = folder.resolve("copy.yaml");
+    Path left = SecretFiles.createPartial(copy);
+    Path ofAnother = SecretFiles.createPartial(folder.resolve("copy.yaml.1"));
+    read(GOOD).write(copy);
+    assertThat(left).doesNotExist();
+    assertThat(ofAnother).exists();
   }
 
   @Test
