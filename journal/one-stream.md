@@ -68,3 +68,16 @@ Loaded, they saved 4,216 verdicts a second, which is 99.1% of the ideal, with ac
 
 
 In the fault suite, with six stub workers on streams, saving resumed after 17 losses of the leader in 0.84 s at the median and 1.96 s at worst.
+
+## Twenty kills and twenty freezes, with 400 stubs
+
+One run of `checks/bench/stub-fleet --workers 400 --kills 20 --freezes 20 --cores-each 0`, at 7c62030c. Five coordinators and all the **stubs** shared
+**5 cores of a busy machine**, whose load average was seen between 88 and 117 on 32 cores. A Maven build with tests used the same cores through the sixth kill.
+
+| The leader is | Nothing saved: median | Worst (the goal is 3 s) | Nine in ten workers acknowledged: worst | Slowest read |
+|---|---|---|---|---|
+| Killed, 20 times | 1.35 s | 2.67 s | 4.23 s | 1.59 s |
+| Frozen, 20 times | 0.98 s | 1.59 s | 2.62 s | 0.99 s |
+
+The worst kill was the second, and the next worst took 1.79 s. The stubs joined in 38 s. Idle, they took 0.43 of the leader's cores.
+Loaded, they saved 333 verdicts a second, 97.9% of the ideal, with acknowledgements at p99 in 190 ms. This run says nothing about 5,000 workers.
