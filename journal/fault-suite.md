@@ -418,3 +418,15 @@ leader is killed, and everything is read again.
 | Restore | A new cluster has every run, verdict and jar from before the backup began, and nothing foreign |
 | Retention of 10 s | A commit's verdicts, runs, spec and chunks go together and not early, and an unclaimed chunk goes too. Its label is refused even after a full restart with a wiped disk. A shared chunk stays |
 | Damage | A chunk that is damaged on two of three is served whole, and healed |
+
+## Short runs of 0.7.0
+
+**Scaled down:** `checks/faultsuite/run --full-disks --minutes 4.5`, once for each size, on 7c62030c with the change of a4998e9f. A whole run has 500 faults. Limits and load were the defaults.
+The cluster and its load shared **5 cores of a busy machine**.
+
+With `--coordinators 3 --seed 9203`, every promise and time limit held through about 60 faults of coordinators, with 280,795 **stub** verdicts and 143 real ones saved.
+It ended before it drew `full_disk` or `low_disk`. The machine's load average fell from 89 to 60, on 32 cores.
+
+| Coordinators | Leader lost (3 s): times; median; worst | Leader sick (5 s): times; worst | Followers lost (3 s): times; worst | Majority back (10 s): times; worst |
+|---|---|---|---|---|
+| 3 | 16; 1.1 s; 2.2 s | 2; 3.9 s | 3; 0.2 s | 6; 6.6 s |
