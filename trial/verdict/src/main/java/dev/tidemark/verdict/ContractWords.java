@@ -33,7 +33,7 @@ public final class ContractWords {
                         && !cell.equals(MODEL)
                         && !cell.equals(QUERY)
                         && !cell.equals(BY_VALUES))
-            .map(cell -> cell.substring(PREFIX.length()).replaceFirst("/", " "))
+            .map(ContractWords::allowance)
             .sorted()
             .toList();
     String except = relaxed.isEmpty() ? "." : ", except: " + String.join("; ", relaxed) + ".";
@@ -50,5 +50,11 @@ public final class ContractWords {
                 ? "every output exactly once, judged by values since lineage could not be followed to the sinks"
                 : "every output exactly once, with full lineage")
         + except;
+  }
+
+  private static String allowance(String cell) {
+    return cell.substring(PREFIX.length())
+        .replaceFirst("/may-wake-late$", "/may have late events when an idle partition resumes")
+        .replaceFirst("/", " ");
   }
 }
