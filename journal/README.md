@@ -44,6 +44,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An input is a log, whoever wrote it](inputs-as-logs.md)
 - [Checking processing time](processing-time.md)
 - [Timers and sessions in rows, and what reading ahead is worth](timers-and-sessions-in-rows.md)
+- [The published figures of 0.5.0 and 0.6.0](published-figures-of-0.6.0.md)
 
 ## Finding bugs
 
@@ -237,6 +238,7 @@ None.
 - [A job that orders microseconds by their milliseconds passes](bug-order-within-a-millisecond-passes.md)
 - [A recheck went to the worker that could not run the seed](bug-recheck-goes-to-sick-worker.md)
 - [An operator's name under `harmless-expiry` trusted timers of any length](bug-timer-of-another-length-trusted.md)
+- [Killed commands left secrets behind, and errors blamed the wrong thing](bug-credential-leftovers-and-messages.md)
 
 ## Bugs that were fixed in 0.6.0
 
