@@ -60,6 +60,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A manual by task](the-manual.md)
 - [Generated Flink jobs](generated-jobs.md)
 - [Measuring a spec on its own job](strength.md)
+- [The last check of 0.7.0](last-check-of-0.7.0.md)
+- [The planted bugs' rates in 0.7.0](rates-of-0.7.0.md)
 
 ## The simulated world
 
