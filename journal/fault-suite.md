@@ -430,3 +430,7 @@ It ended before it drew `full_disk` or `low_disk`. The machine's load average fe
 | Coordinators | Leader lost (3 s): times; median; worst | Leader sick (5 s): times; worst | Followers lost (3 s): times; worst | Majority back (10 s): times; worst |
 |---|---|---|---|---|
 | 3 | 16; 1.1 s; 2.2 s | 2; 3.9 s | 3; 0.2 s | 6; 6.6 s |
+| 5 | 14; 1.2 s; 2.1 s | 1; 0.9 s | 3; 0.1 s | 5; 1.3 s |
+
+With `--coordinators 5 --seed 9205`, all held through more than 50 faults, with 329,019 **stub** verdicts and 99 real ones, while the load average fell from 60 to 21.
+That run never drew `kill_all`, `laggard`, `unreachable` or `replace`, so its row lacks the slowest kinds of recovery.
