@@ -8,8 +8,8 @@ All 217 ran once. Of the 40 for this release, 37 said mended. Of the 177 older o
 
 | Reproducer | What happened | A ported copy |
 |---|---|---|
-| `jdbc-last-commit` | **Shows:** a job that swallows its last commit's failure passed. Not traced | |
-| `new-enum-symbol-fails-old-reader` | **Its right control failed** 4 of 24 trials. Not traced | |
+| `jdbc-last-commit` | Shows, as on 0.6.0: this job [heals itself](bug-jdbc-last-commit.md) | Mended,\* with a job that commits only if it wrote rows. It fails 1 of 100, and 4 of 16 with the refusal pinned |
+| `new-enum-symbol-fails-old-reader` | Its control failed 4 of 24, as on 0.6.0. That is true: it [drops a record when the registry is away](bug-new-enum-symbol-fails-old-reader.md) | Mended.\* With that error rethrown, 24 of 24 pass |
 | `build-stamp` | Did not run. Not traced | |
 | `replace-resets-retention` | Timed out while the cluster stored its release. Not traced | |
 | `damaged-state-is-copied` | Ended early: `may-stop` refused, as one member was out. The damaged half is unchecked | |
@@ -22,6 +22,8 @@ All 217 ran once. Of the 40 for this release, 37 said mended. Of the 177 older o
 | `adding-guard-empties-open-windows` | The guard refuses the restore | Mended, by the refusal's advice |
 | `lookup-cure-still-loses` | Real Flink failed two jobs while stopping them | A second run, to keep the log, said mended. The first is unexplained |
 | `crowd-collapse` | Answered all 28 reads with 110 workers at once, but wants a larger crowd to judge | Not run |
+
+\* Ported and run by the release's author, and not by the tester.
 
 ## The README's commands
 
