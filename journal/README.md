@@ -204,7 +204,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-None.
+- [A job that is wrong exactly on a limit passes, if its model hides the limit](bug-unseen-limit-of-a-model-passes.md)
 
 ## Bugs that were fixed in 0.7.0
 

@@ -40,4 +40,13 @@ Each had 20,000 events and 500 keys, but `flink-changelog`, which had its own si
 | `reference`, `sliding`, `sessions`, `field-reports` | 2,000 each | 1799455078000, 1799455132000, 1799455183000, 1799455237000 |
 | `flink-risk`, `flink-sql`, `flink-jdbc` | **150** each | 1799454920000, 1799454963000, 1799455011000 |
 
-**Not run, for lack of time:** `flink-desks` (stopped midway), `flink-json`, `flink-visits`, the four further specs, the planted bugs' rates and `./mvnw verify`.
+The tester's time ended there. The author then ran `flink-risk`, `flink-json`, `flink-visits`, `flink-desks` and `flink-sql` from seed 1799455700000, and each passed 2,000 of 2,000.
+`flink-jdbc` takes about 4 s of a core a trial, and was stopped early. The author also took the [planted bugs' rates](rates-of-0.7.0.md).
+
+**Not run:** the four further specs, and `./mvnw verify` by itself.
+
+## The generator
+
+Another model swept jobs from seed 700000 until its time ran out, and so reached 209 of the 1,000 that were planned, the last few in part.
+The right jobs passed all 992 runs. Of the mutants, 818 were caught, 29 left the output unchanged, 16 were barred from passing and one was inconclusive. None that changed the output passed.
+From seed 800000, 111 of 111 jobs committed the same rows on a MiniCluster.
