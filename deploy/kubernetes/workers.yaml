@@ -16,7 +16,7 @@ spec:
       securityContext: {runAsNonRoot: true, fsGroup: 7420, seccompProfile: {type: RuntimeDefault}}
       containers:
         - name: worker
-          image: registry.example.com/tidemark:0.7.0
+          image: registry.example.com/tidemark:0.8.0
           args: [worker, --cluster, /etc/tidemark/worker.yaml, --data, /var/lib/tidemark, --peer-port, "7422"]
           ports:
             - {name: peers, containerPort: 7422}

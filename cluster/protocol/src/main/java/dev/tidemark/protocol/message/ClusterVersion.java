@@ -15,9 +15,9 @@ public record ClusterVersion(int major, int minor) implements Comparable<Cluster
   public static final ClusterVersion NONE = new ClusterVersion(0, 0);
 
   /** The oldest whose nodes run beside this release's. */
-  public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 6);
+  public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 7);
 
-  public static final ClusterVersion CURRENT = new ClusterVersion(0, 7);
+  public static final ClusterVersion CURRENT = new ClusterVersion(0, 8);
 
   private static final Pattern RELEASE = Pattern.compile("(\\d{1,6})\\.(\\d{1,6})(\\..*)?");
 
