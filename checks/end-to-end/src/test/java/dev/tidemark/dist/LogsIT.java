@@ -115,7 +115,7 @@ class LogsIT {
     write("copy.yaml", copy.replace("name: copy,", "name: copy, options: {lose: ':777'},"));
 
     assertThat(tidemark.run("run", "prices.yaml", "--seed=1", "--trials=1").expect(1).out())
-        .contains("In the job copy: ");
+        .contains("In the job copy: ", "the chain ended before the job prices ran");
     JsonNode shrunk =
         tidemark
             .run("shrink", "prices.yaml", "--seed=1", "--out=lost.case.json", "--json")

@@ -14,6 +14,7 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.UndecidedCells;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.InputLogs;
@@ -81,9 +82,23 @@ final class ChainTrial implements AutoCloseable {
       verdict = ChainVerdicts.after(inputs.upstream, own);
     }
     JobRun run = new JobRun(spec, verdict, inputs.links, new CalmRuns(job, seed, progress));
-    return mayBlameATopic(job, isUpstream, inputs, verdict, progress)
-        ? run.with(heldToTheChainWithoutFaults(run))
-        : run;
+    Verdict judged =
+        mayBlameATopic(job, isUpstream, inputs, verdict, progress)
+            ? heldToTheChainWithoutFaults(run)
+            : verdict;
+    return run.with(withWhatAFailureHides(judged, spec, inputs));
+  }
+
+  private static Verdict withWhatAFailureHides(Verdict verdict, Spec job, Inputs inputs) {
+    if (verdict.outcome() != Outcome.FAIL) {
+      return verdict;
+    }
+    if (inputs.obstacle != null) {
+      return verdict.withCells(List.of(UndecidedCells.neverRan(job.pipeline().name())));
+    }
+    return inputs.upstream.stream().allMatch(each -> each.verdict().outcome() == Outcome.PASS)
+        ? verdict
+        : verdict.withCells(List.of(UndecidedCells.UPSTREAM));
   }
 
   /**

@@ -7,6 +7,8 @@ import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.trace.Trace;
 import dev.tidemark.spec.Fault;
+import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Check;
 import dev.tidemark.verdict.ContractWords;
@@ -15,6 +17,7 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.UndecidedCells;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenario;
 import java.util.List;
@@ -85,10 +88,14 @@ record Parts(
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);
     }
-    Ending ending =
-        findings.isEmpty()
-            ? judged.or(Ending.Kind.UNASSUMED, Unassumed.reason(hazards, spec.assume()))
-            : judged;
+    if (ranWithoutItsPreviousRelease()) {
+      coverage.add(RestoreCells.WITHOUT_PREVIOUS);
+    }
+    String unassumed = Unassumed.reason(hazards, spec.assume());
+    if (unassumed != null) {
+      coverage.add(UndecidedCells.UNASSUMED);
+    }
+    Ending ending = findings.isEmpty() ? judged.or(Ending.Kind.UNASSUMED, unassumed) : judged;
     String reason = ending.kind() == Ending.Kind.FINISHED ? null : ending.reason();
     boolean passed = findings.isEmpty() && reason == null;
     List<Happening> faults = passed ? List.of() : Answers.faultsIn(simulation.timeline());
@@ -123,5 +130,13 @@ record Parts(
             .boxed()
             .toList(),
         oracle.lateRoutes());
+  }
+
+  private boolean ranWithoutItsPreviousRelease() {
+    PipelineSpec pipeline = spec.pipeline();
+    return pipeline.previous() != null
+        && !pipeline.runsPreviousRelease(
+            pipeline.consumers().get(Simulation.firstConsumer(spec, seed)))
+        && simulation.timeline().stream().noneMatch(step -> step.struckAs(FaultKind.ROLLBACK));
   }
 }

@@ -5,26 +5,25 @@ import dev.tidemark.cli.run.KnownProblems.Remark;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.protocol.client.ClusterClient;
-import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.SavedVerdict;
 import java.nio.file.Path;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Stream;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** Tells a run that fails only in known ways from one with news. No outcome changes. */
 final class KnownOption {
-  private static final int RUNS_A_PAGE = 100;
 
   @Option(
       names = "--known",
@@ -34,70 +33,68 @@ final class KnownOption {
 
   private final List<Remark> remarks = new CopyOnWriteArrayList<>();
   private @Nullable KnownProblems known;
+  private @Nullable Extents extents;
 
   /** Refuses a wrong file before any trial runs. */
   void begin() {
-    known = file == null ? null : KnownProblems.read(file);
+    if (file != null) {
+      known = KnownProblems.read(file);
+      extents = new Extents(file);
+    }
+  }
+
+  void examine(ClusterClient client, RunStatus run) {
+    examine(run, client::status, client::verdicts);
   }
 
   /**
-   * Reads every verdict, since the run's few examples could hide a new problem behind an old one.
+   * The coordinator says what keeps the run from passing, and the list can excuse only findings.
    */
-  void examine(ClusterClient client, RunStatus run) {
-    if (known == null || run.outcome() != RunStatus.Result.FAIL) {
+  void examine(
+      RunStatus run,
+      Function<String, RunStatus> statuses,
+      BiConsumer<String, Consumer<SavedVerdict>> verdicts) {
+    if (known == null || extents == null || run.outcome() != RunStatus.Result.FAIL) {
       return;
     }
-    Map<Sign, Integer> trials = new LinkedHashMap<>();
-    Set<Long> seen = new HashSet<>();
-    for (String each : withFailedSiblings(client, run)) {
-      client.verdicts(
-          each,
-          saved -> {
-            if (seen.add(saved.verdict().seed())) {
-              Stream.concat(Stream.of(saved.verdict()), saved.beside().stream())
-                  .flatMap(verdict -> verdict.findings().stream())
-                  .map(found -> new Sign(found.kind().toString(), found.output(), found.stage()))
-                  .distinct()
-                  .forEach(sign -> trials.merge(sign, 1, Integer::sum));
-            }
-          });
+    Obstacles obstacles =
+        Objects.requireNonNullElse(
+            run.obstacles(),
+            new Obstacles(List.of(), "The leader runs an older release, which cannot tell"));
+    String doubt = obstacles.doubt();
+    List<Sightings> all = new ArrayList<>();
+    for (Obstacles.FailedRun failed : obstacles.failedRuns()) {
+      boolean own = failed.run().equals(run.run());
+      Sightings seen = new Sightings(own ? run : statuses.apply(failed.run()));
+      verdicts.accept(failed.run(), saved -> seen.add(saved, failed));
+      doubt = own && doubt == null ? seen.unfinished() : doubt;
+      all.add(seen);
     }
-    LocalDate today = LocalDate.now(ZoneOffset.UTC);
-    for (Map.Entry<Sign, Integer> each : trials.entrySet()) {
-      remarks.add(known.about(run.pipeline(), each.getKey(), each.getValue(), today));
-    }
-    String doubt = doubt(run);
+    List<Remark> found = about(all, known, extents);
     if (doubt != null) {
-      remarks.add(
-          new Remark(true, "OPEN: " + run.pipeline() + " may have other problems. " + doubt));
+      found.add(new Remark(true, "OPEN: " + run.pipeline() + " may have other problems. " + doubt));
     }
+    if (found.stream().noneMatch(Remark::news)) {
+      all.stream()
+          .flatMap(seen -> seen.signs().stream().map(seen::sample))
+          .sorted(Comparator.comparingInt(Extent.Sample::trials).reversed())
+          .forEach(extents::addIfNew);
+    }
+    remarks.addAll(found);
   }
 
-  /** A problem that any run of the same content has found is a problem of this one. */
-  private static Set<String> withFailedSiblings(ClusterClient client, RunStatus run) {
-    String first = Objects.requireNonNullElse(run.sharedWith(), run.commit());
-    Set<String> runs = new LinkedHashSet<>(List.of(run.run()));
-    String before = null;
-    do {
-      RunPage page = client.runs(run.pipeline(), before, RUNS_A_PAGE);
-      page.runs().stream()
-          .filter(other -> other.outcome() == RunStatus.Result.FAIL)
-          .filter(
-              other -> first.equals(Objects.requireNonNullElse(other.sharedWith(), other.commit())))
-          .forEach(other -> runs.add(other.run()));
-      before = page.next();
-    } while (before != null);
-    return runs;
-  }
-
-  static @Nullable String doubt(RunStatus run) {
-    if (run.state() != RunStatus.State.COMPLETE) {
-      return "Not every seed has run.";
+  private static List<Remark> about(List<Sightings> all, KnownProblems known, Extents extents) {
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    List<Remark> found = new ArrayList<>();
+    for (Sign sign : all.stream().flatMap(seen -> seen.signs().stream()).distinct().toList()) {
+      long trials = all.stream().flatMap(seen -> seen.trialsWith(sign)).distinct().count();
+      found.add(known.about(sign, (int) trials, today));
+      all.stream()
+          .flatMap(seen -> extents.growthIn(seen.sample(sign), seen.run().run()).stream())
+          .findFirst()
+          .ifPresent(growth -> found.add(new Remark(true, growth)));
     }
-    if (run.inconclusive() > 0) {
-      return "Some trials were inconclusive.";
-    }
-    return run.reason() == null ? run.scope().shortfall() : run.reason();
+    return found;
   }
 
   /**
@@ -107,6 +104,9 @@ final class KnownOption {
    */
   int conclude(int exitCode, boolean othersPassed) {
     remarks.forEach(remark -> Console.note(remark.text()));
+    if (extents != null) {
+      extents.save();
+    }
     boolean allKnown = !remarks.isEmpty() && remarks.stream().noneMatch(Remark::news);
     return exitCode == ExitCode.FAIL && othersPassed && allKnown ? ExitCode.KNOWN_FAIL : exitCode;
   }

@@ -27,11 +27,17 @@ record KnownProblem(
   private static final List<String> KINDS =
       Arrays.stream(FindingKind.values()).map(FindingKind::toString).toList();
 
-  /** What stays the same about a finding, from seed to seed and from commit to commit. */
-  record Sign(String finding, @Nullable String output, @Nullable String stage) {
+  /**
+   * What stays the same about a finding, from seed to seed and from commit to commit.
+   *
+   * @param pipeline in a chain, that of the job at fault
+   */
+  record Sign(String pipeline, String finding, @Nullable String output, @Nullable String stage) {
     @Override
     public String toString() {
-      return finding
+      return pipeline
+          + " has "
+          + finding
           + (output == null ? "" : " in output " + output)
           + (stage == null ? "" : " at stage " + stage);
     }
@@ -63,8 +69,8 @@ record KnownProblem(
     }
   }
 
-  boolean covers(String ofPipeline, Sign sign) {
-    return pipeline.equals(ofPipeline)
+  boolean covers(Sign sign) {
+    return pipeline.equals(sign.pipeline)
         && findings.contains(sign.finding)
         && Objects.equals(output, sign.output)
         && (stage == null || stage.equals(sign.stage));

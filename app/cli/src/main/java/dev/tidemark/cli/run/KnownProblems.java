@@ -22,11 +22,11 @@ record KnownProblems(List<KnownProblem> problems) {
   }
 
   /** Of several entries for one finding, the one that expires last counts. */
-  Remark about(String pipeline, KnownProblem.Sign sign, int trials, LocalDate today) {
-    String what = "%s has %s, in %s.".formatted(pipeline, sign, Figures.count(trials, "trial"));
+  Remark about(KnownProblem.Sign sign, int trials, LocalDate today) {
+    String what = "%s, in %s.".formatted(sign, Figures.count(trials, "trial"));
     KnownProblem entry =
         problems.stream()
-            .filter(each -> each.covers(pipeline, sign))
+            .filter(each -> each.covers(sign))
             .max(Comparator.comparing(KnownProblem::expires))
             .orElse(null);
     if (entry == null) {

@@ -52,7 +52,7 @@ class KnownProblemsTest {
       String start)
       throws IOException {
     var remark =
-        read(FILE).about(pipeline, new KnownProblem.Sign(finding, output, stage), 2, today);
+        read(FILE).about(new KnownProblem.Sign(pipeline, finding, output, stage), 2, today);
 
     assertThat(remark.text()).startsWith(start);
     assertThat(remark.news()).isEqualTo(!start.startsWith("Known"));

@@ -222,11 +222,7 @@ record RunRules(
         ONE_VERDICT,
         "the counts are those of the saved verdicts",
         List.of(counted, read));
-    boolean fails =
-        hasFailure(trials)
-            || (commitFails
-                && shown.state() == RunStatus.State.COMPLETE
-                && shown.passed() == shown.trials());
+    boolean fails = hasFailure(trials) || (commitFails && shown.state() != RunStatus.State.REFUSED);
     require(
         !shown.ended() || fails == (shown.outcome() == Result.FAIL),
         NO_FALSE_PASS,

@@ -1,65 +1,63 @@
 package dev.tidemark.coordinator.state;
 
 import dev.tidemark.coordinator.store.Rows;
-import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Obstacles;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 
 /**
- * Finds a failure that any run of a commit's content has counted. Other seeds cannot make such a
- * commit right, so none of its runs passes. An instance serves one answer, and reads each commit's
- * runs once.
+ * Finds the failures and alarms that any run of a commit's content has counted. Other seeds cannot
+ * make such a commit right, so none of its runs passes. An instance serves one answer, and reads
+ * each commit's runs once.
  */
 final class KnownFailures {
   /** A failed seed, and a run that has it. */
-  record Failure(String run, long seed) {}
+  record Failure(Obstacles.FailedRun run, long seed) {}
 
-  /**
-   * While a coordinator of this version can still lead, it would show such a run as passed again.
-   */
-  private static final ClusterVersion UNAWARE = new ClusterVersion(0, 6);
+  /** A seed that gave two results, and a run that has it. */
+  record Alarm(String run, long seed) {}
+
+  /** One of each for every run that has any. */
+  record Known(List<Failure> failures, List<Alarm> alarms) {
+    static final Known NOTHING = new Known(List.of(), List.of());
+
+    /** Each is a change to a run's answer that was saved in another row. */
+    int revisions() {
+      return (failures.isEmpty() ? 0 : 1) + (alarms.isEmpty() ? 0 : 1);
+    }
+  }
 
   private final Rows rows;
-  private final Map<Long, Optional<Failure>> byCommit = new HashMap<>();
+  private final Map<String, Known> byCommit = new HashMap<>();
 
   KnownFailures(Rows rows) {
     this.rows = rows;
   }
 
-  Optional<Failure> of(Book book) {
-    if (Versions.load(rows).equals(UNAWARE)) {
-      return Optional.empty();
-    }
-    return byCommit.computeIfAbsent(
-        book.number(),
-        any ->
-            runsOfContent(book)
-                .flatMap(
-                    run -> run.failedSeed().map(seed -> new Failure(run.plan.id(), seed)).stream())
-                .findFirst());
+  Known of(Plan plan, Book book) {
+    return byCommit.computeIfAbsent(plan.commit(), any -> find(plan, book));
   }
 
-  /**
-   * The commit's own runs, and then those of the commits that tried its content before or since.
-   */
-  private Stream<Run> runsOfContent(Book book) {
-    List<Run> own =
-        book.runs().stream()
-            .map(number -> Run.load(rows, number))
-            .filter(Objects::nonNull)
-            .toList();
-    if (own.isEmpty()) {
-      return Stream.empty();
+  /** The commit's own runs come first, and then those of the others that tried its content. */
+  private Known find(Plan plan, Book book) {
+    Set<String> ofContent = new LinkedHashSet<>(List.of(plan.commit()));
+    ofContent.addAll(Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()));
+    Known known = new Known(new ArrayList<>(), new ArrayList<>());
+    for (String commit : ofContent) {
+      Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }
-    Plan plan = own.get(0).plan;
-    return Stream.concat(
-        own.stream(),
-        Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()).stream()
-            .filter(commit -> !commit.equals(plan.commit()))
-            .flatMap(commit -> Sharing.runsOf(rows, commit)));
+    return known;
+  }
+
+  private static void add(Run run, Known known) {
+    String id = run.plan.id();
+    run.failedSeed()
+        .ifPresent(
+            seed -> known.failures.add(new Failure(new Obstacles.FailedRun(id, false), seed)));
+    run.tally.alarms.seeds.stream().limit(1).forEach(seed -> known.alarms.add(new Alarm(id, seed)));
   }
 }

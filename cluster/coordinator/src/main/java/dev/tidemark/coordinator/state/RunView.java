@@ -3,6 +3,7 @@ package dev.tidemark.coordinator.state;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
@@ -29,11 +30,9 @@ final class RunView {
   private final Map<String, Integer> coverage = new TreeMap<>();
   private final Scope scope;
 
-  /** Of its commit, if all of the run's own seeds have passed. */
-  private final KnownFailures.@Nullable Failure failure;
+  private final GateRule gate;
 
   RunView(Rows rows, Run run, Book book, KnownFailures failures) {
-    failure = run.everySeedPassed() ? failures.of(book).orElse(null) : null;
     this.rows = rows;
     this.run = run;
     plan = run.plan;
@@ -45,6 +44,13 @@ final class RunView {
       }
     }
     scope = Scope.ofRun(coverage);
+    boolean answers = !run.running() && run.state != RunStatus.State.REFUSED;
+    gate =
+        new GateRule(
+            run,
+            scope,
+            coverage.keySet(),
+            answers ? failures.of(plan, book) : KnownFailures.Known.NOTHING);
   }
 
   RunPage.Summary summary() {
@@ -54,7 +60,7 @@ final class RunView {
         plan.label(),
         run.sharedWith,
         run.state,
-        outcome(),
+        gate.outcome(),
         reasonInList(),
         plan.seeds().size(),
         tally.passed,
@@ -85,16 +91,15 @@ final class RunView {
             .toList();
     return new RunStatus(
         plan.id(),
-        // The failure is a change that was saved in another row.
-        run.revision + (failure == null ? 0 : 1),
+        revision(),
         plan.pipeline(),
         plan.label(),
         plan.commit(),
         run.sharedWith,
         plan.harness(),
         run.state,
-        outcome(),
-        reason(),
+        gate.outcome(),
+        gate.reason(),
         standing != null && standing.blocked() ? standing.waitsFor() : null,
         plan.seeds().first(),
         text(plan.seeds().extras()),
@@ -120,7 +125,8 @@ final class RunView {
         scope.size(),
         plan.options().sets(),
         new Teams(rows).ownerOf(plan.pipeline()),
-        standing);
+        standing,
+        gate.outcome() == RunStatus.Result.FAIL ? gate.obstacles() : null);
   }
 
   private List<RunStatus.FailureGroup> groups(Map<FindingKind, Tally.Group> byKind) {
@@ -134,8 +140,8 @@ final class RunView {
   }
 
   private @Nullable String reasonInList() {
-    String reason = reason();
-    if (reason != null || outcome() != RunStatus.Result.INCONCLUSIVE) {
+    String reason = gate.reason();
+    if (reason != null || gate.outcome() != RunStatus.Result.INCONCLUSIVE) {
       return reason;
     }
     // A list outlives the verdicts of a run that is just expiring.
@@ -146,40 +152,12 @@ final class RunView {
         .orElse(null);
   }
 
-  /** No false pass: every trial may have passed without meeting what the spec asks for. */
-  private RunStatus.Result outcome() {
-    if (failure != null) {
-      return RunStatus.Result.FAIL;
+  /** Until the upgrade ends, a leader of 0.7 may answer next, and must show no lower one. */
+  private long revision() {
+    if (Versions.load(rows).isAtLeast(new ClusterVersion(0, 8))) {
+      return run.revision + gate.known().revisions();
     }
-    return untested() ? RunStatus.Result.INCONCLUSIVE : run.outcome();
-  }
-
-  private boolean untested() {
-    return run.outcome() == RunStatus.Result.PASS && scope.shortfall() != null;
-  }
-
-  private @Nullable String reason() {
-    if (failure != null && tally.failedReruns.trials == 0) {
-      return "These seeds passed, but seed %d of the same commit failed in run %s"
-          .formatted(failure.seed(), failure.run());
-    }
-    if (untested()) {
-      return scope.shortfall();
-    }
-    if (run.reason != null) {
-      return run.reason;
-    }
-    if (tally.failedReruns.trials > 0) {
-      return "A rerun of seed "
-          + tally.failedReruns.seeds.get(0)
-          + " failed, and is saved beside its verdict";
-    }
-    if (tally.alarms.trials > 0) {
-      return "Determinism alarm: seed " + tally.alarms.seeds.get(0) + " gave two different results";
-    }
-    return run.unverified.isEmpty()
-        ? null
-        : "The recheck of seed " + run.unverified.get(0) + " was inconclusive";
+    return run.revision + (run.everySeedPassed() && !gate.known().failures().isEmpty() ? 1 : 0);
   }
 
   private RunStatus.Alarm alarm(long seed) {

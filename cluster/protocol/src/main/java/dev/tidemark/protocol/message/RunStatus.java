@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
  * @param alarms the first few of {@code alarmCount}
  * @param team the owner of its pipeline
  * @param queue null once it has ended
+ * @param obstacles all that keeps it from passing; null unless it has failed
  */
 public record RunStatus(
     String run,
@@ -74,7 +75,8 @@ public record RunStatus(
     @Nullable Size size,
     List<String> sets,
     String team,
-    @Nullable Standing queue) {
+    @Nullable Standing queue,
+    @Nullable Obstacles obstacles) {
 
   /** Whether the run goes on, and if not, what ended it. */
   public enum State {

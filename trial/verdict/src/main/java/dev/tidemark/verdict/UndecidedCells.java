@@ -1,0 +1,29 @@
+package dev.tidemark.verdict;
+
+import java.util.Collection;
+import java.util.Optional;
+
+/**
+ * The cells of a verdict's coverage that say why the trial would not pass even with no finding. The
+ * ending of a failed trial does not tell that.
+ */
+public final class UndecidedCells {
+  private static final String GROUP = "undecided/";
+
+  public static final String UNASSUMED = GROUP + "a hazard is not assumed or a draft not confirmed";
+  public static final String UPSTREAM = GROUP + "a job upstream was inconclusive";
+
+  private UndecidedCells() {}
+
+  public static String neverRan(String job) {
+    return GROUP + "the chain ended before the job " + job + " ran";
+  }
+
+  /** The first reason among these cells. */
+  public static Optional<String> why(Collection<String> cells) {
+    return cells.stream()
+        .filter(cell -> cell.startsWith(GROUP))
+        .map(cell -> cell.substring(GROUP.length()))
+        .findFirst();
+  }
+}
