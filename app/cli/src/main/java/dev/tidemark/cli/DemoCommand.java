@@ -104,7 +104,8 @@ final class DemoCommand implements Callable<Integer> {
     RunOptions options =
         new RunOptions(trials, 1L, loaded.spec().run().recheck(), true, false, null);
     String pipeline = loaded.spec().pipeline().name();
-    RunStatus run = Runs.follow(client, Runs.submit(client, pipeline, label, subject, options));
+    RunStatus run =
+        Runs.follow(client, Runs.submit(client, pipeline, label, subject, null, options));
     new History(subject).save(client, run.run());
     // The cluster will be gone, so the command that is shown replays from the spec.
     BinaryOperator<String> command =

@@ -141,6 +141,21 @@ class JarIntakeTest {
   }
 
   @Test
+  void anEntryForAFolderIsContentButNotForAnOlderReleasesCommit() throws IOException {
+    Map<String, String> bare = Map.of("shares/a.txt", "60");
+    Map<String, String> listed = Map.of("shares/", "", "shares/a.txt", "60");
+    Commit without = client.commit(submit("bare", bare).commitId());
+
+    assertThat(submit("listed", listed).commitId()).isNotEqualTo(without.id());
+    assertThatThrownBy(() -> submit("bare", listed)).hasMessageContaining("shares/ is new");
+
+    RunStatus old =
+        client.submit("risk", "old", "0.7.0+1", "{}", List.of(folder.resolve("job.jar")), ONE);
+    assertThat(client.commit(old.commitId()).jars().get(0).contentSha256())
+        .isEqualTo(without.jars().get(0).contentSha256());
+  }
+
+  @Test
   void entriesThatCameOrWentAreNamed() throws IOException {
     submit("moved", builtOn("Monday"));
     Map<String, String> moved = builtOn("Tuesday");
@@ -211,10 +226,11 @@ class JarIntakeTest {
     Jar stale =
         new Jar(wrong.name(), passed.contentSha256(), wrong.unpackedBytes(), wrong.chunks());
     PipelinePast past = new Queries(cluster.database(cluster.leader())).pastOf("risk");
-    assertThat(past.checked(stale)).contains(wrong);
+    assertThat(past.checked(stale, TestCluster.HARNESS)).contains(wrong);
     assertThat(
             past.checked(
-                new Jar(wrong.name(), wrong.contentSha256(), wrong.unpackedBytes(), List.of())))
+                new Jar(wrong.name(), wrong.contentSha256(), wrong.unpackedBytes(), List.of()),
+                TestCluster.HARNESS))
         .isEmpty();
     try (Failover http = new Failover(cluster.file(ClusterSetup.CLIENT), Duration.ofMinutes(1))) {
       Function<String, Call> under =

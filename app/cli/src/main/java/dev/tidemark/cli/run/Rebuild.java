@@ -5,6 +5,7 @@ import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.jar.SplitJar;
+import dev.tidemark.protocol.jar.StampReaders;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.verdict.BadInputException;
@@ -48,10 +49,7 @@ record Rebuild(Map<String, String> changed) {
     for (String entry : StampFiles.readIn(run.coverage().keySet())) {
       if (changed.containsKey(entry)) {
         throw new BadInputException(
-            ("Commit '%s' of pipeline '%s' was first submitted with another build: %s in %s"
-                    + " differs, and its trials read that file. Give this one a new label with"
-                    + " --commit, or leave that out.")
-                .formatted(run.commit(), run.pipeline(), changed.get(entry), entry));
+            StampReaders.refusal(run.pipeline(), run.commit(), entry, changed.get(entry)));
       }
     }
   }

@@ -6,6 +6,7 @@ import dev.tidemark.cli.local.History;
 import dev.tidemark.cli.local.RunnerPlan;
 import dev.tidemark.cli.strength.ReachSurvey;
 import dev.tidemark.cli.support.Bounds;
+import dev.tidemark.cli.support.Builds;
 import dev.tidemark.cli.support.ClusterOptions;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
@@ -21,6 +22,7 @@ import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.RunReport;
@@ -215,7 +217,7 @@ public final class RunCommand implements Callable<Integer> {
       Future<?> worker = local.startWorker(subject, plan(loaded.spec()));
       History history = new History(subject);
       try {
-        RunStatus accepted = submit(local.client(), loaded, subject);
+        RunStatus accepted = submit(local.client(), loaded, subject, null);
         Threads.await(worker);
         RunStatus run = follow(local.client(), announce(accepted), loaded);
         history.save(local.client(), run.run());
@@ -238,9 +240,9 @@ public final class RunCommand implements Callable<Integer> {
     try (ClusterClient client = cluster.connect();
         Scratch scratch = upgrades ? Scratch.create() : null) {
       if (only == null) {
-        return runAll((spec, loaded) -> submitTo(client, loaded, scratch));
+        return runAll((spec, loaded) -> submitTo(client, spec, loaded, scratch));
       }
-      RunReport report = submitTo(client, only, scratch).await();
+      RunReport report = submitTo(client, specs.get(0), only, scratch).await();
       return detach ? printDetached(report.run()) : print(report);
     }
   }
@@ -248,7 +250,8 @@ public final class RunCommand implements Callable<Integer> {
   /**
    * @param scratch takes the deployed commit's jars, if the run upgrades from that
    */
-  private Gate.Pending submitTo(ClusterClient client, LoadedSpec own, @Nullable Scratch scratch)
+  private Gate.Pending submitTo(
+      ClusterClient client, Path spec, LoadedSpec own, @Nullable Scratch scratch)
       throws IOException, InterruptedException {
     LoadedSpec loaded =
         scratch == null
@@ -259,7 +262,8 @@ public final class RunCommand implements Callable<Integer> {
     if (detach) {
       checkHere(subject);
     }
-    RunStatus accepted = announce(submit(client, loaded, subject));
+    Submission.Build build = Builds.of(loaded, changes.atItsOwnSize(spec, own));
+    RunStatus accepted = announce(submit(client, loaded, subject, build));
     // The run may be an earlier submission's, which spelt the same spec with other flags.
     List<String> sets = options(loaded.spec()).sets();
     BinaryOperator<String> command = cluster.seedCommands(accepted.run());
@@ -323,13 +327,15 @@ public final class RunCommand implements Callable<Integer> {
         : RunnerPlan.exactly(Bounds.require("--runners", runnerCount, 1, 4096), count, events);
   }
 
-  private RunStatus submit(ClusterClient client, LoadedSpec loaded, Subject subject) {
+  private RunStatus submit(
+      ClusterClient client, LoadedSpec loaded, Subject subject, Submission.@Nullable Build build) {
     try {
       return Runs.submit(
           client,
           loaded.spec().pipeline().name(),
           changes.sized(label),
           subject,
+          build,
           options(loaded.spec()));
     } catch (ApiException refusal) {
       throw upgrades && refusal.code() == ApiError.Code.CONFLICT

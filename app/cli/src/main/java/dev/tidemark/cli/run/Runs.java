@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.report.text.ProgressText;
 import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunReport;
@@ -21,6 +22,7 @@ import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,23 @@ public final class Runs {
       String pipeline,
       @Nullable String label,
       Subject subject,
+      Submission.@Nullable Build build,
       RunOptions options) {
     client.requireUpgraded();
-    List<Path> jars = subject.jars().stream().map(Path::of).toList();
-    return client.submit(pipeline, label, Harness.version(), subject.specJson(), jars, options);
+    String id = UUID.randomUUID().toString();
+    return client.submit(
+        new Submission(
+            pipeline,
+            label,
+            Harness.version(),
+            subject.specJson(),
+            List.of(),
+            options,
+            0,
+            id,
+            build,
+            null),
+        subject.jars().stream().map(Path::of).toList());
   }
 
   /** Shows progress until the run ends. The coordinator holds each call until there is news. */

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
@@ -58,10 +59,17 @@ final class Sightings {
               any -> new HashMap<>())
           .merge(verdict.seed(), found.count(), Math::max);
     }
-    if (unfinished == null && verdict.ending() != Ending.Kind.FINISHED) {
+    if (unfinished == null && !hasFinished(verdict)) {
       unfinished =
           "Seed %d ended as %s: %s".formatted(verdict.seed(), verdict.ending(), verdict.reason());
     }
+  }
+
+  /** A transaction that is left open is how its rows were lost, and no second defect. */
+  private static boolean hasFinished(Verdict verdict) {
+    return verdict.ending() == Ending.Kind.FINISHED
+        || (verdict.ending() == Ending.Kind.UNRESOLVED
+            && verdict.findings().stream().anyMatch(found -> found.kind() == FindingKind.LOST));
   }
 
   /** The other seeds were picked because they had failed before, and so say nothing of a rate. */

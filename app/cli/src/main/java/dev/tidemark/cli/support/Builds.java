@@ -1,15 +1,18 @@
 package dev.tidemark.cli.support;
 
+import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.jar.StampReaders;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.Json;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +26,21 @@ import java.util.function.Function;
 /** Tells whether two commits are one build of a job, whatever their labels. */
 public final class Builds {
   private Builds() {}
+
+  /**
+   * What a commit has in common with the same job's other commits.
+   *
+   * @param unsized its spec without the events and keys that {@code --size} sets
+   */
+  public static Submission.Build of(LoadedSpec submitted, LoadedSpec unsized) {
+    PipelineSpec.Release previous = submitted.spec().pipeline().previous();
+    return new Submission.Build(
+        Digests.of(List.of(SpecJson.write(unsized.alone().spec()))),
+        submitted.alone().jars().size(),
+        previous == null
+            ? null
+            : Digests.of(List.of(Json.MAPPER.valueToTree(previous).toString())));
+  }
 
   /** Whether a commit was held to the contract of a spec that some harness version has read. */
   public static boolean sameContract(Commit commit, Spec spec, String harness) {

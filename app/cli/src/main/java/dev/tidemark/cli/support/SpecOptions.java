@@ -50,6 +50,21 @@ public final class SpecOptions {
     }
   }
 
+  /** The loaded spec as it would be if its size left the numbers of events and keys alone. */
+  public LoadedSpec atItsOwnSize(Path spec, LoadedSpec sized) {
+    List<String> all = new ArrayList<>(size == null ? List.of() : SpecFile.size(spec, sets, size));
+    if (!all.removeIf(
+        set -> set.startsWith("workload.events=") || set.startsWith("workload.keys="))) {
+      return sized;
+    }
+    all.addAll(sets);
+    try {
+      return SpecFile.load(spec, all);
+    } catch (BadInputException validOnlyAtASize) {
+      return sized;
+    }
+  }
+
   private static String blanks(Path spec) {
     List<String> lines = SpecFile.text(spec).lines().toList();
     return IntStream.range(0, lines.size())

@@ -19,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -113,7 +114,7 @@ class KnownOptionTest {
   @EnumSource
   void onlyATrialThatFinishedIsExcused(Ending.Kind ending) throws IOException {
     assertThat(gate(List.of(listed().endedBy(new Ending(ending, "So")))))
-        .isEqualTo(ending == Ending.Kind.FINISHED ? 4 : 1);
+        .isEqualTo(Set.of(Ending.Kind.FINISHED, Ending.Kind.UNRESOLVED).contains(ending) ? 4 : 1);
   }
 
   @Test

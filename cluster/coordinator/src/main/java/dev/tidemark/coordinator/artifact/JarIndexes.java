@@ -30,7 +30,7 @@ public final class JarIndexes {
 
     synchronized JarIndex get(Jar jar, Function<String, byte[]> chunks, boolean unpack) {
       JarIndex known = index;
-      if (known == null || (unpack && known.contentSha256() == null)) {
+      if (known == null || (unpack && known.content() == null)) {
         try {
           known = JarIndex.of(jar, chunks, unpack);
         } catch (IOException e) {
@@ -52,10 +52,10 @@ public final class JarIndexes {
    * The jar with the digest that its content has, whatever was claimed. Throws BadInputException
    * unless its chunks are a whole jar.
    */
-  public Jar checked(Jar jar, Function<String, byte[]> chunks) {
+  public Jar checked(Jar jar, String harness, Function<String, byte[]> chunks) {
     return new Jar(
         jar.name(),
-        requireNonNull(cached(jar).get(jar, chunks, true).contentSha256()),
+        requireNonNull(cached(jar).get(jar, chunks, true).content()).forHarness(harness),
         jar.unpackedBytes(),
         jar.chunks());
   }

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -54,13 +55,16 @@ public final class JarIntake {
     // No run of a newer harness exists before the upgrade, and so none of its verdicts.
     versions.require(
         Collections.max(List.of(ClusterVersion.PREVIOUS, ClusterVersion.of(given.harness()))));
+    if (given.build() != null) {
+      versions.require(Submission.BUILDS_SINCE);
+    }
     long startMillis = Leadership.monotonicMillis();
     long epoch = queries.counters().epoch();
     List<Jar> checked = new ArrayList<>();
     replicator.secure(Jar.digests(given.jars()), epoch, () -> checked.addAll(checked(given)));
-    List<Jar> jars;
+    Submission tested;
     try {
-      jars = asFirstBuilt(given.withJars(checked, given.uploadMillis()));
+      tested = asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of()));
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
@@ -68,13 +72,16 @@ public final class JarIntake {
         Math.max(0, given.uploadMillis()) + Leadership.monotonicMillis() - startMillis;
 
     return new Command.Submit(
-        given.withJars(jars, uploadMillis), epoch, System.currentTimeMillis());
+        tested.withJars(tested.jars(), uploadMillis), epoch, System.currentTimeMillis());
   }
 
   private List<Jar> checked(Submission given) {
     PipelinePast past = queries.pastOf(given.pipeline());
     return given.jars().stream()
-        .map(jar -> past.checked(jar).orElseGet(() -> indexes.checked(jar, chunks::readPinned)))
+        .map(
+            jar ->
+                past.checked(jar, given.harness())
+                    .orElseGet(() -> indexes.checked(jar, given.harness(), chunks::readPinned)))
         .toList();
   }
 
@@ -92,14 +99,14 @@ public final class JarIntake {
    * A rebuild of a label's jars stands for the first build, on which all its trials go on running.
    * To a job that reads a stamp, a build with another is no rebuild.
    */
-  private List<Jar> asFirstBuilt(Submission given) throws IOException {
+  private Submission asFirstBuilt(Submission given) throws IOException {
     String label = given.label();
     Commit first =
         label == null ? null : queries.commitBoundTo(given.pipeline(), label).orElse(null);
     if (first == null
         || !first.spec().equals(given.spec())
         || first.jars().size() != given.jars().size()) {
-      return given.jars();
+      return given;
     }
     JarComparison comparison = new JarComparison(chunks::readSomewhere);
     for (int i = 0; i < first.jars().size(); i++) {
@@ -116,8 +123,8 @@ public final class JarIntake {
                 .formatted(label, given.pipeline(), now.name(), difference.get()));
       }
     }
-    Optional<String> read =
-        new StampReaders(chunks::readSomewhere).find(first.jars(), given.jars());
+    StampReaders stamps = new StampReaders(chunks::readSomewhere);
+    Optional<String> read = stamps.find(first.jars(), given.jars());
     if (read.isPresent()) {
       throw new ApiException(
           ApiError.Code.CONFLICT,
@@ -125,6 +132,9 @@ public final class JarIntake {
                   + " Give this one a new label with --commit, or leave that out.")
               .formatted(label, given.pipeline(), read.get()));
     }
-    return first.jars();
+    Submission rebuilt = given.withJars(first.jars(), 0);
+    return proposer.allows(Submission.BUILDS_SINCE)
+        ? rebuilt.withRestamped(stamps.changedKeys(first.jars(), given.jars()))
+        : rebuilt;
   }
 }

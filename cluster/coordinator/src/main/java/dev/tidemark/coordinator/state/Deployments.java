@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Deployment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ final class Deployments {
     Deployment.Request request = command.request();
     String label = Labels.atAnySize(change, request.pipeline(), request.commit());
     String commit = Labels.holder(change, request.pipeline(), label);
-    if (commit == null || Labels.wasOnlyRefused(change, commit)) {
+    if (commit == null || Labels.wasOnlyRefused(change, commit, label)) {
       throw refusal(ApiError.Code.NOT_FOUND, request, "has not run on this cluster. Run it first");
     }
     Book book = change.get(Key.book(commit), Book.class);
@@ -58,12 +59,11 @@ final class Deployments {
       throw refusal(
           ApiError.Code.EXPIRED, request, "has expired. Run that build under a new label");
     }
+    if (isARepeat(change, request, book)) {
+      return;
+    }
     if (request.id() != null) {
-      byte[] seen = Key.deploymentRequest(book.number(), request.id());
-      if (change.get(seen) != null) {
-        return;
-      }
-      change.put(seen, new byte[0]);
+      change.put(Key.deploymentRequest(book.number(), request.id()), new byte[0]);
     }
     Deployment former = of(change, request.pipeline());
     if (former != null) {
@@ -78,6 +78,19 @@ final class Deployments {
     change.putJson(
         Key.deployment(request.pipeline()),
         new Deployment(request.pipeline(), label, commit, command.nowMillis()));
+  }
+
+  /** Its label may since have come to stand for another size, or for mended content. */
+  private static boolean isARepeat(Rows rows, Deployment.Request request, Book now) {
+    String id = request.id();
+    String pipeline = request.pipeline();
+    Stream<Book> answerers =
+        Labels.haveRevisions(rows)
+            ? Labels.ofRevision(rows, pipeline, request.commit()).stream()
+                .flatMap(label -> Labels.booksEver(rows, pipeline, label))
+            : Stream.of(now);
+    return id != null
+        && answerers.anyMatch(book -> rows.get(Key.deploymentRequest(book.number(), id)) != null);
   }
 
   private static ApiException refusal(ApiError.Code code, Deployment.Request request, String why) {

@@ -25,7 +25,9 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
 
   Obstacles obstacles() {
     Stream<Obstacles.FailedRun> own =
-        hasFailure() ? Stream.of(new Obstacles.FailedRun(run.plan.id(), false)) : Stream.empty();
+        run.hasFailure()
+            ? Stream.of(new Obstacles.FailedRun(run.plan.id(), false))
+            : Stream.empty();
     return new Obstacles(
         Stream.concat(own, known.failures().stream().map(KnownFailures.Failure::run))
             .distinct()
@@ -45,14 +47,19 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
       return "Some trials did not run to their end";
     }
     return UndecidedCells.why(cells)
-        .filter(any -> hasFailure())
+        .filter(any -> run.hasFailure())
         .map(why -> "In some trials, " + why)
         .or(this::disagreement)
+        .or(this::untestedRebuild)
         .orElse(scope.shortfall());
   }
 
-  private boolean hasFailure() {
-    return run.tally.failed > 0 || run.tally.failedReruns.trials > 0;
+  private Optional<String> untestedRebuild() {
+    return Rebuilds.readAndChanged(run, cells)
+        .map(
+            entry ->
+                "A rebuild with other stamps in %s was given this run, whose trials read that file. Give it a new label, or submit the first build again"
+                    .formatted(entry));
   }
 
   private Optional<String> disagreement() {
@@ -70,14 +77,13 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
 
   /** What the counts of its trials do not show. */
   @Nullable String reason() {
-    if (!hasFailure() && !known.failures().isEmpty()) {
+    if (!run.hasFailure() && !known.failures().isEmpty()) {
       KnownFailures.Failure other = known.failures().get(0);
       String own =
           run.everySeedPassed()
               ? "These seeds passed"
               : Objects.requireNonNullElse(run.reason, "None of these seeds failed");
-      return "%s, but seed %d of the same commit failed in run %s"
-          .formatted(own, other.seed(), other.run().run());
+      return "%s, but %s failed in run %s".formatted(own, other.trial(), other.run().run());
     }
     if (run.reason != null) {
       return run.reason;
@@ -86,6 +92,8 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
       return "A rerun of seed %d failed, and is saved beside its verdict"
           .formatted(run.tally.failedReruns.seeds.get(0));
     }
-    return disagreement().orElse(run.everySeedPassed() ? scope.shortfall() : null);
+    return disagreement()
+        .or(this::untestedRebuild)
+        .orElse(run.everySeedPassed() ? scope.shortfall() : null);
   }
 }

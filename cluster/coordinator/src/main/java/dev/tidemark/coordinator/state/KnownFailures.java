@@ -10,13 +10,13 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the failures and alarms that any run of a commit's content has counted. Other seeds cannot
- * make such a commit right, so none of its runs passes. An instance serves one answer, and reads
- * each commit's runs once.
+ * Finds the failures and alarms that any run of a commit's content has counted, and the failures of
+ * its {@link Kin}. Other seeds cannot make such a commit right, so none of its runs passes. An
+ * instance serves one answer, and reads each commit's runs once.
  */
 final class KnownFailures {
-  /** A failed seed, and a run that has it. */
-  record Failure(Obstacles.FailedRun run, long seed) {}
+  /** A run that has failed, and words for one of its failed trials. */
+  record Failure(Obstacles.FailedRun run, String trial) {}
 
   /** A seed that gave two results, and a run that has it. */
   record Alarm(String run, long seed) {}
@@ -50,6 +50,15 @@ final class KnownFailures {
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }
+    for (String commit : Kin.of(rows, plan.commit())) {
+      if (!ofContent.contains(commit)) {
+        boolean upgraded = Kin.isAfterAnotherRelease(rows, commit, plan.commit());
+        Sharing.runsOf(rows, commit)
+            .filter(run -> upgraded ? run.failedWithoutPrevious : run.hasFailure())
+            .map(run -> new Obstacles.FailedRun(run.plan.id(), upgraded))
+            .forEach(run -> known.failures.add(new Failure(run, "a trial of the same build")));
+      }
+    }
     return known;
   }
 
@@ -57,7 +66,11 @@ final class KnownFailures {
     String id = run.plan.id();
     run.failedSeed()
         .ifPresent(
-            seed -> known.failures.add(new Failure(new Obstacles.FailedRun(id, false), seed)));
+            seed ->
+                known.failures.add(
+                    new Failure(
+                        new Obstacles.FailedRun(id, false),
+                        "seed " + seed + " of the same commit")));
     run.tally.alarms.seeds.stream().limit(1).forEach(seed -> known.alarms.add(new Alarm(id, seed)));
   }
 }

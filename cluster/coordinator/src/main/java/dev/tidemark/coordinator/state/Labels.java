@@ -1,14 +1,20 @@
 package dev.tidemark.coordinator.state;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,29 +31,82 @@ final class Labels {
     return bound == null ? null : new String(bound, UTF_8);
   }
 
-  /** The label itself, or if only sizes of it have run, the first of those that is still kept. */
-  static String atAnySize(Rows rows, String pipeline, String label) {
-    List<String> labels = new ArrayList<>(List.of(label));
-    byte[] sizes = Key.label(pipeline, label + Commit.BEFORE_SIZE);
+  /** The revision itself, bound or not, and then the label of each of its sizes. */
+  static List<String> ofRevision(Rows rows, String pipeline, String revision) {
+    List<String> labels = new ArrayList<>(List.of(revision));
+    byte[] sizes = Key.label(pipeline, revision + Commit.BEFORE_SIZE);
     rows.scan(
         sizes,
         sizes,
         (key, commit) -> labels.add(Key.textOf(key).substring(pipeline.length() + 1)));
-    for (String each : labels) {
+    return labels;
+  }
+
+  /** That of the commit which holds the label, unless it has expired. */
+  static Optional<Book> book(Rows rows, String pipeline, String label) {
+    return Optional.ofNullable(holder(rows, pipeline, label))
+        .map(commit -> rows.get(Key.book(commit), Book.class));
+  }
+
+  /** A request's id is kept with the commit that answered it, so a label remembers each. */
+  static void bind(Change change, String pipeline, String label, String commit) {
+    String was = holder(change, pipeline, label);
+    if (was != null && !was.equals(commit) && haveRevisions(change)) {
+      Set<String> former = new TreeSet<>(formerHolders(change, pipeline, label));
+      former.add(was);
+      change.putJson(Key.formerHolders(pipeline, label), former);
+    }
+    change.put(Key.label(pipeline, label), commit.getBytes(UTF_8));
+  }
+
+  /** Those of all the commits that have held the label and are still kept. */
+  static Stream<Book> booksEver(Rows rows, String pipeline, String label) {
+    return Stream.concat(
+            formerHolders(rows, pipeline, label).stream(),
+            Stream.ofNullable(holder(rows, pipeline, label)))
+        .map(commit -> rows.get(Key.book(commit), Book.class))
+        .filter(Objects::nonNull);
+  }
+
+  static List<String> formerHolders(Rows rows, String pipeline, String label) {
+    String[] former = rows.get(Key.formerHolders(pipeline, label), String[].class);
+    return former == null ? List.of() : List.of(former);
+  }
+
+  /** Older entries of the log are applied with each label alone, and judged by its commit. */
+  static boolean haveRevisions(Rows rows) {
+    return Versions.load(rows).isAtLeast(new ClusterVersion(0, 8));
+  }
+
+  /** The label itself, or if only sizes of it have run, the first of those that is still kept. */
+  static String atAnySize(Rows rows, String pipeline, String label) {
+    for (String each : ofRevision(rows, pipeline, label)) {
       String commit = holder(rows, pipeline, each);
-      if (commit != null && rows.get(Key.book(commit)) != null && !wasOnlyRefused(rows, commit)) {
+      if (commit != null
+          && rows.get(Key.book(commit)) != null
+          && !wasOnlyRefused(rows, commit, each)) {
         return each;
       }
     }
     return label;
   }
 
-  static boolean wasOnlyRefused(Rows rows, @Nullable String commit) {
-    Book book = commit == null ? null : rows.get(Key.book(commit), Book.class);
-    return book != null
-        && book.runs().stream()
-            .map(number -> requireNonNull(Run.load(rows, number)))
-            .allMatch(run -> run.state == RunStatus.State.REFUSED && run.saved() == 0);
+  /** Under all its labels. */
+  static boolean wasOnlyRefused(Rows rows, String commit) {
+    return rows.get(Key.book(commit)) != null
+        && Sharing.runsOf(rows, commit).allMatch(Labels::gotNothing);
+  }
+
+  static boolean wasOnlyRefused(Rows rows, String commit, String label) {
+    if (!haveRevisions(rows)) {
+      return wasOnlyRefused(rows, commit);
+    }
+    Book book = rows.get(Key.book(commit), Book.class);
+    return book != null && Sharing.runsOf(rows, book, label).stream().allMatch(Labels::gotNothing);
+  }
+
+  private static boolean gotNothing(Run run) {
+    return run.state == RunStatus.State.REFUSED && run.saved() == 0;
   }
 
   static boolean wasGivenUp(Rows rows, Run run) {

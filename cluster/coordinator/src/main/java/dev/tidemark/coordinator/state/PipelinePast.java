@@ -36,10 +36,10 @@ public final class PipelinePast {
   /**
    * A saved jar with these very chunks, and so with the digest that a leader found them to have.
    */
-  public Optional<Jar> checked(Jar claimed) {
+  public Optional<Jar> checked(Jar claimed, String harness) {
     return newestFirst.stream()
         .map(run -> run.plan)
-        .filter(this::wasChecked)
+        .filter(plan -> plan.harness().equals(harness) && wasChecked(plan))
         .map(Plan::commit)
         .distinct()
         .limit(COMMITS)

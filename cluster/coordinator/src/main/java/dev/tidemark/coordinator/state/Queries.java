@@ -17,6 +17,7 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,6 +43,13 @@ public final class Queries {
   private static final int PAGE_FAILURES = 200;
   private static final int PAGE_BYTES = 1 << 20;
 
+  private static final List<RunStatus.Result> WORST_FIRST =
+      List.of(
+          RunStatus.Result.FAIL,
+          RunStatus.Result.INCONCLUSIVE,
+          RunStatus.Result.RUNNING,
+          RunStatus.Result.PASS);
+
   private final Store rows;
   private final CommitReader commits;
 
@@ -53,7 +61,7 @@ public final class Queries {
   /** The commit that holds the label for good, unless it has expired. */
   public Optional<Commit> commitBoundTo(String pipeline, String label) {
     return Optional.ofNullable(Labels.holder(rows, pipeline, label))
-        .filter(holder -> !Labels.wasOnlyRefused(rows, holder))
+        .filter(holder -> !Labels.wasOnlyRefused(rows, holder, label))
         .map(commits::read)
         .map(CommitReader.Stored::commit);
   }
@@ -231,7 +239,10 @@ public final class Queries {
     return new Pipelines(latest, Deployments.all(rows));
   }
 
-  /** Running an old commit again does not make it the newest. Empty if all have expired. */
+  /**
+   * The worst of the last runs of its sizes. Running an old commit again, at any size, does not
+   * make it the newest. Empty if all have expired.
+   */
   private List<RunPage.Summary> newestCommitsRun(String pipeline) {
     List<RunPage.Summary> found = new ArrayList<>();
     rows.scanBack(
@@ -239,18 +250,28 @@ public final class Queries {
         Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
-          Book book = run == null ? null : rows.get(Key.book(run.plan.commit()), Book.class);
-          List<Run> ofLabel =
-              run == null || book == null
-                  ? List.of()
-                  : Sharing.runsOf(rows, book, run.plan.label());
-          if (!ofLabel.isEmpty() && ofLabel.get(0).plan.number() == Key.lastNumber(key)) {
-            found.addAll(
-                runsBelow(pipeline, ofLabel.get(ofLabel.size() - 1).plan.number() + 1, 1).runs());
+          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan);
+          if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= Key.lastNumber(key))) {
+            sizes.stream()
+                .map(runs -> runs.get(runs.size() - 1).plan.id())
+                .flatMap(last -> runsFrom(pipeline, last, 1).runs().stream())
+                .min(Comparator.comparingInt(last -> WORST_FIRST.indexOf(last.outcome())))
+                .ifPresent(found::add);
           }
           return found.isEmpty();
         });
     return found;
+  }
+
+  private List<List<Run>> runsBySize(Plan plan) {
+    return Labels.ofRevision(rows, plan.pipeline(), Commit.revisionOf(plan.label())).stream()
+        .flatMap(
+            label ->
+                Labels.book(rows, plan.pipeline(), label)
+                    .map(book -> Sharing.runsOf(rows, book, label))
+                    .stream())
+        .filter(runs -> !runs.isEmpty())
+        .toList();
   }
 
   public Deployment deployment(String pipeline) {
@@ -265,7 +286,7 @@ public final class Queries {
         Key.then(Key.runs(), Long.MAX_VALUE - 1),
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
-          if (run != null && run.outcome() == RunStatus.Result.PASS) {
+          if (run != null && run.everySeedPassed() && run.tally.alarms.trials == 0) {
             byPipeline.putIfAbsent(run.plan.pipeline(), run.plan.commit());
           }
           return byPipeline.size() < RECENT_PIPELINES && ++seen[0] < RECENT_RUNS;

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonIgnore;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
@@ -12,6 +13,7 @@ import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +51,13 @@ public final class Run {
 
   /** The index of the first seed that may have a verdict which it has not counted, if any may. */
   @Nullable Integer uncountedFrom;
+
+  /** The entries in whose stamps the rebuilds differ that were given this run. */
+  @Nullable List<String> restamped;
+
+  /** Whether it has a previous release, and has counted a failure in which that took no part. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  boolean failedWithoutPrevious;
 
   int rechecksDue;
   int rechecksDone;
@@ -132,6 +141,9 @@ public final class Run {
     if (added.has(Saved.RECHECKED) && wantsRecheck(after) && !unverified.contains(seed)) {
       rechecksDone++;
     }
+    failedWithoutPrevious |=
+        after.has(Saved.WITHOUT_PREVIOUS)
+            && (after.verdict().outcome() == Outcome.FAIL || after.has(Saved.RERUN_FAILED));
     if (added.has(Saved.ALARM)) {
       tally.alarms.add(seed, settings);
     }
@@ -226,20 +238,8 @@ public final class Run {
     return state == RunStatus.State.COMPLETE && tally.passed == plan.seeds().size();
   }
 
-  private boolean hasFailure() {
+  boolean hasFailure() {
     return tally.failed > 0 || tally.failedReruns.trials > 0;
-  }
-
-  /** No false pass: every seed passed, every recheck was made, and nothing disagreed. */
-  RunStatus.Result outcome() {
-    if (running()) {
-      return RunStatus.Result.RUNNING;
-    }
-    if (hasFailure()) {
-      return RunStatus.Result.FAIL;
-    }
-    boolean passes = everySeedPassed() && tally.alarms.trials == 0 && unverified.isEmpty();
-    return passes ? RunStatus.Result.PASS : RunStatus.Result.INCONCLUSIVE;
   }
 
   /** For each group of failures, the seeds whose causes are looked for. */

@@ -29,6 +29,9 @@ public record Saved(Verdict verdict, BitSet coverage, int worker, int process, i
   /** It is not a fail, but a rerun is. */
   static final int RERUN_FAILED = 8;
 
+  /** Its spec has a previous release, which its trial never ran. */
+  static final int WITHOUT_PREVIOUS = 16;
+
   private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES + Short.BYTES;
 
   boolean has(int mark) {

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.state;
 
 import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.Digests;
@@ -32,10 +33,12 @@ final class Sharing {
   }
 
   /** Makes a new commit the one that later labels of its content share. */
-  static void offer(Change change, Commit commit, String content) {
-    List<String> ids = commitsOf(change, commit.pipeline(), commit.harness(), content);
-    ids.add(commit.id());
-    change.putJson(key(commit.pipeline(), commit.harness(), content), new Commits(ids));
+  static void offer(Change change, String pipeline, String harness, String content, String commit) {
+    List<String> ids = commitsOf(change, pipeline, harness, content);
+    if (!ids.contains(commit)) {
+      ids.add(commit);
+      change.putJson(key(pipeline, harness, content), new Commits(ids));
+    }
   }
 
   static List<String> commitsOf(Rows rows, String pipeline, String harness, String content) {
@@ -52,24 +55,55 @@ final class Sharing {
   /**
    * The commit that a new label of this content shares, if any. A lack of heap or time is saved for
    * good, so a new label tries that content anew. So it does if the commit has used half of its
-   * runs, and needs the rest for its own labels. Neither is a way to be rid of a failure or an
-   * alarm.
+   * runs, and needs the rest for its own labels. Neither is a way to be rid of its {@link
+   * KnownFailures}.
    */
   static @Nullable String find(Rows rows, String pipeline, String harness, String content) {
     String commit = null;
     for (String each : commitsOf(rows, pipeline, harness, content)) {
       commit = each;
-      if (runsOf(rows, each)
-          .anyMatch(run -> run.failedSeed().isPresent() || run.tally.alarms.trials > 0)) {
+      if (runsOf(rows, each).anyMatch(Sharing::isSpoilt)
+          && !(Labels.haveRevisions(rows) && isCrowded(rows, each))) {
         return each;
       }
     }
-    if (commit == null || Labels.wasOnlyRefused(rows, commit)) {
+    if (commit == null || Labels.wasOnlyRefused(rows, commit) || isCrowded(rows, commit)) {
       return null;
     }
-    List<Run> runs = runsOf(rows, commit).toList();
-    boolean crowded = runs.size() >= Settings.load(rows).runsPerCommit() / 2;
-    return crowded || runs.stream().anyMatch(run -> run.unfinished() > 0) ? null : commit;
+    return runsOf(rows, commit).anyMatch(run -> run.unfinished() > 0) ? null : commit;
+  }
+
+  private static boolean isSpoilt(Run run) {
+    return run.failedSeed().isPresent() || run.tally.alarms.trials > 0;
+  }
+
+  private static boolean isCrowded(Rows rows, String commit) {
+    Book book = rows.get(Key.book(commit), Book.class);
+    return book != null && book.runs().size() >= Settings.load(rows).runsPerCommit() / 2;
+  }
+
+  /**
+   * Lists the commits from before 0.7 that have failed, or still may, under their content. Their
+   * passes stay unshared, since their digests may have been taken on trust.
+   */
+  static void offerOlderFailures(Change change) {
+    byte[] books = Key.book("");
+    change.scan(
+        books,
+        books,
+        (key, value) -> {
+          Book book = Documents.read(value, Book.class);
+          List<Run> runs = load(change, book.runs()).toList();
+          if (runs.stream().anyMatch(run -> run.running() || isSpoilt(run))) {
+            offer(
+                change,
+                runs.get(0).plan.pipeline(),
+                book.harness(),
+                book.content(),
+                Key.textOf(key));
+          }
+          return true;
+        });
   }
 
   /** The label's runs of that commit, with its echoes, oldest first. */
@@ -99,6 +133,7 @@ final class Sharing {
     } else {
       change.putJson(key, new Commits(others));
     }
+    Kin.leave(change, commit.id());
     change.deleteRange(Key.echoesOf(book.number()), Key.echoesOf(book.number() + 1));
     return echoes(change, Key.echoesOf(book.number()));
   }

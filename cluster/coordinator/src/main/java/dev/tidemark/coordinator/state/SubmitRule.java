@@ -1,6 +1,5 @@
 package dev.tidemark.coordinator.state;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Change;
@@ -10,11 +9,11 @@ import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
-import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +71,10 @@ final class SubmitRule {
   String apply(boolean mayRebind) {
     String id = accept == null ? null : submission.id();
     String holder = shares ? Labels.holder(change, submission.pipeline(), label) : null;
-    for (String commit : holder == null ? List.of(name.id()) : List.of(name.id(), holder)) {
+    List<String> answerers = new ArrayList<>(List.of(name.id()));
+    Optional.ofNullable(holder).ifPresent(answerers::add);
+    answerers.addAll(Labels.formerHolders(change, submission.pipeline(), label));
+    for (String commit : answerers) {
       Book book = change.get(Key.book(commit), Book.class);
       String answered =
           id == null || book == null || !book.content().equals(content)
@@ -86,7 +88,17 @@ final class SubmitRule {
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
     }
+    Kin.join(change, plan.commit(), submission);
+    keepFailuresOfKin(plan.commit());
     return plan.id();
+  }
+
+  private void keepFailuresOfKin(String commit) {
+    for (String other : Kin.of(change, commit)) {
+      if (Sharing.runsOf(change, other).anyMatch(Run::hasFailure)) {
+        RetentionRule.renew(change, other, requireNonNull(change.get(Key.book(other), Book.class)));
+      }
+    }
   }
 
   private boolean isOfThisLabel(String run) {
@@ -95,23 +107,27 @@ final class SubmitRule {
 
   private Run findOrBegin(boolean mayRebind) {
     String holder = Labels.holder(change, submission.pipeline(), label);
-    if (holder == null || (mayRebind && Labels.wasOnlyRefused(change, holder))) {
+    if (holder == null || (mayRebind && Labels.wasOnlyRefused(change, holder, label))) {
       holder =
           shares
               ? Sharing.find(change, submission.pipeline(), submission.harness(), content)
               : null;
-      change.put(
-          Key.label(submission.pipeline(), label),
-          Objects.requireNonNullElse(holder, name.id()).getBytes(UTF_8));
+      Labels.bind(
+          change, submission.pipeline(), label, Objects.requireNonNullElse(holder, name.id()));
     }
     String commit = holder == null ? name.id() : holder;
     Book book = holder == null ? create(commit) : bookOf(commit);
+    Rebuilds.requireUnread(submission, label, book);
     Long chosen = submission.options().firstSeed();
     long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
     List<Run> own = Sharing.runsOf(change, book, label);
     for (int i = own.size() - 1; i >= 0; i--) {
       Run run = own.get(i);
-      if (answers(run, firstSeed)) {
+      if (answers(run, firstSeed) && Rebuilds.readAndChanged(run, book.cells()).isEmpty()) {
+        if (run.running() && Rebuilds.note(submission, run)) {
+          run.store(change, command.nowMillis());
+          effects.runs().add(run);
+        }
         if (accept != null) {
           cancelSuperseded(run.plan);
         }
@@ -179,7 +195,7 @@ final class SubmitRule {
             submission.jars());
     change.putJson(Key.commit(id), commit);
     if (shares) {
-      Sharing.offer(change, commit, content);
+      Sharing.offer(change, commit.pipeline(), commit.harness(), content, id);
     }
     effects.chunks().addAll(Jar.digests(submission.jars()));
     effects.chunks().forEach(sha256 -> RetentionRule.addUsers(change, sha256, 1));
@@ -285,6 +301,7 @@ final class SubmitRule {
           "The commit began on harness version %s and stays on it. To use %s, give it a new label with --commit."
               .formatted(book.harness(), submission.harness());
     }
+    Rebuilds.note(submission, run);
     change.put(Key.activeRun(run.plan.number()), new byte[0]);
     run.store(change, command.nowMillis());
     effects.runs().add(run);
@@ -292,27 +309,11 @@ final class SubmitRule {
   }
 
   private void cancelSuperseded(Plan newer) {
-    String supersedes = submission.options().supersedes();
-    if (supersedes == null) {
-      return;
+    String branch = submission.options().supersedes();
+    if (branch != null) {
+      effects
+          .runs()
+          .addAll(new Superseding(change, newer, branch).cancelOlder(command.nowMillis()));
     }
-    change.scan(
-        Key.activeRuns(),
-        Key.activeRuns(),
-        (key, nothing) -> {
-          Run older = requireNonNull(Run.load(change, Key.lastNumber(key)));
-          if (older.plan.pipeline().equals(newer.pipeline())
-              && (older.plan.commitNumber() != newer.commitNumber()
-                  || !older.plan.label().equals(label))
-              && supersedes.equals(older.plan.options().supersedes())) {
-            older.end(
-                RunStatus.State.CANCELLED,
-                "Superseded by commit '" + newer.label() + "', run " + newer.id(),
-                command.nowMillis());
-            older.store(change, command.nowMillis());
-            effects.runs().add(older);
-          }
-          return true;
-        });
   }
 }

@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -65,9 +66,11 @@ final class VerdictRule {
       if (!conclusive(verdict) && !execution.confirmed()) {
         return Receipt.Fate.UNCONFIRMED;
       }
+      BitSet cells = coverage(execution);
+      int marks = alarm | (ranWithoutPrevious(execution) ? Saved.WITHOUT_PREVIOUS : 0);
       write(
           null,
-          new Saved(verdict, coverage(execution), execution.worker(), execution.process(), alarm),
+          new Saved(verdict, cells, execution.worker(), execution.process(), marks),
           concerned);
       concerned.stream()
           .filter(Run::running)
@@ -92,6 +95,11 @@ final class VerdictRule {
       write(before, after, concerned);
     }
     return agrees ? Receipt.Fate.AGREED : Receipt.Fate.BESIDE;
+  }
+
+  private boolean ranWithoutPrevious(Command.Execution execution) {
+    int cell = command.cells().indexOf(RestoreCells.WITHOUT_PREVIOUS);
+    return cell >= 0 && BitSet.valueOf(execution.coverage()).get(cell);
   }
 
   private Saved saveBeside(Saved saved, Verdict verdict, Command.Execution execution) {

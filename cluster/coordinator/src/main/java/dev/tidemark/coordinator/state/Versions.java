@@ -29,9 +29,13 @@ final class Versions {
   /** The format's number shuts out the releases that know no cluster version. */
   static void raise(Change change, ClusterVersion version) throws IOException {
     if (!load(change).isAtLeast(version)) {
+      boolean hadRevisions = Labels.haveRevisions(change);
       change.putJson(Key.version(), version);
       change.put(Key.format(), Database.VERSIONED_FORMAT.getBytes(UTF_8));
       requireSupported(change);
+      if (!hadRevisions && Labels.haveRevisions(change)) {
+        Sharing.offerOlderFailures(change);
+      }
     }
   }
 

@@ -129,6 +129,21 @@ public final class Key {
     return text('n', digest);
   }
 
+  /** To the commits that tested one build, at any size and after any release. */
+  public static byte[] build(String digest) {
+    return text('j', digest);
+  }
+
+  /** To the builds that a commit tested. */
+  public static byte[] buildsOf(String commit) {
+    return text('J', commit);
+  }
+
+  /** To the commits that a label was bound to until they were refused. Never deleted. */
+  public static byte[] formerHolders(String pipeline, String label) {
+    return text('L', pipeline + '\0' + label);
+  }
+
   /** Under it lie the runs of a commit that only point to another's answer. */
   public static byte[] echoesOf(long commitNumber) {
     return then(new byte[] {'s'}, commitNumber);
@@ -199,6 +214,11 @@ public final class Key {
   /** Among a commit's submissions, whose ids hold no control character. */
   public static byte[] deploymentRequest(long commitNumber, String id) {
     return submission(commitNumber, '\0' + id);
+  }
+
+  /** Likewise. To the number of runs when a revision first gave that name to supersede by. */
+  public static byte[] push(long commitNumber, String revision, String branch) {
+    return submission(commitNumber, '\1' + revision + '\0' + branch);
   }
 
   public static byte[] then(byte[] prefix, long number) {

@@ -16,10 +16,12 @@ import dev.tidemark.protocol.message.RunStatus.State;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.StampFiles;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -250,5 +252,59 @@ class SharingTest {
     state.save(second.commitId(), lack, 1, 1, confirmed);
     state.save(second, failure(1), 1);
     assertThat(submit("third", TWO).failed()).isEqualTo(1);
+  }
+
+  @Test
+  void aLabelWhoseOwnRunsWereRefusedTakesMendedContentAndStillKnowsARepeat() {
+    stop(submit("first", TWO), State.CANCELLED);
+    Submission plain = LedgerFixture.submission("second", "same", TWO);
+    var broken =
+        new Submission("risk", "second", plain.harness(), "{}", plain.jars(), TWO, 0, "its-id");
+    RunStatus refused = submit(broken);
+    stop(refused, State.REFUSED);
+
+    assertThat(submit(LedgerFixture.submission("second", "mended", TWO)).ended()).isFalse();
+    assertThat(submit(broken).run()).isEqualTo(refused.run());
+  }
+
+  @Test
+  void contentThatHasFailedNeverRunsOutOfRuns() {
+    state.apply(new Command.Configure(new Settings(16, 4, 4, 50, 100, 5, 10, 60, 16_000, 100)));
+    state.save(submit("first", TWO), failure(1), 1);
+
+    for (long seed = 2; seed < 12; seed++) {
+      RunStatus run = submit("label-" + seed, RunOptions.of(1, seed, 0));
+      state.save(run, Stubs.pass(seed), 1);
+      assertThat(now(run).outcome()).isEqualTo(Result.FAIL);
+    }
+  }
+
+  @Test
+  void aRebuildHasNoPassOfTrialsThatReadAChangedStampWheneverItComes() {
+    Submission first = LedgerFixture.submission("c1", "same", ONE);
+    Submission rebuild = first.withRestamped(Map.of("git.properties", "git.branch"));
+    submit(first);
+    RunStatus early = submit(rebuild);
+    state.save(
+        early,
+        Stubs.pass(early.firstSeed()).withCells(StampFiles.cells(List.of("git.properties"))),
+        1);
+
+    assertThat(now(early).outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThatThrownBy(() -> submit(rebuild))
+        .hasMessageContaining("git.branch in git.properties differs");
+    assertThat(submit(first).outcome()).isEqualTo(Result.PASS);
+    assertThat(submit(first.withRestamped(Map.of("build.properties", "build.time"))).outcome())
+        .isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aFailureFromBeforeLabelsSharedFailsANewLabel(@TempDir Path older) throws IOException {
+    state.close();
+    state = new LedgerFixture(older);
+    state.save(state.submit(LedgerFixture.submission("old", "same", TWO)), failure(1), 1);
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+
+    assertThat(passed("new").outcome()).isEqualTo(Result.FAIL);
   }
 }

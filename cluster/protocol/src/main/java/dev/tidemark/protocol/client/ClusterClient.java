@@ -99,10 +99,15 @@ public final class ClusterClient implements AutoCloseable {
       String spec,
       List<Path> jars,
       RunOptions options) {
-    return upload.submit(
-        jars,
+    return submit(
         new Submission(
-            pipeline, label, harness, spec, List.of(), options, 0, UUID.randomUUID().toString()));
+            pipeline, label, harness, spec, List.of(), options, 0, UUID.randomUUID().toString()),
+        jars);
+  }
+
+  /** The same, for a submission that lacks only its jars. */
+  public RunStatus submit(Submission draft, List<Path> jars) {
+    return upload.submit(jars, draft);
   }
 
   /** Throws, with the way out, unless every coordinator can save this release's verdicts. */

@@ -31,6 +31,7 @@ final class ContentDigest implements AutoCloseable {
 
   private final String jar;
   private final List<String> groups = new ArrayList<>();
+  private final List<String> folders = new ArrayList<>();
   private final MessageDigest digest = Digests.start();
   private final Inflater inflater = new Inflater(true);
   private final byte[] piece = new byte[BUFFER_BYTES];
@@ -49,7 +50,14 @@ final class ContentDigest implements AutoCloseable {
     for (int i = 0; i < files.size(); i += ENTRIES_PER_GROUP) {
       groups.add(files.subList(i, Math.min(files.size(), i + ENTRIES_PER_GROUP)));
     }
-    return Digests.of(Threads.map("jar-content", threads, groups, g -> ofGroup(path, file, g)));
+    return JarContent.of(
+            Digests.of(Threads.map("jar-content", threads, groups, g -> ofGroup(path, file, g))),
+            entries.stream()
+                .map(SplitJar.Entry::header)
+                .filter(header -> !isFile(header))
+                .map(EntryHeader::name)
+                .toList())
+        .sha256();
   }
 
   private static String ofGroup(Path path, ByteBuffer file, List<SplitJar.Entry> group) {
@@ -74,14 +82,16 @@ final class ContentDigest implements AutoCloseable {
       if (++entries % ENTRIES_PER_GROUP == 0) {
         groups.add(Digests.hex(digest));
       }
+    } else {
+      folders.add(header.name());
     }
   }
 
-  String finish() {
+  JarContent finish() {
     if (entries % ENTRIES_PER_GROUP != 0) {
       groups.add(Digests.hex(digest));
     }
-    return Digests.of(groups);
+    return JarContent.of(Digests.of(groups), folders);
   }
 
   private void add(EntryHeader header, byte[] encoded, Pieces packed) throws IOException {

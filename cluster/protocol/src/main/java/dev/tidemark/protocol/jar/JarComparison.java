@@ -90,7 +90,7 @@ public final class JarComparison {
         jar,
         chunks,
         (header, packed) -> {
-          if (!header.name().endsWith("/") && wanted.test(header.name())) {
+          if (wanted.test(header.name())) {
             String digest =
                 unpack
                     ? ofContent(jar, header, packed)

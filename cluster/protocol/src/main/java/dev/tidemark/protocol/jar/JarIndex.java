@@ -25,10 +25,10 @@ import org.jspecify.annotations.Nullable;
  * end where a name's hash says, so a changed class changes one part.
  *
  * @param parts by digest
- * @param contentSha256 as its chunks have it; null unless they were unpacked
+ * @param content as its chunks have it; null unless they were unpacked
  */
 public record JarIndex(
-    CommitIndex.Listing listing, Map<String, byte[]> parts, @Nullable String contentSha256) {
+    CommitIndex.Listing listing, Map<String, byte[]> parts, @Nullable JarContent content) {
   private static final int MEAN_PART_ENTRIES = 8_192;
   private static final int LARGEST_PART_BYTES = 2 << 20;
 
@@ -45,8 +45,8 @@ public record JarIndex(
   public static JarIndex of(Jar jar, Function<String, byte[]> chunks, boolean unpack)
       throws IOException {
     Builder builder = new Builder();
-    String contentSha256;
-    try (ContentDigest content = new ContentDigest(jar.name())) {
+    JarContent content;
+    try (ContentDigest digest = new ContentDigest(jar.name())) {
       JarEntries.forEach(
           jar,
           chunks,
@@ -59,16 +59,16 @@ public record JarIndex(
                   builder.unpackedBytes,
                   Limits.UNPACKED_JAR_BYTES,
                   "bytes when unpacked");
-              content.add(header, encoded, packed);
+              digest.add(header, encoded, packed);
             }
           });
-      contentSha256 = unpack ? content.finish() : null;
+      content = unpack ? digest.finish() : null;
     }
     builder.endPart();
     SubmissionRules.require(
         builder.jarBytes == jar.chunks().stream().mapToLong(Jar.Chunk::bytes).sum(),
         "The entries of " + jar.name() + " do not add up to the sizes of its chunks");
-    return builder.index(contentSha256);
+    return builder.index(content);
   }
 
   /**
@@ -113,8 +113,8 @@ public record JarIndex(
       }
     }
 
-    JarIndex index(@Nullable String contentSha256) {
-      return new JarIndex(new CommitIndex.Listing(entries, order), parts, contentSha256);
+    JarIndex index(@Nullable JarContent content) {
+      return new JarIndex(new CommitIndex.Listing(entries, order), parts, content);
     }
 
     void endPart() throws IOException {

@@ -87,6 +87,14 @@ public final class StampReaders {
     return keys;
   }
 
+  /** Why a rebuild cannot have the verdicts of trials that read this entry. */
+  public static String refusal(String pipeline, String label, String entry, String stamp) {
+    return ("Commit '%s' of pipeline '%s' was first submitted with another build: %s in %s"
+            + " differs, and its trials read that file. Give this one a new label with"
+            + " --commit, or leave that out.")
+        .formatted(label, pipeline, stamp, entry);
+  }
+
   private List<Stamp> changed(List<Jar> first, List<Jar> second) throws IOException {
     List<Stamp> changed = new ArrayList<>();
     for (int i = 0; i < first.size(); i++) {

@@ -14,6 +14,12 @@ public record Commit(
   /** In a label such as {@code 3f2a@nightly}, it ends the revision. */
   public static final String BEFORE_SIZE = "@";
 
+  /** What the labels of one commit's sizes have in common. */
+  public static String revisionOf(String label) {
+    int size = label.lastIndexOf(BEFORE_SIZE);
+    return size < 0 ? label : label.substring(0, size);
+  }
+
   /** The same, as another of its labels knows it. */
   public Commit under(String otherLabel) {
     return new Commit(id, pipeline, otherLabel, harness, spec, jars);

@@ -2,6 +2,7 @@ package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * @param uploadMillis how long the client took to read and upload the jars
  * @param id drawn at random for each submit. A repeat that has it gets the same run, whatever has
  *     become of that, and changes nothing
+ * @param build null if its failures are to count only for its very content
+ * @param restamped set by the leader for a rebuild: by entry, a stamp in which it differs from the
+ *     build whose jars take its place
  */
 public record Submission(
     String pipeline,
@@ -20,9 +24,36 @@ public record Submission(
     List<Jar> jars,
     RunOptions options,
     long uploadMillis,
-    @Nullable String id) {
+    @Nullable String id,
+    @Nullable Build build,
+    @Nullable Map<String, String> restamped) {
+
+  /** An older replica would drop {@link #build} and {@link #restamped}. */
+  public static final ClusterVersion BUILDS_SINCE = new ClusterVersion(0, 8);
+
+  /**
+   * The job under test, apart from the size of its trials and the release that it follows.
+   *
+   * @param specSha256 of its spec without those two
+   * @param jars how many of the submission's jars are its own. The previous release's come last
+   * @param previousSha256 of the previous release's settings; null if it has none
+   */
+  public record Build(String specSha256, int jars, @Nullable String previousSha256) {}
+
   @JsonCreator
   public Submission {}
+
+  public Submission(
+      String pipeline,
+      @Nullable String label,
+      String harness,
+      String spec,
+      List<Jar> jars,
+      RunOptions options,
+      long uploadMillis,
+      @Nullable String id) {
+    this(pipeline, label, harness, spec, jars, options, uploadMillis, id, null, null);
+  }
 
   public Submission(
       String pipeline,
@@ -36,10 +67,26 @@ public record Submission(
   }
 
   public Submission withJars(List<Jar> uploaded, long tookMillis) {
-    return new Submission(pipeline, label, harness, spec, uploaded, options, tookMillis, id);
+    return new Submission(
+        pipeline, label, harness, spec, uploaded, options, tookMillis, id, build, restamped);
   }
 
   public Submission withOptions(RunOptions other) {
-    return new Submission(pipeline, label, harness, spec, jars, other, uploadMillis, id);
+    return new Submission(
+        pipeline, label, harness, spec, jars, other, uploadMillis, id, build, restamped);
+  }
+
+  public Submission withRestamped(Map<String, String> stamps) {
+    return new Submission(
+        pipeline,
+        label,
+        harness,
+        spec,
+        jars,
+        options,
+        uploadMillis,
+        id,
+        build,
+        stamps.isEmpty() ? null : stamps);
   }
 }

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.verdict.BadInputException;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** What a submission must satisfy. The client checks before it uploads; the coordinator, again. */
@@ -30,6 +31,12 @@ public final class SubmissionRules {
     require(submission.spec() != null, "The spec is missing");
     limit("The spec", submission.spec().getBytes(UTF_8).length, Limits.SPEC_BYTES, "bytes");
     checkUnicode("The spec", submission.spec());
+    Submission.Build build = submission.build();
+    if (build != null) {
+      checkDigest(build.specSha256());
+      checkDigest(Objects.requireNonNullElse(build.previousSha256(), build.specSha256()));
+      require(build.jars() >= 0, "The number of the build's own jars is negative");
+    }
     RunOptions options = submission.options();
     require(options != null, "The run's options are missing");
     require(options.trials() >= 1, "A run needs at least 1 trial, not " + options.trials());
