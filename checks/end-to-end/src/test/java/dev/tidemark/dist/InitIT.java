@@ -85,6 +85,26 @@ class InitIT {
   }
 
   @Test
+  void aSinkThatForgotItsGuaranteeFailsItsOwnDraft() throws Exception {
+    Path jar = EXAMPLES.resolve("flink-json/target/flink-json.jar");
+    tidemark
+        .run("init", jar, "--", "--brokers", "kafka:9092", "--guarantee", "AT_LEAST_ONCE")
+        .expect(0);
+    tidemark.run("confirm", spec).expect(0);
+
+    assertThat(spec)
+        .content()
+        .contains("guarantee: exactly-once")
+        .doesNotContainPattern("(?m)^ +rows: any");
+    assertThat(
+            tidemark
+                .run("run", spec, "--trials=4", "--seed=0", "--set=workload.events=4000")
+                .expect(1)
+                .out())
+        .contains("duplicate");
+  }
+
+  @Test
   void sideOutputsAreToldFromResultsAndArgumentsStayText() throws Exception {
     Path jar = EXAMPLES.resolve("flink-risk/target/flink-risk.jar");
     assertThat(
@@ -95,7 +115,7 @@ class InitIT {
     assertThat(Files.readString(spec))
         .contains("arguments: [\"--note\", \"a: \\\"b\\\" # c\"]")
         .contains("key: account", "lateness: 30m", "late: late", "kind: as-of")
-        .containsPattern("dead-letters:\n +holds: unchecked");
+        .containsPattern("dead-letters:\n +holds: unchecked +# CONFIRM BY HAND");
   }
 
   @Test

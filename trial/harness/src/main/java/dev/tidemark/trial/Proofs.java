@@ -15,6 +15,14 @@ import java.util.stream.Stream;
 
 /** What one trial put to the test of each output. */
 record Proofs(Contract contract, Scope scope, Set<String> written) {
+  /** Whether even a trial with every fault, and a row in each output, would prove nothing. */
+  static boolean impossibleUnder(Contract contract) {
+    Proofs best =
+        new Proofs(contract, new Scope(List.of(), List.of(), null), contract.outputs().keySet());
+    return contract.outputs().entrySet().stream()
+        .allMatch(each -> best.of(each.getKey(), each.getValue()).isEmpty());
+  }
+
   List<String> cells() {
     return contract.outputs().entrySet().stream()
         .map(each -> Proof.cell(each.getKey(), of(each.getKey(), each.getValue())))
@@ -25,15 +33,16 @@ record Proofs(Contract contract, Scope scope, Set<String> written) {
     Graph graph = contract.graph();
     String stream = graph == null ? null : graph.outputs().get(name);
     Set<Stage> before = graph == null || stream == null ? Set.of() : graph.upstreamOf(stream);
-    if (output.holds() == Contract.Holds.UNCHECKED
-        || !written.contains(name)
-        || before.stream().anyMatch(stage -> stage.kind() == Stage.Kind.UNCHECKED)) {
+    if (output.holds() == Contract.Holds.UNCHECKED || !written.contains(name)) {
       return Set.of();
     }
+    // Beside a stage that is taken as it comes, only the routes at the others are known.
+    boolean followed = before.stream().noneMatch(stage -> stage.kind() == Stage.Kind.UNCHECKED);
     boolean counted =
         before.stream()
             .noneMatch(stage -> stage.window() != null && stage.window().rows() == Stage.Rows.ANY);
     return Stream.of(Aspect.values())
+        .filter(aspect -> followed || aspect == Aspect.LATENESS)
         .filter(
             aspect ->
                 switch (aspect) {

@@ -133,6 +133,15 @@ final class TrialScope {
   }
 
   private void leftOutByContract() {
+    if (Proofs.impossibleUnder(contract)) {
+      add(
+          "every output",
+          "the contract can prove nothing of any; give a rule to an output or a stage that is unchecked",
+          true);
+    }
+    if (spec.assume().isCopied()) {
+      add("the contract itself", "it was copied from the job, and so repeats its mistakes");
+    }
     if (contract.basis() == Basis.FAULT_FREE && !contract.queriesAll()) {
       String subject = contract.queried().isEmpty() ? "the job is" : "an output with no query is";
       add(TOTALS_RIGHT, subject + " only compared with its own runs without faults");

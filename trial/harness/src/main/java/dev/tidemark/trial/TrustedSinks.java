@@ -2,7 +2,6 @@ package dev.tidemark.trial;
 
 import static dev.tidemark.spec.Assumption.SINK_GUARANTEE;
 
-import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import java.util.HashMap;
@@ -65,7 +64,6 @@ record TrustedSinks(List<String> runnable) {
     taken.computeIfPresent(
         SINK_GUARANTEE.toString(),
         (key, trusted) -> trusted.stream().filter(output -> !outputs.contains(output)).toList());
-    return spec.withAssume(
-        new Assume(spec.assume().longestOutageMillis(), taken, spec.assume().drafted()));
+    return spec.withAssume(spec.assume().withTaken(taken));
   }
 }

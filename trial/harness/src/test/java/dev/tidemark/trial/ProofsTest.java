@@ -19,8 +19,7 @@ class ProofsTest {
       contract:
         inputs:
           trades: {key: account, time: at, fields: {cents: long 1..9}, watermarks: {disorder: 1s}}
-        stages:
-          step: {%s}
+        stages: {%s}
         outputs:
           out: {from: step}
       """;
@@ -29,9 +28,10 @@ class ProofsTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "filter: cents > 2 | [duplicates, loss]",
-        "filter: unknown | [duplicates]",
-        "unchecked: true | []"
+        "step: {filter: cents > 2} | [duplicates, loss]",
+        "step: {filter: unknown} | [duplicates]",
+        "step: {unchecked: true} | []",
+        "first: {unchecked: true}, step: {window: {tumbling: 1m, late: dropped}} | [lateness]"
       })
   void whatAStageLeavesToTheJobIsNotProved(String stage, String proved) {
     Contract contract = SpecFile.parse(SPEC.formatted(stage), Path.of("."), List.of()).contract();

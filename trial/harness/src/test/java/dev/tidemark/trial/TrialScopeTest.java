@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class TrialScopeTest {
@@ -51,6 +52,26 @@ class TrialScopeTest {
   void aTrialThatMetEverythingLacksOnlyTheRewindThatItsSpecLeavesOut() {
     assertThat(scope(ALL).notChecked()).containsExactly(NO_REWIND);
     assertThat(checks(scope(ALL))).isEqualTo(Checks.all(Outcome.PASS));
+  }
+
+  @Test
+  void aContractThatCanProveNothingBarsAPass() {
+    String blank =
+        """
+        pipeline: {name: probe, engine: flink, entry-point: com.example.probe.Probe}
+        contract:
+          inputs: {events: {format: json, key: k, time: t, watermarks: 1s}}
+          stages: {step: {%s}}
+          outputs: {results: {from: step, guarantee: at-least-once}}
+        """;
+    Function<String, Scope> under =
+        stage ->
+            TrialScope.of(
+                SpecFile.parse(blank.formatted(stage), Path.of(""), List.of()), hazards, ALL);
+
+    assertThat(under.apply("unchecked: true").shortfall()).contains("prove nothing");
+    assertThat(under.apply("filter: unknown").shortfall()).contains("prove nothing");
+    assertThat(under.apply("filter: t > 0").shortfall()).isNull();
   }
 
   @Test

@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
  * @param longestOutageMillis the longest time for which the job is ever down
  * @param taken the key of each {@link Assumption} that is made, with its subjects if it has any
  * @param drafted true if lines that {@code init} drafted are still marked, and otherwise null
+ * @param copied true if {@code confirm} took those marks off all at once, and otherwise null
  */
 public record Assume(
-    long longestOutageMillis, Map<String, List<String>> taken, @Nullable Boolean drafted) {
+    long longestOutageMillis,
+    Map<String, List<String>> taken,
+    @Nullable Boolean drafted,
+    @Nullable Boolean copied) {
   public static final Assume DEFAULT = new Assume(600_000, Map.of());
 
   /** Sorts, so that the order in which a spec lists them leaves no mark on its stored form. */
@@ -28,7 +32,11 @@ public record Assume(
   }
 
   public Assume(long longestOutageMillis, Map<String, List<String>> taken) {
-    this(longestOutageMillis, taken, null);
+    this(longestOutageMillis, taken, null, null);
+  }
+
+  public Assume withTaken(Map<String, List<String>> others) {
+    return new Assume(longestOutageMillis, others, drafted, copied);
   }
 
   /** All that either takes on trust. */
@@ -39,6 +47,10 @@ public record Assume(
             both.merge(
                 key, subjects, (one, more) -> Stream.concat(one.stream(), more.stream()).toList()));
     return new Assume(Math.min(longestOutageMillis, other.longestOutageMillis), both);
+  }
+
+  public boolean isCopied() {
+    return Boolean.TRUE.equals(copied);
   }
 
   public boolean isDraft() {

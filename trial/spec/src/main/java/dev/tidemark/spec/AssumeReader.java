@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -56,7 +57,7 @@ final class AssumeReader {
                 .formatted(assumption.subject(), assumption.trusted()));
   }
 
-  static Assume read(Node section, Contract contract, boolean drafted) {
+  static Assume read(Node section, Contract contract, Set<DraftMark> marks) {
     Map<String, List<String>> taken = new HashMap<>();
     for (Assumption assumption : Assumption.values()) {
       Node node = section.at(assumption.toString());
@@ -83,6 +84,10 @@ final class AssumeReader {
         }
       }
     }
-    return new Assume(section.at(LONGEST_OUTAGE).asLong(), taken, drafted ? true : null);
+    return new Assume(
+        section.at(LONGEST_OUTAGE).asLong(),
+        taken,
+        marks.contains(DraftMark.CONFIRM) ? true : null,
+        marks.contains(DraftMark.COPIED) ? true : null);
   }
 }

@@ -39,7 +39,7 @@ public record Spec(
   public Spec assuming(Assumption assumption) {
     Map<String, List<String>> taken = new HashMap<>(assume.taken());
     taken.put(assumption.toString(), List.of());
-    return withAssume(new Assume(assume.longestOutageMillis(), taken, assume.drafted()));
+    return withAssume(assume.withTaken(taken));
   }
 
   public Spec withAssume(Assume other) {

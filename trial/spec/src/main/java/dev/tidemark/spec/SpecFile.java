@@ -11,18 +11,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads a spec's YAML. Whatever is wrong becomes one {@link BadInputException} with its place. */
 public final class SpecFile {
-  /** Begins the remark on a line that {@code init} copied or guessed from the job. */
-  public static final String CONFIRM = "CONFIRM";
-
-  private static final Pattern UNCONFIRMED = Pattern.compile("(?m)(^|\\s)# " + CONFIRM + "\\b");
-
-  private record Document(Node root, boolean drafted) {}
+  private record Document(Node root, Set<DraftMark> marks) {}
 
   private SpecFile() {}
 
@@ -146,9 +142,7 @@ public final class SpecFile {
       includes.expand(root, inputs);
     }
     ScriptReader.complete(root, folder);
-    return new Document(
-        Conformer.conform(root, Definition.SPEC),
-        texts.stream().anyMatch(UNCONFIRMED.asPredicate()));
+    return new Document(Conformer.conform(root, Definition.SPEC), DraftMark.among(texts));
   }
 
   private static Spec read(Document document, SpecFolder folder) {
@@ -165,7 +159,7 @@ public final class SpecFile {
         workload,
         contract,
         faults(root.at("faults"), contract),
-        AssumeReader.read(root.at("assume"), contract, document.drafted),
+        AssumeReader.read(root.at("assume"), contract, document.marks),
         new RunSpec(run.at("trials").asInt(), run.at("recheck").asDouble()),
         null);
   }

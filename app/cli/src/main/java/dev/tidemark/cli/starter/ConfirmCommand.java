@@ -4,6 +4,7 @@ import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.support.Installation;
 import dev.tidemark.report.text.Style;
+import dev.tidemark.spec.DraftMark;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
@@ -15,16 +16,22 @@ import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
-/** Takes the marks off a draft, and shows each line that had one. */
+/** Takes the marks off what a draft copied, and never off a line that checks less. */
 @Command(
     description =
-        "Confirms all that init copied or guessed from the job, by deleting the CONFIRM marks of a spec.",
+        "Deletes a draft's CONFIRM marks, except those BY HAND, and shows each line that it accepts.",
     footerHeading = "%nExample:%n",
     footer = "  tidemark confirm tidemark.yaml")
 public final class ConfirmCommand implements Callable<Integer> {
-  /** A remark on a line of its own stays, since it tells of what is not checked. */
+  /** A remark on a line of its own keeps its words. */
   private static final Pattern MARK =
-      Pattern.compile("(?m)^(\\h*#) %s\\b:?|\\h+# %1$s\\b.*".formatted(SpecFile.CONFIRM));
+      Pattern.compile(
+          "(?m)^(\\h*#) (?!%2$s)%1$s\\b:?|\\h+# (?!%2$s)%1$s\\b.*"
+              .formatted(DraftMark.CONFIRM, DraftMark.BY_HAND));
+
+  private static final String TRACE =
+      "# %s: each pass says so. Delete this line once the contract is what your requirements say.\n"
+          .formatted(DraftMark.COPIED);
 
   @Parameters(paramLabel = "SPEC", arity = "0..1", description = "Default: ${DEFAULT-VALUE}.")
   Path spec = Path.of("tidemark.yaml");
@@ -32,20 +39,37 @@ public final class ConfirmCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     String draft = SpecFile.text(spec);
-    List<String> marked = draft.lines().filter(MARK.asPredicate()).toList();
-    if (marked.isEmpty()) {
-      Console.OUT.println(spec + " has no line to confirm.");
-      return ExitCode.PASS;
+    List<String> accepted = draft.lines().filter(MARK.asPredicate()).toList();
+    if (accepted.isEmpty()) {
+      Console.OUT.println(spec + " has no line that this command confirms.");
+    } else {
+      String confirmed = MARK.matcher(draft).replaceAll("$1");
+      write(
+          DraftMark.COPIED.isIn(draft)
+              ? confirmed
+              : confirmed + (confirmed.endsWith("\n") ? "" : "\n") + TRACE);
+      show("Confirmed as what the job should do, though copied from what it does:", accepted);
     }
+    List<String> left = draft.lines().filter(DraftMark.BY_HAND::isIn).toList();
+    if (!left.isEmpty()) {
+      show(
+          "Not confirmed, since each checks less. No run passes until you delete its mark, or change the line:",
+          left);
+    }
+    Console.OUT.printf("Next:%n  %s%n", Installation.commandLine(List.of("run", spec.toString())));
+    return ExitCode.PASS;
+  }
+
+  private void write(String text) {
     try {
-      Files.writeString(spec, MARK.matcher(draft).replaceAll("$1"));
+      Files.writeString(spec, text);
     } catch (IOException e) {
       throw new BadInputException("Cannot write " + spec + ": " + e, e);
     }
-    marked.forEach(line -> Console.OUT.println(Style.inert(line)));
-    Console.OUT.printf(
-        "Confirmed these %d lines as what the job should do. Next:%n  %s%n",
-        marked.size(), Installation.commandLine(List.of("run", spec.toString())));
-    return ExitCode.PASS;
+  }
+
+  private static void show(String heading, List<String> lines) {
+    Console.OUT.println(heading);
+    lines.forEach(line -> Console.OUT.println(Style.inert(line)));
   }
 }

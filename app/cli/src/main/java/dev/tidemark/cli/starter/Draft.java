@@ -41,7 +41,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static final String CONFIRMED = "assume.unconfirmed-draft=true";
 
   /**
-   * These are about what Tidemark replaces. A hazard in the job's own code is never assumed for it.
+   * These are about what Tidemark replaces. Each is drafted with a mark that only an edit removes.
    */
   private static final Set<Assumption> STAND_INS =
       EnumSet.of(
@@ -101,6 +101,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
               .filter(each -> each.assumption() != Assumption.UNCONFIRMED_DRAFT)
               .collect(Collectors.partitioningBy(each -> STAND_INS.contains(each.assumption())));
       yaml += assumptions(hazards.getOrDefault(true, List.of()));
+      yaml = strictest(yaml, job, slot);
       return new Draft(
           yaml,
           spec.leftOut(),
@@ -115,6 +116,18 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       }
       return new Draft(yaml, spec.leftOut(), "", Optional.of(String.valueOf(refusal.getMessage())));
     }
+  }
+
+  /** A window is let off its one record for each firing only if a trial shows the need. */
+  private static String strictest(String yaml, Deployment job, Slot slot)
+      throws IOException, InterruptedException {
+    String strict = StarterStages.withOneRowEach(yaml);
+    if (strict.equals(yaml) || yaml.contains(SpecOptions.FILL_IN)) {
+      return yaml;
+    }
+    Verdict calm =
+        slot.run(Subject.of(load(strict, job, SMALL, CONFIRMED, "faults.search=none")), 1);
+    return calm.outcome() == Outcome.FAIL ? yaml : strict;
   }
 
   private static LoadedSpec load(String yaml, Deployment job, String... sets) {
@@ -135,7 +148,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
                       .filter(Objects::nonNull)
                       .distinct()
                       .toList();
-              yaml.confirm(
+              yaml.weaken(
                   1,
                   key + ": " + (subjects.isEmpty() ? "true" : Yaml.list(subjects)),
                   "not tested, so trusts that " + key.trusted());

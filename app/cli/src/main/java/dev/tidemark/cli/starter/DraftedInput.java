@@ -127,7 +127,7 @@ final class DraftedInput {
     boolean stampsItself =
         source.has(Trait.FUNCTION) && source.end().topic() == null && !samples.isStamped();
     if (time.isPresent() && stampsItself) {
-      yaml.confirm(3, "timestamp: event-time", "does the source stamp its records with that time?");
+      yaml.weaken(3, "timestamp: event-time", "does the source stamp its records with that time?");
     } else if (time.isPresent() && clock.isEmpty() && source.has(Trait.WATERMARKED)) {
       // Never copied from a job that has no timestamp assigner: it may have been forgotten.
       yaml.line(3, "# timestamp: event-time", "only if the producer stamps records with that time");

@@ -8,7 +8,6 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.AgreedTables;
-import dev.tidemark.spec.sql.ImpliedSpec;
 import dev.tidemark.spec.sql.Script;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -43,15 +42,16 @@ final class ScriptSpec {
     Yaml yaml = new Yaml();
     yaml.line(0, "workload: {events: 20_000, keys: 100}");
     yaml.line(0, "contract:");
-    yaml.line(1, "ddl: " + quoted(String.valueOf(tables.getFileName())));
+    yaml.confirm(
+        1,
+        "ddl: " + quoted(String.valueOf(tables.getFileName())),
+        "are these tables as production has them?");
     yaml.line(1, "inputs:", "add the values that matter, as in fields: {side: [BUY, SELL]}");
     implied
         .contract()
         .inputs()
         .forEach((name, input) -> yaml.line(2, quoted(name) + ": " + terms(input), CONFIRM));
     yaml.line(1, "outputs:", "give each a `query`, or its logic is not checked");
-    List<String> atLeastOnce =
-        ImpliedSpec.atLeastOnce(Script.among(implied.pipeline().files()).orElseThrow());
     implied
         .contract()
         .outputs()
@@ -59,8 +59,7 @@ final class ScriptSpec {
             (name, output) -> {
               yaml.line(2, quoted(name) + ":");
               List<String> key = output.key();
-              String guarantee = atLeastOnce.contains(name) ? "at-least-once" : "exactly-once";
-              yaml.line(3, key == null ? "guarantee: " + guarantee : "key: " + names(key), CONFIRM);
+              yaml.line(3, key == null ? "guarantee: exactly-once" : "key: " + names(key), CONFIRM);
             });
     return yaml.toString();
   }

@@ -6,7 +6,7 @@ import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.sim.spi.JobSketch.Rows;
 import dev.tidemark.sim.spi.JobSketch.Trait;
-import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.DraftMark;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * what is copied is marked, and no formula is guessed.
  */
 final class StarterSpec {
-  static final String CONFIRM = SpecFile.CONFIRM;
+  static final String CONFIRM = DraftMark.CONFIRM.toString();
   static final String FILL_IN = SpecOptions.FILL_IN;
 
   private static final int KEYS = 200;
@@ -64,7 +64,7 @@ final class StarterSpec {
             .map(each -> each.topic.name())
             .toList();
     if (!bounded.isEmpty()) {
-      yaml.confirm(1, "bounded: " + Yaml.list(bounded), "is the job meant to stop reading these?");
+      yaml.weaken(1, "bounded: " + Yaml.list(bounded), "is the job meant to stop reading these?");
     }
     if (!job.lookups().isEmpty()) {
       Map<String, String> stubs = new LinkedHashMap<>();
@@ -100,7 +100,7 @@ final class StarterSpec {
 
   private void leaveOut(String what) {
     leftOut.add(what);
-    yaml.line(2, "# " + CONFIRM + ": " + what.replaceAll("\\R|\\p{Cntrl}", " "));
+    yaml.line(2, "# " + DraftMark.BY_HAND + ": " + what.replaceAll("\\R|\\p{Cntrl}", " "));
   }
 
   static Optional<String> bindings(JobSketch job) {
@@ -129,11 +129,15 @@ final class StarterSpec {
       int partitions =
           Math.max(
               input.source.readers(), input.source.end().topic() == null ? 1 : USUAL_PARTITIONS);
-      yaml.confirm(
-          2,
-          quoted(input.topic.name())
-              + (rules ? ": {share: 0.5%, preloaded: true}" : ": {partitions: " + partitions + "}"),
-          rules ? "all rules come before the first event" : "as in production");
+      String name = quoted(input.topic.name());
+      if (rules) {
+        yaml.weaken(
+            2,
+            name + ": {share: 0.5%, preloaded: true}",
+            "do all rules come before the first event?");
+      } else {
+        yaml.confirm(2, name + ": {partitions: " + partitions + "}", "as in production");
+      }
     }
   }
 
@@ -195,7 +199,7 @@ final class StarterSpec {
     }
     if (join.millis().isEmpty()) {
       yaml.confirm(2, "kind: as-of", "the newest partner at the window's end; or interval");
-      yaml.line(2, "lineage: values-only", "a function of the job's picks the partner");
+      yaml.confirm(2, "lineage: values-only", "a function of the job's picks the partner");
     } else {
       yaml.line(2, "kind: interval");
       join.millis()
@@ -221,14 +225,14 @@ final class StarterSpec {
       leftOut.add(
           "the output %s is drafted as `holds: unchecked`. Say what it holds, or draft with --compare, which checks it."
               .formatted(topic.name()));
-      yaml.confirm(3, "holds: unchecked", "or delete this, and name it in an input's `unreadable`");
+      yaml.weaken(3, "holds: unchecked", "or delete this, and name it in an input's `unreadable`");
       return;
     }
     if (compare && !holdsResults && isWrittenBy(topic, first(job, Rows.LATE))) {
       leftOut.add(
           "the output %s is drafted as `holds: unchecked`, since no event is late under compare."
               .formatted(topic.name()));
-      yaml.confirm(3, "holds: unchecked", "an output that gets no row keeps a run from passing");
+      yaml.weaken(3, "holds: unchecked", "an output that gets no row keeps a run from passing");
       return;
     }
     topic.writeFormat(yaml);
@@ -237,11 +241,11 @@ final class StarterSpec {
       Optional.ofNullable(ignored.get(topic.name()))
           .ifPresent(
               fields ->
-                  yaml.confirm(
+                  yaml.weaken(
                       3, "fields: " + Yaml.inline(fields), "may these differ between two runs?"));
       if (output.end().fields().values().stream()
           .anyMatch(type -> type.matches("(?i)double|float"))) {
-        yaml.line(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
+        yaml.confirm(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
       }
       yaml.line(3, "# key: [FIELD]", "for an upsert");
     } else if (holdsResults) {
@@ -252,15 +256,12 @@ final class StarterSpec {
   }
 
   private void guarantee(JobSketch.Output output) {
-    if ("EXACTLY_ONCE".equals(output.guarantee())) {
-      yaml.confirm(3, "guarantee: exactly-once", "or at-least-once, or upsert");
-    } else {
-      yaml.confirm(
-          3,
-          "guarantee: at-least-once",
-          "may a restart repeat rows?"
-              + (output.guarantee() == null ? "" : " The sink is set to " + output.guarantee()));
-    }
+    boolean weaker = output.guarantee() != null && !output.guarantee().equals("EXACTLY_ONCE");
+    yaml.confirm(
+        3,
+        "guarantee: exactly-once",
+        "or at-least-once, or upsert"
+            + (weaker ? ". The sink is set to " + output.guarantee() : ""));
   }
 
   private static boolean isWrittenBy(Topic topic, Optional<JobSketch.Output> sink) {

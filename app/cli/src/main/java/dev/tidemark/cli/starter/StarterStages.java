@@ -21,6 +21,8 @@ import java.util.stream.Stream;
  * its right route at every window, was counted once, and was written once.
  */
 final class StarterStages {
+  private static final String ANY_ROWS = "rows: any";
+
   private final JobSketch job;
   private final Yaml yaml;
   private final Set<String> taken = new HashSet<>();
@@ -38,6 +40,13 @@ final class StarterStages {
 
   static boolean fits(JobSketch job) {
     return job.stages().stream().anyMatch(stage -> stage.kind().isWindow());
+  }
+
+  /** The same draft, in which each firing of a window owes exactly one record. */
+  static String withOneRowEach(String draft) {
+    return draft.replaceAll(
+        "(?m)^( +)" + ANY_ROWS + " .*",
+        "$1# " + ANY_ROWS + " # if a firing may emit no record, or several");
   }
 
   /** Flink names an operator after its classes, as in {@code Window(Tumbling..., Sum)}. */
@@ -124,7 +133,7 @@ final class StarterStages {
       confirm("purges: " + (stage.kind() == Kind.PURGED_WINDOW), "may a firing empty the window?");
     }
     if (stage.kind() != Kind.WINDOW) {
-      yaml.line(4, "rows: any", "delete this if its function emits one record each time");
+      yaml.weaken(4, ANY_ROWS, "may a firing emit no record, or several?");
     }
     yaml.line(3, "# key: FIELD");
     yaml.line(3, "# fields: {start: window.start, n: count()}", "then totals are checked too");

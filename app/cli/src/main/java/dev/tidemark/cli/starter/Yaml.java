@@ -1,7 +1,7 @@
 package dev.tidemark.cli.starter;
 
 import com.fasterxml.jackson.databind.node.TextNode;
-import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.DraftMark;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +24,12 @@ final class Yaml {
 
   /** A line that was copied or guessed from the job. */
   void confirm(int depth, String line, String meaning) {
-    line(depth, line, SpecFile.CONFIRM + ": " + meaning);
+    line(depth, line, DraftMark.CONFIRM + ": " + meaning);
+  }
+
+  /** A line by which a run checks less, or takes something on trust. */
+  void weaken(int depth, String line, String meaning) {
+    line(depth, line, DraftMark.BY_HAND + ": " + meaning);
   }
 
   static String list(Collection<String> items) {

@@ -40,7 +40,12 @@ class DraftThatRunsIT {
     tidemark.run("init", deployment, HostedJob.pack(folder), "--out", spec).expect(0);
     tidemark.run("confirm", spec).expect(0);
 
-    String draft = Files.readString(spec);
+    // Its socket and its console are replaced, and `confirm` accepts no assumption.
+    assertThat(Files.readAllLines(spec))
+        .filteredOn(line -> line.contains("CONFIRM"))
+        .map(line -> line.strip().split(":", 2)[0])
+        .containsExactlyInAnyOrder("source-rewinds", "sink-guarantee");
+    String draft = Files.readString(spec).replaceAll("# CONFIRM BY HAND.*", "");
     assertThat(draft)
         .contains("name: sales", "state.backend.type: rocksdb", "parallelism: 2", "disorder: 7s")
         .contains("key: " + key + "\n", "time: " + time + "\n")

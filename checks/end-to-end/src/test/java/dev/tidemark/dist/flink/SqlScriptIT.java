@@ -260,7 +260,7 @@ class SqlScriptIT {
         .content()
         .contains("cents BIGINT")
         .doesNotContain("kafka:9092");
-    Files.writeString(spec, draft.replace("# CONFIRM", ""));
+    Files.writeString(spec, draft.replaceAll("# CONFIRM.*", ""));
     tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(0);
   }
 

@@ -57,16 +57,6 @@ public final class ImpliedSpec {
     }
   }
 
-  /** The tables of a script that append to Kafka, and ask for no transactions. */
-  public static List<String> atLeastOnce(Script script) {
-    return new Catalog(script, Map.of(), AgreedTables.NONE)
-        .sinks().stream()
-            .filter(table -> table.connector().equals("kafka") && table.primaryKey.isEmpty())
-            .filter(table -> !"exactly-once".equals(table.options.get("sink.delivery-guarantee")))
-            .map(table -> table.name)
-            .toList();
-  }
-
   private Map<Table, Draft> inputs(Draft inputs, TestedValues tested, long keyCount) {
     if (catalog.sources().isEmpty()) {
       throw catalog.script.error(
