@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
@@ -32,7 +33,9 @@ final class StageTerms {
 
   private static List<String> withoutFormulas(Contract contract, Graph graph) {
     return graph.outputs().keySet().stream()
-        .filter(name -> Objects.requireNonNull(contract.outputs().get(name)).fields().isEmpty())
+        .filter(
+            name ->
+                Cell.requiresNone(Objects.requireNonNull(contract.outputs().get(name)).fields()))
         .toList();
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.spec;
 
 import dev.tidemark.spec.expression.Value;
+import java.util.Map;
 
 /** One checked field of a row: where its formula's value ends up, and how the row spells it. */
 public record Cell(String name, Value value, Style style, Use use) {
@@ -12,6 +13,15 @@ public record Cell(String name, Value value, Style style, Use use) {
 
   /** After a formula: a row may lack the field. */
   static final String IF_WRITTEN = " if written";
+
+  /** After a formula, and before {@link #IF_WRITTEN}: any spelling will do that loses nothing. */
+  static final String ANY_SPELLING = " in any spelling";
+
+  /** Whether an output's fields oblige a row to have none of them. */
+  public static boolean requiresNone(Map<String, String> fields) {
+    return fields.entrySet().stream()
+        .allMatch(field -> field.getKey().equals(OTHERS) || field.getValue().endsWith(IF_WRITTEN));
+  }
 
   /** What a field tells of the row that it is in. */
   public enum Use {

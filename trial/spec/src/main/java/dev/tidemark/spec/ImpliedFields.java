@@ -13,11 +13,12 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Gives fields to an output that names none, if stages compute some of its stream's, or it has a
- * key. So a formula is compared with the job without being named a second time.
+ * Gives an output that names no fields those of its stream. So a formula is compared with the job
+ * without being named a second time.
  */
 final class ImpliedFields {
   private final Contract contract;
@@ -56,11 +57,18 @@ final class ImpliedFields {
     Layout layout = code.layoutOf(stream);
     List<Slot> computed = layout.slots().stream().filter(this::isComputed).toList();
     boolean keyed = output.key() != null || !RecordFields.formulas(output).isEmpty();
-    if ((computed.isEmpty() && !keyed) || code.graph().unchecked(stream)) {
+    boolean readable =
+        output.wire().schema() != null
+            || Set.of(Wire.Format.JSON, Wire.Format.CONFLUENT_AVRO)
+                .contains(output.wire().format());
+    if ((computed.isEmpty()
+            && !keyed
+            && (!readable || layout.slots().stream().noneMatch(this::isCopied)))
+        || code.graph().unchecked(stream)) {
       return Map.of();
     }
     if (output.wire().schema() != null) {
-      return ofColumns(output, layout);
+      return ofColumns(output, stream);
     }
     if (output.wire().format() == Wire.Format.AVRO) {
       throw new Mistake("plain Avro cannot be read without a 'schema'", "outputs", name);
@@ -82,22 +90,32 @@ final class ImpliedFields {
       }
     }
     for (Slot slot :
-        layout.slots().stream().filter(any -> isComputed(any) || isPlain(any)).toList()) {
+        layout.slots().stream().filter(any -> isComputed(any) || isCopied(any)).toList()) {
       fields.putIfAbsent(
-          slot.name(), copyOf(slot) + (owed.contains(slot.name()) ? "" : Cell.IF_WRITTEN));
+          slot.name(), anyCopyOf(slot) + (owed.contains(slot.name()) ? "" : Cell.IF_WRITTEN));
     }
     fields.put(Cell.OTHERS, Cell.IGNORED);
     return fields;
   }
 
-  private Map<String, String> ofColumns(Output output, Layout layout) {
+  private Map<String, String> ofColumns(Output output, String stream) {
+    Layout layout = code.layoutOf(stream);
     Map<String, String> fields = new LinkedHashMap<>();
     for (Column column : output.wire().columns().values()) {
       int place = layout.indexOf(column.name());
-      if (column.encoding() != Column.Encoding.RECORD) {
+      if (place >= 0 && column.holdsValue()) {
+        Slot slot = layout.slots().get(place);
         fields.put(
             column.name(),
-            place >= 0 && column.holdsValue() ? copyOf(layout.slots().get(place)) : Cell.IGNORED);
+            column.encoding() == Column.Encoding.TIMESTAMP || output.key() != null
+                ? copyOf(slot)
+                : anyCopyOf(slot));
+      } else if (column.encoding() != Column.Encoding.RECORD) {
+        boolean copied =
+            !column.holdsValue()
+                && OpaqueField.prefixOf(contract.inputs(), code.graph(), stream, column.name())
+                    .isPresent();
+        fields.put(column.name(), copied ? "`" + column.name() + "`" : Cell.IGNORED);
       }
     }
     return fields;
@@ -110,17 +128,40 @@ final class ImpliedFields {
             || (maker.model() != null && maker.model().emits().containsKey(slot.name())));
   }
 
-  /** Whether it is an input's, and has one spelling. A time has many. */
-  private boolean isPlain(Slot slot) {
+  /**
+   * Whether it is an input's. One whose records have it in another unit may be written in either.
+   */
+  private boolean isCopied(Slot slot) {
     Contract.Input input = contract.inputs().get(slot.maker());
-    int place = input == null ? -1 : input.indexOf(slot.name());
     return input != null
-        && place >= 0
-        && input.fields().get(place).draw() != Field.Draw.TIME
-        && input.versions().stream()
-            .flatMap(version -> version.mappings().stream())
-            .filter(each -> each.field().equals(slot.name()))
-            .allMatch(each -> each.style().equals(Style.PLAIN) && each.times() == each.per());
+        && input.indexOf(slot.name()) >= 0
+        && (isTime(input, slot)
+            || newestMapping(input, slot)
+                .filter(each -> each.column().equals(slot.name()) && each.times() != each.per())
+                .isEmpty());
+  }
+
+  private static boolean isTime(Contract.Input input, Slot slot) {
+    return input.fields().get(input.indexOf(slot.name())).draw() == Field.Draw.TIME;
+  }
+
+  private static Optional<Mapping> newestMapping(Contract.Input input, Slot slot) {
+    return input.versions().get(input.versions().size() - 1).mappings().stream()
+        .filter(each -> each.field().equals(slot.name()))
+        .findFirst();
+  }
+
+  /** A job that has parsed a time, or a number in a text, may write it back in another way. */
+  private String anyCopyOf(Slot slot) {
+    Contract.Input input = contract.inputs().get(slot.maker());
+    if (input == null || input.indexOf(slot.name()) < 0) {
+      return copyOf(slot);
+    }
+    Style style = newestMapping(input, slot).map(Mapping::style).orElse(Style.PLAIN);
+    return copyOf(slot)
+        + (style.equals(Style.PLAIN) && !isTime(input, slot)
+            ? ""
+            : style.suffix() + Cell.ANY_SPELLING);
   }
 
   /** As the stage that computes it spells it. */

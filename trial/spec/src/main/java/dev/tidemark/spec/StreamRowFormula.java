@@ -26,6 +26,7 @@ public final class StreamRowFormula {
   private final List<List<Integer>> reads = new ArrayList<>();
   private final List<@Nullable String> copies = new ArrayList<>();
   private final BitSet optional = new BitSet();
+  private final List<@Nullable Style> usualStyles = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final Map<String, String> opaque = new LinkedHashMap<>();
   private final List<Integer> eventPlaces = new ArrayList<>();
@@ -67,7 +68,10 @@ public final class StreamRowFormula {
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
       optional.set(cells.size(), text.endsWith(Cell.IF_WRITTEN));
-      cells.add(new Cell(name, value, style, Cell.Use.OTHER));
+      boolean anyhow =
+          text.endsWith(Cell.ANY_SPELLING) || text.endsWith(Cell.ANY_SPELLING + Cell.IF_WRITTEN);
+      usualStyles.add(anyhow ? style : null);
+      cells.add(new Cell(name, value, anyhow ? Style.PLAIN : style, Cell.Use.OTHER));
       copies.add(
           formula instanceof Expression.Name bare && style.resolutionMillis() == 1
               ? bare.name()
@@ -104,6 +108,11 @@ public final class StreamRowFormula {
   /** Whether a row need not have a cell's field. */
   public boolean mayLack(int cell) {
     return optional.get(cell);
+  }
+
+  /** If a cell may have any spelling, the one that its input has. Otherwise null. */
+  public @Nullable Style usualStyle(int cell) {
+    return usualStyles.get(cell);
   }
 
   public Projection formulas() {

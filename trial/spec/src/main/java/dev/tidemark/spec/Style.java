@@ -36,8 +36,10 @@ public record Style(Form form, String pattern) {
   record Styled(String formula, Style style) {}
 
   static Styled split(String text) {
-    if (text.endsWith(Cell.IF_WRITTEN)) {
-      return split(text.substring(0, text.length() - Cell.IF_WRITTEN.length()));
+    for (String mark : List.of(Cell.IF_WRITTEN, Cell.ANY_SPELLING)) {
+      if (text.endsWith(mark)) {
+        return split(text.substring(0, text.length() - mark.length()));
+      }
     }
     Matcher suffix = SUFFIX.matcher(text.strip());
     if (!suffix.matches()) {

@@ -5,11 +5,13 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedItem;
 import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.StreamRowFormula;
+import dev.tidemark.spec.Style;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.workload.draw.Dice;
+import dev.tidemark.workload.format.AnySpelling;
 import dev.tidemark.workload.format.Boxing;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.Row;
@@ -36,6 +38,9 @@ public final class StreamRows extends UnreadRows {
   private final long[] resolutions;
   private final OpaqueCells opaque;
 
+  /** Nothing then says in which format its rows are, so one that cannot be read has no fields. */
+  private final boolean requiresNone;
+
   StreamRows(
       String name,
       Contract.Output output,
@@ -45,6 +50,7 @@ public final class StreamRows extends UnreadRows {
       BoundaryWatch watch) {
     this.opaque = opaque;
     this.formula = formula;
+    requiresNone = Cell.requiresNone(output.fields()) && RecordFields.formulas(output).isEmpty();
     cells = formula.cells();
     texts = formats.texts();
     row = new Row(cells, formula.ignored(), output.tolerance(), texts);
@@ -75,7 +81,12 @@ public final class StreamRows extends UnreadRows {
   @Override
   public boolean read(byte[] bytes, int offset, int length, @Nullable Envelope envelope) {
     opaque.read(bytes, offset, length);
-    return RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope);
+    boolean readable =
+        RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope);
+    if (!readable && requiresNone) {
+      row.clear();
+    }
+    return readable || requiresNone;
   }
 
   @Override
@@ -106,7 +117,18 @@ public final class StreamRows extends UnreadRows {
 
   private boolean differs(int cell, long[] expected) {
     return !row.agrees(cell, expected[registers[cell]])
-        && !(formula.mayLack(cell) && row.lacks(cell));
+        && !(formula.mayLack(cell) && row.lacks(cell))
+        && !isRespelled(cell, expected[registers[cell]]);
+  }
+
+  private boolean isRespelled(int cell, long expected) {
+    Style usual = formula.usualStyle(cell);
+    if (usual == null) {
+      return false;
+    }
+    Object written = row.actual(cell);
+    Object value = Boxing.box(expected, cells.get(cell).value().type(), texts);
+    return written != null && value != null && AnySpelling.means(written, value, usual);
   }
 
   /** The same for a record and for each row that agrees with it. */
@@ -141,7 +163,10 @@ public final class StreamRows extends UnreadRows {
     for (int cell = 0; cell < registers.length; cell++) {
       Type type = cells.get(cell).value().type();
       // A row may hold a decimal as a double, whose value is only near it.
-      if (type.kind() != Type.Kind.FLOATING && type.scale() == 0 && !formula.mayLack(cell)) {
+      if (type.kind() != Type.Kind.FLOATING
+          && type.scale() == 0
+          && !formula.mayLack(cell)
+          && formula.usualStyle(cell) == null) {
         long value = valueOf.applyAsLong(cell);
         hash = Dice.mix(hash + Math.floorDiv(value, resolutions[cell]));
       }

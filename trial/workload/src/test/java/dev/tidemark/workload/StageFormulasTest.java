@@ -62,6 +62,7 @@ class StageFormulasTest {
           {"start": "1970-01-01T00:02:00Z", "usd": 200, "large": true}          | false
           {"account": 2, "start": "1970-01-01T00:01:00Z", "large": true}        | false
           {"start": "1970-01-01T00:01:00Z", "usd": 200}                         | false
+          {"start": "1970-01-01T00:01:00Z", "usd": null, "large": true}         | false
           """)
   void anOutputWithNoFieldsIsHeldToWhatItsStagesCompute(String row, boolean right) {
     Scenario scenario = scenario();
@@ -77,6 +78,46 @@ class StageFormulasTest {
     assertThat(scenario.formulas().targets()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {"account": 7, "x": 7, "t": 1700000000123}  | true
+          {"t": 1700000000.123, "other": 1}           | true
+          {"t": 1700000000123456}                     | true
+          {"t": "2023-11-14T23:13:20.123+01:00"}      | true
+          {"t": "2023-11-14 22:13:20.123"}            | true
+          7,7,1700000000123                           | true
+          {"account": 7, "x": -7, "t": 1700000000123} | false
+          {"account": 7, "x": null}                   | false
+          {"t": null}                                 | false
+          {"t": 1700000000}                           | false
+          {"t": 1700000000124}                        | false
+          {"t": "2023-11-14T23:13:20.123"}            | false
+          """)
+  void soIsOneThatOnlyCopies_whereverItsRecordsComeFrom(String row, boolean right) {
+    for (String stream : List.of("trades", "kept", "once", "once.duplicates", "hour.late")) {
+      Scenario scenario =
+          scenario(
+              "contract.stages.kept={from: trades, filter: x > 0}",
+              "contract.stages.once={from: trades, deduplicate-by: x}",
+              "contract.stages.hour={from: trades, key: account, window: {tumbling: 1h"
+                  + (stream.endsWith("late") ? "}}" : ", late: dropped}}"),
+              "contract.outputs.copy.from=" + stream,
+              "contract.outputs.rest.from=kept");
+      long[] record =
+          Objects.requireNonNull(scenario.stages()).code().layoutOf(stream).names().stream()
+              .mapToLong(name -> name.equals("t") ? 1_700_000_000_123L : 7)
+              .toArray();
+      StreamRows rows = (StreamRows) scenario.rows().get(1);
+      byte[] bytes = row.getBytes(UTF_8);
+
+      assertThat(rows.read(bytes, 0, bytes.length)).isTrue();
+      assertThat(rows.firstDifference(record) < 0).as(stream).isEqualTo(right);
+    }
+  }
+
   @Test
   void aFieldThatRowsMayLackIsTracedLikeAnyOther() {
     assertThat(new CopiedTimes(spec().contract()).in("out")).isEmpty();
@@ -89,7 +130,8 @@ class StageFormulasTest {
             "contract.outputs.copy={from: trades, guarantee: upsert, key: account, record-key: account}");
 
     assertThat(Objects.requireNonNull(spec.contract().outputs().get("copy")).fields())
-        .hasToString("{account=`account`, x=`x` if written, *=ignored}");
+        .hasToString(
+            "{account=`account`, x=`x` if written, t=`t` in any spelling if written, *=ignored}");
   }
 
   @Test

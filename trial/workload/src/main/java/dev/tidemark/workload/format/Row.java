@@ -41,6 +41,9 @@ public final class Row {
   /** An expected form that no cell has, for what is never equal by its bits alone. */
   private static final int NEVER = -6;
 
+  /** The row has the field, and says that it is null. */
+  private static final int STATED_NULL = -7;
+
   private final Map<String, Integer> cellsByName = new HashMap<>();
   private final List<String> ignored;
   private final double tolerance;
@@ -186,7 +189,7 @@ public final class Row {
   public @Nullable Object actual(int cell) {
     long value = values[first + cell];
     return switch (forms[first + cell]) {
-      case ABSENT -> null;
+      case ABSENT, STATED_NULL -> null;
       case FLOATING, SINGLE -> Double.valueOf(Double.longBitsToDouble(value));
       case BOOLEAN -> Boolean.valueOf(value != 0);
       case TEXT ->
@@ -279,7 +282,7 @@ public final class Row {
     long unscaled =
         decimal == null || scale > Type.MAX_SCALE ? NULL : Boxing.unscaled(decimal, scale);
     if (value == null) {
-      forms[first + cell] = ABSENT;
+      forms[first + cell] = STATED_NULL;
     } else if (unscaled != NULL) {
       setExact(cell, unscaled, scale);
     } else if (value instanceof Double number) {
@@ -299,7 +302,7 @@ public final class Row {
     Type type = types[cell];
     boolean floating = form == FLOATING || form == SINGLE;
     if (expected == NULL) {
-      return form == ABSENT || (divides[cell] && isNotFinite(cell));
+      return form == ABSENT || form == STATED_NULL || (divides[cell] && isNotFinite(cell));
     }
 
     if (type.kind() == Kind.TEXT) {

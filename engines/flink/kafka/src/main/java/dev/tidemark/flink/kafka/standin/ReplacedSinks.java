@@ -6,6 +6,7 @@ import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.TableRowFormat;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Check;
@@ -58,7 +59,7 @@ final class ReplacedSinks {
               site.elements(),
               output.query() == null
                   && output.key() == null
-                  && output.fields().isEmpty()
+                  && Cell.requiresNone(output.fields())
                   && spec.contract().basis() != Contract.Basis.MODEL);
     } else if (schema == null) {
       PlainFormat format = new PlainFormat(site.elements());
