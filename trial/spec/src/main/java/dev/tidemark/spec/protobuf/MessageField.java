@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param symbols an enum's, with their numbers
  * @param members a nested message's
  * @param optional whether a reader can tell that it is left out
+ * @param required whether a reader refuses a message that leaves it out
  * @param choice its name, or that of its {@code oneof}, whose members must all take the same sample
  */
 public record MessageField(
@@ -31,6 +32,7 @@ public record MessageField(
     Map<String, Integer> symbols,
     List<MessageField> members,
     boolean optional,
+    boolean required,
     String choice) {
 
   /** What a contract sees in a field. */
@@ -85,6 +87,7 @@ public record MessageField(
         symbols,
         shape == Shape.MESSAGE ? members(name + ".", schema) : List.of(),
         field.schema().isUnion(),
+        field.getObjectProp(MessageSchema.REQUIRED) != null,
         Objects.requireNonNullElse(field.getProp(MessageSchema.ONEOF), name));
   }
 }

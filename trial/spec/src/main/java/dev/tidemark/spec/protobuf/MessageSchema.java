@@ -30,6 +30,7 @@ public final class MessageSchema {
   static final String OMITS_DEFAULT = "omitsDefault";
   static final String ENUM_NUMBERS = "numbers";
   static final String ONEOF = "oneof";
+  static final String REQUIRED = "required";
 
   private final List<Descriptor> open = new ArrayList<>();
   private int fields;
@@ -89,6 +90,9 @@ public final class MessageSchema {
     described.addProp(NUMBER, field.getNumber());
     described.addProp(WIRE_TYPE, field.getLiteType().name());
     described.addProp(OMITS_DEFAULT, !field.hasPresence());
+    if (field.isRequired()) {
+      described.addProp(REQUIRED, true);
+    }
     return described;
   }
 

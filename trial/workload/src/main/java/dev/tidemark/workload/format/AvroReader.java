@@ -29,17 +29,15 @@ final class AvroReader implements RowReader {
 
   private final Step[] steps;
   private final Row row;
-  private final ContractSchema contract;
-  private final @Nullable String objection;
+
   private final @Nullable String stranger;
   private byte[] bytes = {};
   private int at;
   private int end;
 
-  AvroReader(List<Column> columns, Row row, ContractSchema contract) {
+  AvroReader(List<Column> columns, Row row) {
     this.row = row;
-    this.contract = contract;
-    objection = contract.objection(columns);
+
     steps = new Step[columns.size()];
     String unknown = null;
     for (int i = 0; i < steps.length; i++) {
@@ -66,9 +64,7 @@ final class AvroReader implements RowReader {
     if (stranger != null) {
       return row.failUnknown(stranger);
     }
-    if (objection != null) {
-      return row.fail(objection);
-    }
+
     // Storing a reference costs a barrier of the collector's, and it is nearly always the same.
     if (bytes != source) {
       bytes = source;
@@ -94,9 +90,7 @@ final class AvroReader implements RowReader {
   /** Returns how many nested columns to pass over, because their record is null. */
   private int readColumn(Column column, int cell) {
     if (column.nullable() && index(2) != column.branch()) {
-      if (contract.refusesNull(column.name())) {
-        throw new Malformed(ContractSchema.NULL);
-      }
+      row.set(cell, null);
       return column.nested();
     }
     switch (column.encoding()) {
@@ -115,11 +109,7 @@ final class AvroReader implements RowReader {
         float value =
             Float.intBitsToFloat(
                 Integer.reverseBytes((int) Varints.BIG_INT.get(bytes, take(Float.BYTES))));
-        if (contract.hasDouble(column.name())) {
-          row.setFloating(cell, value);
-        } else {
-          row.setSingle(cell, value);
-        }
+        row.setSingle(cell, value);
       }
       case DOUBLE ->
           row.setFloating(
@@ -127,11 +117,7 @@ final class AvroReader implements RowReader {
       case STRING -> row.setText(cell, bytes, take(varint()), at);
       case ENUM -> {
         List<String> symbols = column.schema().getEnumSymbols();
-        String symbol = symbols.get(index(symbols.size()));
-        if (contract.refusesSymbol(column.name(), symbol)) {
-          throw new Malformed(ContractSchema.SYMBOL + symbol);
-        }
-        row.set(cell, symbol);
+        row.set(cell, symbols.get(index(symbols.size())));
       }
       case OPAQUE -> skip(column.schema(), cell);
       case RECORD -> {}

@@ -5,10 +5,15 @@ import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Column.Encoding;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.Dice;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.List;
+import org.apache.avro.AvroRuntimeException;
 import org.apache.avro.Schema;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.DecoderFactory;
 import org.jspecify.annotations.Nullable;
 
 /** Writes Avro's binary form straight from true values, with or without Confluent's frame. */
@@ -34,13 +39,19 @@ final class AvroWriter implements RecordWriter {
   private final Unspoken unspoken;
   private final int schemaId;
   private final int maxLength;
+  private final List<Schema> unframed;
 
+  /**
+   * @param unframed the schemas of all the input's versions that have no frame
+   */
   AvroWriter(
       List<Column> columns,
       List<Source> sources,
       Unspoken unspoken,
       int schemaId,
+      List<Schema> unframed,
       SampleValues.Origin origin) {
+    this.unframed = unframed;
     this.schemaId = schemaId;
     steps = columns.stream().map(column -> step(column, sources, origin)).toArray(Step[]::new);
     this.unspoken = unspoken;
@@ -110,7 +121,12 @@ final class AvroWriter implements RecordWriter {
   public int damage(byte[] record, int length, long bits) {
     int way = schemaId == UNFRAMED ? 0 : (int) (bits & 0xFFFF) % 3;
     if (way == 0) {
-      return RecordWriter.super.damage(record, length, bits);
+      int cut = RecordWriter.super.damage(record, length, bits);
+      // What is cut between two fields may be a whole record of an older version.
+      while (cut > 0 && isOfAnyVersion(Arrays.copyOf(record, cut))) {
+        cut--;
+      }
+      return cut;
     }
     if (way == 1) {
       // From 2 up, since 1 starts Confluent's other frame, which names a schema by a GUID.
@@ -119,6 +135,23 @@ final class AvroWriter implements RecordWriter {
       Varints.BIG_INT.set(record, 1, Registry.MAX_IDS + (int) Dice.below(1_000_000, bits));
     }
     return length;
+  }
+
+  private boolean isOfAnyVersion(byte[] record) {
+    return unframed.stream().anyMatch(schema -> isOf(schema, record));
+  }
+
+  private static boolean isOf(Schema schema, byte[] record) {
+    ByteArrayInputStream rest = new ByteArrayInputStream(record);
+    try {
+      GenericDatumReader.skip(schema, DecoderFactory.get().directBinaryDecoder(rest, null));
+      return rest.available() == 0;
+    } catch (IOException
+        | AvroRuntimeException
+        | IndexOutOfBoundsException
+        | UnsupportedOperationException unreadable) {
+      return false;
+    }
   }
 
   /** For a column that holds no true field. */

@@ -5,7 +5,6 @@ import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Column.Encoding;
 import dev.tidemark.spec.avro.Columns;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,38 +22,46 @@ final class ContractSchema {
 
   private static final List<Schema.Type> BYTES = List.of(Schema.Type.STRING, Schema.Type.BYTES);
 
-  static final String NULL = "is null, which the contract's schema does not allow";
-  static final String SYMBOL = "has a symbol that the contract's enum lacks: ";
+  private static final String NULL = "is null, which the contract's schema does not allow";
+  private static final String SYMBOL = "has a symbol that the contract's enum lacks: ";
 
   private final Map<String, Column> columns;
   private final @Nullable Schema schema;
-  private final Set<String> required = new HashSet<>();
+
+  /**
+   * How that consumer reads the rows of one schema.
+   *
+   * @param schema the one in which it then has them
+   * @param objection why it cannot read, or misreads, every row
+   * @param resolver null if their bytes need no change
+   */
+  record Reading(
+      Schema written,
+      Schema schema,
+      List<Column> columns,
+      @Nullable String objection,
+      @Nullable AvroResolver resolver) {}
 
   ContractSchema(Wire wire) {
     columns = wire.columns();
     schema = wire.avroSchema() == null ? null : Columns.parse(wire.avroSchema());
-    if (schema != null) {
-      required.addAll(Columns.paths(schema));
-      columns.values().stream()
-          .filter(column -> column.nullable() || column.schema().isNullable())
-          .forEach(column -> required.remove(column.name()));
+  }
+
+  /** An output with no schema is read with the job's own. */
+  Reading readingOf(int id, Registry registry) {
+    Schema written = Columns.parse(registry.schema(id).orElseThrow());
+    if (schema == null) {
+      return new Reading(written, written, registry.columns(id), null, null);
     }
-  }
-
-  /** Whether they differ only in what no reader sees, such as a Java type. */
-  boolean is(Schema other) {
-    return schema != null
-        && SchemaNormalization.toParsingForm(other)
+    boolean sameBytes =
+        SchemaNormalization.toParsingForm(written)
             .equals(SchemaNormalization.toParsingForm(schema));
-  }
-
-  boolean refusesNull(String name) {
-    return required.contains(name);
-  }
-
-  boolean refusesSymbol(String name, String symbol) {
-    Column column = columns.get(name);
-    return column != null && lacks(column.schema(), symbol);
+    return new Reading(
+        written,
+        schema,
+        Columns.of(schema),
+        objection(registry.columns(id)),
+        sameBytes ? null : new AvroResolver(written, schema, this));
   }
 
   private static boolean lacks(Schema type, String symbol) {
@@ -63,7 +70,10 @@ final class ContractSchema {
         && type.getEnumDefault() == null;
   }
 
-  /** Why it cannot read one row, as {@link AvroValues} gives it; empty if it can. */
+  /**
+   * Why it cannot read one row, as {@link AvroValues} gives it, in plainer words than Avro's. May
+   * be empty.
+   */
   String objectionToRow(@Nullable Object row) {
     return schema == null ? "" : objectionTo(schema, row, "");
   }
@@ -95,17 +105,11 @@ final class ContractSchema {
     return inside.filter(each -> !each.isEmpty()).findFirst().orElse("");
   }
 
-  /** Whether it promises more digits in a field than a float has. */
-  boolean hasDouble(String name) {
-    Column column = columns.get(name);
-    return column != null && column.encoding() == Encoding.DOUBLE;
-  }
-
   /**
-   * Why it cannot read, or misreads, every row of a schema. A null or a symbol that it lacks spoils
-   * only the rows that have it.
+   * Why it cannot read, or misreads, every row of a schema. Avro finds the rest row by row, but
+   * takes no notice of a unit or a scale.
    */
-  @Nullable String objection(List<Column> written) {
+  private @Nullable String objection(List<Column> written) {
     for (Column own : columns.values()) {
       Column theirs =
           Stream.concat(Stream.of(own.name()), own.aliases().stream())

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import org.apache.avro.Schema;
 
 /**
  * Makes one trial's writers and readers. A new format is a case in each of the two switches.
@@ -55,6 +56,7 @@ public record Formats(
             sources,
             new Unspoken(columns, input, version),
             framed ? id : AvroWriter.UNFRAMED,
+            unframedSchemas(input),
             origin);
       }
       case PROTOBUF ->
@@ -71,11 +73,19 @@ public record Formats(
     };
   }
 
+  private static List<Schema> unframedSchemas(Contract.Input input) {
+    return input.versions().stream()
+        .map(Contract.Version::wire)
+        .filter(wire -> wire.format() == Wire.Format.AVRO)
+        .map(wire -> Columns.parse(Objects.requireNonNull(wire.schema())))
+        .toList();
+  }
+
   public RowReader reader(String name, Wire wire, Row row) {
     row.wholeMillis = wholeMillis;
     return switch (wire.format()) {
       case CONFLUENT_AVRO -> new FramedReader(registry, row, new ContractSchema(wire));
-      case AVRO -> new AvroReader(registry.columns(schemaId(wire)), row, new ContractSchema(wire));
+      case AVRO -> new AvroReader(registry.columns(schemaId(wire)), row);
       case PROTOBUF -> new ProtobufReader(message(wire)).into(row);
       case JSON -> new JsonReader(row);
       case CODEC -> new UserFormat(codec(wire), name).reader(row);

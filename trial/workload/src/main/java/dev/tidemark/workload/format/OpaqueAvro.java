@@ -108,7 +108,7 @@ final class OpaqueAvro implements OpaqueColumns {
     };
   }
 
-  private static ResolvingDecoder decoder(Schema writer, Schema reader) throws IOException {
+  static ResolvingDecoder decoder(Schema writer, Schema reader) throws IOException {
     return DecoderFactory.get().resolvingDecoder(Schema.applyAliases(writer, reader), reader, null);
   }
 

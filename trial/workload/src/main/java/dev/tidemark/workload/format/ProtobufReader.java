@@ -10,9 +10,11 @@ import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a message as a generated class would, into its fields by their dotted names. */
@@ -71,8 +73,10 @@ record ProtobufReader(List<MessageField> message) {
       List<MessageField> fields, byte[] bytes, Map<String, @Nullable Object> values)
       throws IOException {
     CodedInputStream in = CodedInputStream.newInstance(bytes);
+    Set<String> written = new HashSet<>();
     for (int tag = in.readTag(); tag != 0; tag = in.readTag()) {
       MessageField field = fieldOf(tag, fields);
+      written.add(field.name());
       switch (field.shape()) {
         case SCALAR -> values.put(field.name(), scalar(field, in));
         case TIMESTAMP -> values.put(field.name(), millis(in.readByteArray()));
@@ -86,6 +90,11 @@ record ProtobufReader(List<MessageField> message) {
           String hex = HexFormat.of().formatHex(bytes, from, in.getTotalBytesRead());
           values.merge(field.name(), hex, (earlier, next) -> earlier + " " + next);
         }
+      }
+    }
+    for (MessageField field : fields) {
+      if (field.required() && !written.contains(field.name())) {
+        throw new IOException("it lacks the required field '" + field.name() + "'");
       }
     }
   }

@@ -13,7 +13,6 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedItem;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
-import dev.tidemark.spec.avro.Columns;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -25,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Pattern;
-import org.apache.avro.Schema;
+import org.apache.avro.AvroTypeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +50,10 @@ public final class WholeReader {
   private final @Nullable OpaqueProtobuf library;
   private final @Nullable Codec codec;
   private final @Nullable ProtobufReader protobuf;
-  private final Map<Integer, Schema> schemas = new HashMap<>();
+
   private final JsonTemplate.Misses misses = new JsonTemplate.Misses();
   private final ContractSchema contract;
-  private final Map<Integer, String> objections = new HashMap<>();
-  private final Map<Integer, Boolean> sameAsContract = new HashMap<>();
+  private final Map<Integer, ContractSchema.Reading> readings = new HashMap<>();
   private String problem = "";
   private @Nullable JsonFields usual;
 
@@ -160,21 +158,21 @@ public final class WholeReader {
   }
 
   private @Nullable Object avro(int id, byte[] row, int from) throws IOException {
-    Schema schema =
-        schemas.computeIfAbsent(id, known -> Columns.parse(registry.schema(id).orElseThrow()));
-    if (output.holds() == Contract.Holds.RESULTS) {
-      problem =
-          objections.computeIfAbsent(
-              id,
-              known -> Objects.requireNonNullElse(contract.objection(registry.columns(id)), ""));
+    ContractSchema.Reading reading =
+        readings.computeIfAbsent(id, known -> contract.readingOf(id, registry));
+    String objection = reading.objection();
+    AvroResolver resolver = reading.resolver();
+    if (objection == null) {
+      try {
+        return resolver == null
+            ? AvroValues.read(reading.schema(), row, from, wholeMillis)
+            : AvroValues.read(reading.schema(), resolver.resolve(row, from), 0, wholeMillis);
+      } catch (AvroTypeException refused) {
+        objection = String.valueOf(refused.getMessage());
+      }
     }
-    Object value = AvroValues.read(schema, row, from, wholeMillis);
-    if (output.holds() == Contract.Holds.RESULTS
-        && problem.isEmpty()
-        && !sameAsContract.computeIfAbsent(id, known -> contract.is(schema))) {
-      problem = contract.objectionToRow(value);
-    }
-    return value;
+    problem = output.holds() == Contract.Holds.RESULTS ? objection : "";
+    return AvroValues.read(reading.written(), row, from, wholeMillis);
   }
 
   private @Nullable Object json(byte[] row) throws IOException {

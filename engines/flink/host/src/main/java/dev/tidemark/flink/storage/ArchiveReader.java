@@ -32,12 +32,12 @@ final class ArchiveReader {
     slots = storage.slots();
     in.setBuffer(this.chunks.next());
     layout = Layout.read(in, userCode);
-    storage.restoreKeys(layout.keys());
+    storage.restoreKeys(layout.keyFormat());
     for (Column table : layout.tables()) {
       tables.add(storage.restoreTable(table));
     }
     for (Column service : layout.services()) {
-      servicePlaces.add(storage.declareService(service));
+      servicePlaces.add(storage.restoreService(service));
     }
   }
 

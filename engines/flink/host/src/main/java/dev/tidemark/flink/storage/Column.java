@@ -2,14 +2,20 @@ package dev.tidemark.flink.storage;
 
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
-import org.apache.flink.api.common.typeutils.TypeSerializerSchemaCompatibility;
 import org.apache.flink.util.StateMigrationException;
 
 /** The name and the serializers of a table or a timer service. */
-record Column(String name, TypeSerializer<Object> namespaces, TypeSerializer<Object> values) {
-  @SuppressWarnings("unchecked")
+record Column(String name, Format namespaceFormat, Format valueFormat) {
   static Column of(String name, TypeSerializer<?> namespaces, TypeSerializer<?> values) {
-    return new Column(name, (TypeSerializer<Object>) namespaces, (TypeSerializer<Object>) values);
+    return new Column(name, Format.of(namespaces), Format.of(values));
+  }
+
+  TypeSerializer<Object> namespaces() {
+    return namespaceFormat.serializer();
+  }
+
+  TypeSerializer<Object> values() {
+    return valueFormat.serializer();
   }
 
   static int placeOf(String name, List<Column> columns) {
@@ -29,21 +35,9 @@ record Column(String name, TypeSerializer<Object> namespaces, TypeSerializer<Obj
       return columns.size() - 1;
     }
     Column before = columns.get(place);
-    requireFit("The namespaces of \"" + name + "\"", before.namespaces, namespaces, false);
-    requireFit("The values of \"" + name + "\"", before.values, values, true);
+    namespaceFormat.requireFit("The namespaces of \"" + name + "\"", before.namespaceFormat, false);
+    valueFormat.requireFit("The values of \"" + name + "\"", before.valueFormat, true);
     columns.set(place, this);
     return place;
-  }
-
-  static <T> TypeSerializerSchemaCompatibility<T> requireFit(
-      String what, TypeSerializer<T> before, TypeSerializer<T> now, boolean mayMigrate)
-      throws StateMigrationException {
-    TypeSerializerSchemaCompatibility<T> fit =
-        now.snapshotConfiguration().resolveSchemaCompatibility(before.snapshotConfiguration());
-    if (fit.isIncompatible() || (fit.isCompatibleAfterMigration() && !mayMigrate)) {
-      throw new StateMigrationException(
-          what + " were checkpointed with a serializer that is incompatible with the new one.");
-    }
-    return fit;
   }
 }

@@ -4,7 +4,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
-import org.apache.flink.api.common.typeutils.TypeSerializerSnapshotSerializationUtil;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 
@@ -12,8 +11,10 @@ import org.apache.flink.core.memory.DataOutputView;
  * How a storage's slots are written at some moment. They are read with the serializers that Flink
  * rebuilds from a checkpoint, so what does not survive a real one does not survive here.
  */
-record Layout(
-    TypeSerializer<Object> keys, int keyGroups, List<Column> tables, List<Column> services) {
+record Layout(Format keyFormat, int keyGroups, List<Column> tables, List<Column> services) {
+  TypeSerializer<Object> keys() {
+    return keyFormat.serializer();
+  }
 
   /** The tables are counted first, and then the timer services. */
   TypeSerializer<Object> namespaces(int column) {
@@ -22,27 +23,21 @@ record Layout(
   }
 
   void write(DataOutputView out) throws IOException {
-    writeFormat(keys, out);
+    keyFormat.write(out);
     out.writeInt(keyGroups);
     for (List<Column> columns : List.of(tables, services)) {
       out.writeInt(columns.size());
       for (Column column : columns) {
         out.writeUTF(column.name());
-        writeFormat(column.namespaces(), out);
-        writeFormat(column.values(), out);
+        column.namespaceFormat().write(out);
+        column.valueFormat().write(out);
       }
     }
   }
 
-  private static void writeFormat(TypeSerializer<Object> serializer, DataOutputView out)
-      throws IOException {
-    TypeSerializerSnapshotSerializationUtil.writeSerializerSnapshot(
-        out, serializer.snapshotConfiguration());
-  }
-
   static Layout read(DataInputView in, ClassLoader userCode) throws IOException {
     return new Layout(
-        readFormat(in, userCode),
+        Format.read(in, userCode),
         in.readInt(),
         readColumns(in, userCode),
         readColumns(in, userCode));
@@ -52,14 +47,8 @@ record Layout(
       throws IOException {
     List<Column> columns = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
-      columns.add(new Column(in.readUTF(), readFormat(in, userCode), readFormat(in, userCode)));
+      columns.add(new Column(in.readUTF(), Format.read(in, userCode), Format.read(in, userCode)));
     }
     return columns;
-  }
-
-  private static TypeSerializer<Object> readFormat(DataInputView in, ClassLoader userCode)
-      throws IOException {
-    return TypeSerializerSnapshotSerializationUtil.readSerializerSnapshot(in, userCode)
-        .restoreSerializer();
   }
 }

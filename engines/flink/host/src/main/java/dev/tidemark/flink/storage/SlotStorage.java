@@ -76,8 +76,8 @@ public final class SlotStorage<K> implements Storage<K> {
 
   /** Like Flink's backends, it goes on writing keys as the checkpoint has them. */
   @SuppressWarnings("unchecked")
-  void restoreKeys(TypeSerializer<Object> restored) throws StateMigrationException {
-    var fit = Column.requireFit("The keys", restored, keys(), false);
+  void restoreKeys(Format restored) throws StateMigrationException {
+    var fit = Format.of(keys).requireFit("The keys", restored, false);
     if (fit.isCompatibleWithReconfiguredSerializer()) {
       keys = (TypeSerializer<K>) fit.getReconfiguredSerializer();
     }
@@ -113,6 +113,12 @@ public final class SlotStorage<K> implements Storage<K> {
     return place < 0
         ? declareTable(table)
         : new SlotTable<>(slots, snapshots, place, tables.get(place));
+  }
+
+  /** As {@link #restoreTable}. */
+  int restoreService(Column service) throws StateMigrationException {
+    int place = Column.placeOf(service.name(), services);
+    return place < 0 ? declareService(service) : place;
   }
 
   int declareService(Column service) throws StateMigrationException {
@@ -186,7 +192,8 @@ public final class SlotStorage<K> implements Storage<K> {
       return DoneFuture.of(SnapshotResult.empty());
     }
     packLastNumber();
-    Layout layout = new Layout(keys(), keyGroups, List.copyOf(tables), List.copyOf(services));
+    Layout layout =
+        new Layout(Format.of(keys), keyGroups, List.copyOf(tables), List.copyOf(services));
     SlotArchive archive = new SlotArchive(slots.asTheyAre(), layout);
     snapshots.barrierPassed();
     return DoneFuture.of(SnapshotResult.of(new SlotSnapshot(range, archive)));
