@@ -65,6 +65,7 @@ public final class Oracle implements Judge {
   private final Ledger ledger;
   private final boolean mayGiveNoResult;
   private final boolean forgets;
+  private JobTimers timers = JobTimers.NONE;
 
   public Oracle(
       Spec spec,
@@ -122,8 +123,9 @@ public final class Oracle implements Judge {
   }
 
   @Override
-  public void watch(JobTimers timers) {
-    ledger.watch(timers);
+  public void watch(JobTimers jobs) {
+    timers = jobs;
+    ledger.watch(jobs);
   }
 
   @Override
@@ -196,6 +198,9 @@ public final class Oracle implements Judge {
     ledger.settle();
     if (findings.list().isEmpty()) {
       ledger.reportHeld();
+    }
+    if (findings.list().isEmpty()) {
+      monitor.finish(timers);
     }
   }
 

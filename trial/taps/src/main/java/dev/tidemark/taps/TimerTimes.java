@@ -22,11 +22,17 @@ public final class TimerTimes {
   private long last = Long.MIN_VALUE;
   private long tooLate = Long.MAX_VALUE;
   private long previous = Long.MAX_VALUE;
+  private long step;
 
   public void add(long time) {
     // The last of all is meant for the end, and fires no sooner in production.
     if (time == Long.MAX_VALUE || time == previous) {
       return;
+    }
+    for (long rest = previous == Long.MAX_VALUE ? 0 : Math.abs(time - previous); rest != 0; ) {
+      long divisor = rest;
+      rest = step % divisor;
+      step = divisor;
     }
     previous = time;
     last = Math.max(last, time);
@@ -44,6 +50,19 @@ public final class TimerTimes {
   /** The latest, or {@code Long.MIN_VALUE}. */
   public long last() {
     return last;
+  }
+
+  /** The longest step that they may have been rounded to, or 0 if there are fewer than two. */
+  public long stepMillis() {
+    return step;
+  }
+
+  /** Whether both the first and the last are so much later than those of many others. */
+  public boolean trails(TimerTimes others, long millis) {
+    return others.earliest.size() >= MANY
+        && !earliest.isEmpty()
+        && first() - others.first() > millis
+        && last - others.last > millis;
   }
 
   /**

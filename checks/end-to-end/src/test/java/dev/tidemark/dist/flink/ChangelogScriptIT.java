@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -112,6 +113,36 @@ class ChangelogScriptIT {
         "SELECT f.item AS name, SUM(qty * cents) AS cents FROM fills f JOIN prices FOR SYSTEM_TIME AS OF f.ts AS p ON f.item = p.item GROUP BY f.item";
 
     assertPasses(verdicts(ddl, query, "workload.inputs.prices.share=30%"));
+  }
+
+  /** The setting gives a delete its old row's time, so some totals are wrong all the same. */
+  @Test
+  void aChangelogsTimeIsReadAfterItIsNormalized() throws IOException {
+    String ddl =
+        """
+        SET 'table.exec.source.idle-timeout' = '1 min';
+        CREATE TABLE fills (item STRING, qty INT, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '5' SECOND)
+        WITH ('connector' = 'datagen');
+        CREATE TABLE prices (item STRING PRIMARY KEY NOT ENFORCED, cents BIGINT,
+          since TIMESTAMP(3) METADATA FROM 'value.source.timestamp' VIRTUAL, WATERMARK FOR since AS since - INTERVAL '5' SECOND)
+        WITH (%s);
+        """
+            .formatted(DEBEZIUM.formatted("prices"));
+    String query =
+        "SELECT f.item AS name, SUM(qty * cents) AS cents FROM fills f JOIN prices FOR SYSTEM_TIME AS OF f.ts AS p ON f.item = p.item GROUP BY f.item";
+    String[] sets = {
+      "workload.span=2h",
+      "workload.inputs.prices.share=30%",
+      "contract.inputs.prices.watermarks.disorder=5s"
+    };
+
+    assertThat(verdicts(DEDUPLICATED + ddl, query, sets))
+        .flatMap(Verdict::findings)
+        .noneMatch(each -> each.kind() == FindingKind.BAD_WATERMARK);
+    sets[2] = "contract.inputs.prices.watermarks.disorder=1s";
+    assertThat(verdicts(DEDUPLICATED + ddl, query, sets))
+        .flatMap(Verdict::findings)
+        .anyMatch(each -> "at least 5s".equals(each.actual()));
   }
 
   private static void assertPasses(List<Verdict> verdicts) {

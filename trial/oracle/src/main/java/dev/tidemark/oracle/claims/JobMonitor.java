@@ -8,9 +8,11 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Role;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Invariant;
+import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.EventRun;
 import dev.tidemark.workload.Workload;
@@ -47,6 +49,8 @@ public final class JobMonitor {
   private Findings badWatermarks;
 
   final Workload workload;
+  final WatermarkLag lag;
+  private final Event event;
   final List<Contract.Watermarks> rules;
   final boolean intervalJoin;
 
@@ -86,6 +90,8 @@ public final class JobMonitor {
     hasRules = contract.withoutWatermarks().isEmpty();
     badWatermarks = steps == null || contract.needsEventTime() ? findings : findings.aside();
     this.workload = workload;
+    lag = new WatermarkLag(spec, workload.endBeginsAtMillis());
+    event = workload.newEvent();
     this.inputs = inputs;
     ceiling = new WatermarkCeiling(workload, inputs);
     overtaken = new OvertakenEvents(contract, workload, findings);
@@ -243,6 +249,24 @@ public final class JobMonitor {
       badWatermarks.add(
           FindingKind.BAD_WATERMARK,
           steps == null ? evidence : () -> evidence.get().stage(task.stageName()));
+    }
+  }
+
+  /** Reports the inputs whose watermarks were never wrong, but always slow. */
+  public void finish(JobTimers timers) {
+    if (hasRules && timers.isEndless()) {
+      lag.report(badWatermarks);
+    }
+  }
+
+  /** Shows the event that a lineage stands for, unless it is unreadable or filtered out. */
+  void ifSound(long lineage, Consumer<Event> reader) {
+    long id = inputs.eventOf(lineage);
+    if (id != Inputs.NO_EVENT) {
+      workload.load(id, event);
+      if (!event.corrupt && workload.admits(event)) {
+        reader.accept(event);
+      }
     }
   }
 

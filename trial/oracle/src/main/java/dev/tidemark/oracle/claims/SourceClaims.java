@@ -45,7 +45,7 @@ final class SourceClaims {
     allowed = Math.max(allowed, allowedNow());
   }
 
-  private long allowedNow() {
+  long allowedNow() {
     long lowestActive = Long.MAX_VALUE;
     long highestRead = Long.MIN_VALUE;
     boolean anyActive = false;
@@ -58,8 +58,10 @@ final class SourceClaims {
         lowestActive = Math.min(lowestActive, partition.allows());
       }
     }
-    boolean perPartition = partitions.get(0).rule.perPartition();
-    return allFinished ? Long.MAX_VALUE : perPartition && anyActive ? lowestActive : highestRead;
+    if (allFinished) {
+      return Long.MAX_VALUE;
+    }
+    return partitions.get(0).rule.perPartition() && anyActive ? lowestActive : highestRead;
   }
 
   /** What the task may have sent by now. It holds for each of its partitions, even an idle one. */

@@ -23,8 +23,8 @@ public interface StepListener {
     public long watermark;
 
     /**
-     * At a firing, the watermark that the task had sent on. Otherwise the one that its operator has
-     * been given since it started, which a restore may have set back.
+     * At a firing, the watermark that the operator had passed on. Otherwise the one that its
+     * operator has been given since it started, which a restore may have set back.
      */
     public long passed;
   }

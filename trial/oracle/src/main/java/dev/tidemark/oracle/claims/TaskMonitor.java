@@ -60,7 +60,12 @@ final class TaskMonitor implements TaskTap {
   private final boolean join;
   private final @Nullable StepLog steps;
   private final long highestSaved;
+  private final WatermarkLag.Maker lag;
+  private boolean dropsRecords;
+
+  /** The highest watermark that it, or its stage's operator, has passed on. */
   private long sent = Long.MIN_VALUE;
+
   private long floor;
   int replayedFrom = FRESH;
   private WatermarkDuty duty = WatermarkDuty.USUAL;
@@ -88,6 +93,7 @@ final class TaskMonitor implements TaskTap {
     input = new InputWatermark(channelInputs);
     sourceClaims = new SourceClaims(view, monitor);
     steps = monitor.steps;
+    lag = monitor.lag.taskStarted(view);
     window = steps == null && view.roles().contains(Role.WINDOW);
     join = steps == null && view.roles().contains(Role.JOIN);
   }
@@ -103,6 +109,7 @@ final class TaskMonitor implements TaskTap {
   /** A contract that says which records are dropped also says whether they move the watermark. */
   @Override
   public void dropsBeforeItsAssigner() {
+    dropsRecords = true;
     boolean described =
         IntStream.range(0, monitor.inputs.count())
             .mapToObj(monitor.inputs::get)
@@ -114,8 +121,16 @@ final class TaskMonitor implements TaskTap {
 
   @Override
   public void reachedAssigner(long lineage) {
+    measureLagBy(lineage);
     if (behindFilter != null) {
       behindFilter.took(lineage);
+    }
+  }
+
+  private void measureLagBy(long lineage) {
+    if (lag.isMeasuring() && (source || assigner != null)) {
+      monitor.ifSound(
+          lineage, event -> lag.tookUnshifted(monitor.inputs.eventOf(lineage), event.time));
     }
   }
 
@@ -167,6 +182,9 @@ final class TaskMonitor implements TaskTap {
       monitor.behindJoin.add(this, lineage, watermark());
     } else if (assigner != null) {
       assigner.arrived(lineage);
+      if (!dropsRecords) {
+        measureLagBy(lineage);
+      }
     }
   }
 
@@ -210,6 +228,10 @@ final class TaskMonitor implements TaskTap {
 
   void logStep(
       StepLog log, int stage, Step step, long lineage, long time, long key, long watermark) {
+    if (step == Step.PASSED) {
+      sent = Math.max(sent, time);
+      return;
+    }
     // A task that takes the highest saved watermark fires its timers before it says so.
     long met = step.isArrival() ? watermark : Math.max(watermark, highestSaved);
     long passed = step == Step.FIRED ? sent : Math.max(sent, input.watermark());
@@ -231,7 +253,7 @@ final class TaskMonitor implements TaskTap {
 
   /** A task that sends on a watermark which its stage had saved has taken that for its own. */
   void noteSent(long claimed) {
-    sent = duty == WatermarkDuty.USUAL ? claimed : sent;
+    sent = duty == WatermarkDuty.USUAL ? Math.max(sent, claimed) : sent;
     boolean passesOn =
         assigner == null && !source && (duty != WatermarkDuty.NONE || window || join);
     if (passesOn && claimed <= highestSaved) {
@@ -244,6 +266,10 @@ final class TaskMonitor implements TaskTap {
     noteSent(claimed);
     if (assigner != null || (source && duty == WatermarkDuty.USUAL)) {
       monitor.overtaken.checked(claimed);
+      if (lag.isMeasuring()) {
+        AssignerClaims maker = behindFilter == null ? assigner : behindFilter;
+        lag.sent(claimed, maker == null ? sourceClaims.allowedNow() : maker.allowed());
+      }
     }
     if (behindFilter != null) {
       behindFilter.noteClaim(claimed);
@@ -338,6 +364,13 @@ final class TaskMonitor implements TaskTap {
     }
     sourceClaims.excuseLate(partition, run, from, to);
     partition.read(run, first, to);
+    if (duty == WatermarkDuty.USUAL && !dropsRecords && lag.isMeasuring()) {
+      for (int index = first; index < to; index++) {
+        if (run.flaws[index] == 0 && partition.isAdvancedBy(run, index)) {
+          lag.tookUnshifted(run.firstId + index, run.times[index]);
+        }
+      }
+    }
   }
 
   private PartitionRule cursorAt(long id) {

@@ -2,6 +2,7 @@ package dev.tidemark.oracle.compare;
 
 import dev.tidemark.oracle.Judge;
 import dev.tidemark.oracle.claims.SentWatermarks;
+import dev.tidemark.oracle.claims.WatermarkLag;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.oracle.ledger.Ledger;
@@ -157,6 +158,7 @@ public final class Observed implements Judge {
     rows.postTo(ledger);
     if (timers.isEndless() && goesByEventTime()) {
       lag.report(own);
+      lag.reportLead(own);
     }
     // Its tasks would keep all of the job's state alive during the next execution.
     sources.clear();

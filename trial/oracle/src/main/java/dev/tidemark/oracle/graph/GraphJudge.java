@@ -243,6 +243,9 @@ public final class GraphJudge implements Judge {
     if (!reports.anyFound()) {
       ledger.reportHeld();
     }
+    if (!reports.anyFound()) {
+      monitor.finish(run.wiring.timers);
+    }
     reports.sort();
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.graph;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
 import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.spec.stages.StageCode;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Objects;
@@ -48,6 +49,9 @@ final class WindowContents {
 
   /** By row, its last firing or those of the sessions that it has merged since, if followed. */
   private final Int2ObjectOpenHashMap<long[]> lastFirings = new Int2ObjectOpenHashMap<>();
+
+  /** By row, the watermark that the first late record since its last firing met. */
+  private final Int2LongOpenHashMap updatesDue = new Int2LongOpenHashMap();
 
   int row;
   long[] cells = LongArrays.EMPTY_ARRAY;
@@ -133,6 +137,15 @@ final class WindowContents {
     mark(OWED, true);
   }
 
+  void oweUpdateAt(long watermark) {
+    updatesDue.putIfAbsent(row, watermark);
+  }
+
+  /** The watermark at which it should fire with what it has not shown yet. */
+  long due() {
+    return is(TIMED) ? stamp() : Math.max(stamp(), updatesDue.getOrDefault(row, Long.MIN_VALUE));
+  }
+
   /** A session grows. One that ends later has another timer. */
   void cover(long start, long end) {
     cells[at + START] = Math.min(start(), start);
@@ -159,6 +172,7 @@ final class WindowContents {
     if (purges) {
       tallies.absorb(cells, at + unfiredAt, others, from + unfiredAt);
     }
+    updatesDue.remove(later);
     rows.remove(later);
   }
 
@@ -189,6 +203,7 @@ final class WindowContents {
   /** What is added from now on is for its next firing. */
   void fired() {
     mark(OWED | TIMED, false);
+    updatesDue.remove(row);
     cells[at + STATE] += 1L << Integer.SIZE;
     cells[at + FIRED_WITH] = lineage();
     if (purges) {
@@ -199,6 +214,7 @@ final class WindowContents {
 
   /** Forgets all that is kept of it beside its row. */
   void forget() {
+    updatesDue.remove(row);
     forgetFired();
     if (purges) {
       tallies.forget(cells, at + unfiredAt);

@@ -4,14 +4,15 @@ import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static dev.tidemark.verdict.FindingKind.EARLY_RESULT;
 import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
 import static dev.tidemark.verdict.FindingKind.LOST;
-import static dev.tidemark.verdict.FindingKind.STALLED_RESULT;
 import static dev.tidemark.verdict.FindingKind.WINDOW_REOPENED;
 import static dev.tidemark.verdict.FindingKind.WRONG_TOTAL;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Words;
+import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.ledger.WindowTimers;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
@@ -45,10 +46,15 @@ final class WindowRule extends Rule {
   private final WindowTotals totals;
   private final Readers late;
   private final StepInHand step;
+  private final Ledger ledger;
+  private final WindowTimers timers;
   private final @Nullable Extremes extremes;
 
   /** What the last firing made, while the job may still emit records for it. */
   private @Nullable TrueRecord fired;
+
+  /** The time of the timer that causes the next firing, if it is after the window's end. */
+  private long lateTimer = WindowTimers.NO_TIMER;
 
   private int emitted;
   private boolean emittedAside;
@@ -68,6 +74,8 @@ final class WindowRule extends Rule {
     totals = new WindowTotals(this, contents, keys, wiring);
     late = wiring.stream(name + Graph.LATE);
     step = wiring.step;
+    ledger = wiring.ledger;
+    timers = new WindowTimers(window.early());
     extremes = Extremes.of(code, wiring.spill);
   }
 
@@ -110,6 +118,8 @@ final class WindowRule extends Rule {
         contents.add(record);
         if (watermark < contents.stamp()) {
           contents.mark(WindowContents.TIMED, true);
+        } else {
+          contents.oweUpdateAt(Math.max(watermark, arrival.passed));
         }
         update |= watermark >= contents.stamp();
         added = true;
@@ -173,6 +183,11 @@ final class WindowRule extends Rule {
   }
 
   @Override
+  void timerFired(Seen timer) {
+    lateTimer = timer.time;
+  }
+
+  @Override
   void fired(Seen firing) {
     settle();
     boolean open = windows.moveTo(firing.key, firing.time + 1);
@@ -186,6 +201,7 @@ final class WindowRule extends Rule {
       fired = totals.record();
       checkTiming(firing);
     }
+    lateTimer = WindowTimers.NO_TIMER;
     emitted = 0;
     emittedAside = false;
     if (open) {
@@ -200,18 +216,25 @@ final class WindowRule extends Rule {
     if (window.byClock()) {
       return;
     }
-    if (window.early()) {
-      // One watermark may fire several of its timers. Only after that is a repeat no partial total.
-      if (!contents.is(WindowContents.OWED) && firing.time <= firing.passed) {
-        repeated();
-      }
-    } else if (firing.time > firing.watermark) {
+    if (!window.early() && firing.time > firing.watermark) {
       report(EARLY_RESULT, "A window fired before any watermark had reached it.");
-    } else if (!contents.is(WindowContents.OWED)) {
+    } else if (contents.is(WindowContents.OWED)) {
+      boolean atItsEnd = contents.is(WindowContents.TIMED) && firing.time <= firing.watermark;
+      timers.fired(contents.due(), atItsEnd, lateTimer, firing.passed);
+    } else if (!window.early() || isAfterTheEnd(firing)) {
       repeated();
-    } else if (contents.is(WindowContents.TIMED) && firing.time <= firing.passed) {
-      report(STALLED_RESULT, "A window fired only after its watermark had gone on.");
     }
+  }
+
+  /** One watermark may fire several early timers. Only after those is a repeat no partial total. */
+  private boolean isAfterTheEnd(Seen firing) {
+    return firing.time <= firing.passed
+        || (lateTimer > firing.time + 1 && lateTimer != Long.MAX_VALUE);
+  }
+
+  @Override
+  void reportLateTimers() {
+    ledger.reportLate(timers, name);
   }
 
   private void repeated() {

@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.ledger;
 
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.spec.Contract;
@@ -105,6 +106,15 @@ public final class Account {
         stretch.fate() != Stretch.Fate.UNDECIDED,
         "a row is paid once its history's fate is known",
         name);
+    if (deadline.isEarly(row, stretch)) {
+      report(
+          FindingKind.EARLY_RESULT,
+          () ->
+              about
+                  .apply(
+                      "A row was written before any watermark had reached the timer of the model that gives it.")
+                  .expected("none before " + Words.time(row.notBefore)));
+    }
     if (deadline.met(row, write)) {
       report(FindingKind.STALLED_RESULT, () -> about.apply(ledger.stalled()));
     }

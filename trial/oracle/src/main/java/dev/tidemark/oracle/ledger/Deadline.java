@@ -7,6 +7,8 @@ import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TimerTimes;
+import it.unimi.dsi.fastutil.ints.Int2LongMap;
+import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -17,9 +19,9 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
- * The rule for rows that come too late, at one output or stage. A row is <em>due</em> once the
- * watermark has passed {@link Expected#due}. It has <em>waited</em> for as long as event time had
- * gone beyond that, in every task, at a checkpoint that the row missed.
+ * The rule for rows that come too soon or too late, at one output or stage. A row is <em>due</em>
+ * once the watermark has passed {@link Expected#due}. It has <em>waited</em> for as long as event
+ * time had gone beyond that, in every task, at a checkpoint that the row missed.
  *
  * <p>A sink's batch or an async call rightly waits by the clock, while event time may race. So a
  * wait mostly counts only if one of the job's timers is to blame for it.
@@ -28,7 +30,7 @@ import java.util.stream.LongStream;
  *   <caption>When a row is too late</caption>
  *   <tr><td>Held<td>It has waited for {@code max-delay}, and the job has a later timer than any
  *       row's. By default that is five minutes, as timers may be rounded up. A wait that is the
- *       same for all rows is no rounding, and gets a second.
+ *       same for all rows is no rounding, and gets a second. One that spares no row gets a minute.
  *   <tr><td>Stalled<td>It missed two more checkpoints. Under a window or a stated {@code max-delay}
  *       that needs no timer.
  *   <tr><td>Stranded<td>It was due in the first half, and came only because the input ends. A model
@@ -65,6 +67,9 @@ public final class Deadline {
   /** The shortest time that those two checkpoints took, for any row that has stalled. */
   private long graceMillis = Long.MAX_VALUE;
 
+  /** By the last checkpoint that they missed, the latest time of any rows. */
+  private final Int2LongMap newest = new Int2LongOpenHashMap();
+
   /** Of the rows that came after the end: by their epoch, the earliest that one was due. */
   private final NavigableMap<Integer, Long> afterTheEnd = new TreeMap<>();
 
@@ -82,6 +87,16 @@ public final class Deadline {
       times.add(time);
       timers.explainedUpTo(time);
     }
+  }
+
+  /** Whether a checkpoint that covers the write found event time still short of the row. */
+  boolean isEarly(Expected row, Stretch written) {
+    if (row.notBefore == Expected.AT_ONCE || written.endedBy().isEmpty()) {
+      return false;
+    }
+    int covering = timeline.missedBy(written) + 1;
+    return covering <= timeline.epoch()
+        && timeline.highestAt(covering) < row.notBefore - (double) Patience.LEAST_MILLIS;
   }
 
   /** A sink has written the row. Returns whether it has stalled, and that needs no timer. */
@@ -104,6 +119,7 @@ public final class Deadline {
     if (ended) {
       afterTheEnd.merge(row.epoch, row.due, Math::min);
     }
+    newest.mergeLong(missed, row.time, Math::max);
     long waited = missed < row.epoch ? 0 : waited(row.due, missed);
     if (waited > longestWaitMillis) {
       longestWaitMillis = waited;
@@ -184,21 +200,21 @@ public final class Deadline {
             .filter(reached -> reached != Long.MIN_VALUE)
             .map(reached -> reached - patience.millis());
     return timers.job.isEndless()
-        ? LongStream.concat(LongStream.concat(first, samples), inASteadyHold(due, behind))
-            .distinct()
+        ? LongStream.concat(LongStream.concat(first, samples), inAHold(due, behind)).distinct()
         : LongStream.empty();
   }
 
-  /** If a timer is steadily behind the rows: the time of one that it held at a checkpoint. */
-  private LongStream inASteadyHold(NavigableSet<Long> due, long behind) {
+  /** If a timer is behind all rows: the time of one that it held at a checkpoint. */
+  private LongStream inAHold(NavigableSet<Long> due, long behind) {
+    boolean steady = timers.steadilyAfter(times, patience.steadyMillis()).isPresent();
+    long allowed = steady ? patience.steadyMillis() : patience.throughoutMillis();
     return IntStream.range(1, timeline.epoch())
         .mapToLong(timeline::reached)
-        .filter(reached -> reached != Long.MIN_VALUE && behind > patience.steadyMillis())
-        .mapToObj(
-            reached -> due.subSet(reached - behind, false, reached - patience.steadyMillis(), true))
+        .filter(reached -> reached != Long.MIN_VALUE && behind > allowed)
+        .mapToObj(reached -> due.subSet(reached - behind, false, reached - allowed, true))
         .filter(held -> !held.isEmpty())
         .mapToLong(NavigableSet::first)
-        .limit(timers.steadilyAfter(times, patience.steadyMillis()).isPresent() ? SAMPLES : 0);
+        .limit(steady || timers.unroundedAfter(times, allowed).isPresent() ? SAMPLES : 0);
   }
 
   void reportStranded(Reporter reporter) {
@@ -231,11 +247,29 @@ public final class Deadline {
             .steadilyAfter(times, patience.steadyMillis())
             .filter(any -> longestWaitMillis >= patience.steadyMillis())
             .or(() -> timers.unexplained().filter(any -> hasWaitedTooLong()))
+            .or(
+                () ->
+                    timers
+                        .unroundedAfter(times, patience.throughoutMillis())
+                        .filter(any -> allHaveWaited()))
             .or(() -> timers.longerThan(graceMillis))
             .map("a timer of \"%s\""::formatted);
     if (culprit.isPresent() || (patience.forbids(timers.holdMillis()) && hasWaitedTooLong())) {
       reporter.add(STALLED_RESULT, place, () -> held(culprit.orElse("a processing-time timer")));
     }
+  }
+
+  /** A batch lets its last rows go at once, so some checkpoint finds a recent one written. */
+  private boolean allHaveWaited() {
+    long millis = patience.throughoutMillis();
+    return longestWaitMillis >= millis
+        && (knowsAllTimes
+            || newest.int2LongEntrySet().stream()
+                .noneMatch(
+                    rows -> {
+                      long then = timeline.passedInTime(rows.getIntKey() + 1);
+                      return then != Long.MIN_VALUE && then - millis < rows.getLongValue();
+                    }));
   }
 
   private boolean hasWaitedTooLong() {

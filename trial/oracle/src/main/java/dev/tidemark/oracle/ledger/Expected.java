@@ -20,6 +20,9 @@ public final class Expected {
   /** The watermark by which a job can have made it. That is after its time if an event was late. */
   public long due;
 
+  /** The watermark that it must wait for, or {@link #AT_ONCE}. No log keeps it. */
+  public long notBefore = AT_ONCE;
+
   /** The {@link Timeline#epoch} of the checkpoint that covers its last cause. */
   public int epoch;
 
@@ -39,6 +42,7 @@ public final class Expected {
   public Expected of(long eventTime, long dueAt, int madeIn) {
     time = eventTime;
     due = dueAt;
+    notBefore = AT_ONCE;
     epoch = madeIn;
     return unordered();
   }

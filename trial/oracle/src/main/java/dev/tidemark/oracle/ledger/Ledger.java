@@ -149,6 +149,11 @@ public final class Ledger {
     }
   }
 
+  /** Reports a window that fires later than it should. */
+  public void reportLate(WindowTimers window, String stage) {
+    window.report(stage, patienceOfStages(false), timers.holdMillis(), reporter);
+  }
+
   /**
    * Reports an operator whose timers are later than its model's.
    *

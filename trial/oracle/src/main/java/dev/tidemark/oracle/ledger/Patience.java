@@ -25,6 +25,8 @@ record Patience(
   /** A timer may be for a window's last millisecond or its end, or be rounded to a second. */
   static final long LEAST_MILLIS = 1_000;
 
+  static final long THROUGHOUT_MILLIS = 60_000;
+
   /** By default, such a part of a trial is two windows. */
   private static final int MARGINS_IN_A_TRIAL = 60;
 
@@ -44,6 +46,11 @@ record Patience(
   /** For a wait that varies. */
   long millis() {
     return Math.max(LEAST_MILLIS, statedOr(Math.max(USUAL_MILLIS, windowMillis)));
+  }
+
+  /** For one that varies, but is no rounding and spares no row. */
+  long throughoutMillis() {
+    return Math.max(LEAST_MILLIS, statedOr(Math.max(THROUGHOUT_MILLIS, windowMillis)));
   }
 
   /** For one that is the same for all rows. */

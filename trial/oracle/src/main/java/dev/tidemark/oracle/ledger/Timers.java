@@ -61,6 +61,19 @@ final class Timers {
             .filter(operator -> operator.emitting().steadyDelayAfter(rows).orElse(0) > millis));
   }
 
+  /**
+   * One of the job's own whose timers begin and end so far behind some rows, and are not rounded.
+   */
+  Optional<String> unroundedAfter(TimerTimes rows, long millis) {
+    return first(
+        job.eventTimes().stream()
+            .filter(
+                operator ->
+                    !operator.builtIn()
+                        && operator.emitting().trails(rows, millis)
+                        && operator.emitting().stepMillis() <= Patience.LEAST_MILLIS));
+  }
+
   /** One of the job's own that waits for longer, and still held rows when the input ended. */
   Optional<String> longerThan(long millis) {
     return first(

@@ -128,7 +128,10 @@ public final class ModelJudge implements Judge {
 
     CheckpointWatermarks reached = monitor.checkpointCompleted(checkpoint, arrivals);
     arrivals.saved(reached);
-    ledger.checkpointCompleted(checkpoint, reached.passed(), Long.MIN_VALUE);
+    ledger.checkpointCompleted(
+        checkpoint,
+        reached.passed(),
+        Math.max(reached.windowHighest(), reached.windowByLastSnapshot()));
   }
 
   @Override
@@ -180,6 +183,10 @@ public final class ModelJudge implements Judge {
 
         if (findings.list().isEmpty() && doubt == null) {
           post(search.nearest().rows());
+        }
+        if (findings.list().isEmpty() && predictor.usedWatermarks()) {
+          monitor.finish(timers);
+          findings.addAll(badWatermarks);
         }
       } else {
         reportUnsettled(search.nearest());

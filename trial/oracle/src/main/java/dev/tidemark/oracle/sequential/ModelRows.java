@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -146,6 +147,18 @@ final class ModelRows {
         | kind;
   }
 
+  /** A timer's row waits for its time. Only an upsert may show it sooner, as a partial result. */
+  private IntFunction<Expected> termsOf(int output) {
+    boolean upsert = predictor.upserts(output);
+    return row -> {
+      Expected expected = terms.get(output).get(row);
+      if (!upsert && callOf(output, row).timer() && expected.time != Long.MAX_VALUE) {
+        expected.notBefore = expected.time;
+      }
+      return expected;
+    };
+  }
+
   /** Each race may rightly go the other way, and add a delete. */
   void postTo(Ledger ledger) {
     if (!withTerms) {
@@ -160,7 +173,7 @@ final class ModelRows {
             .reduce(0, Math::max);
     for (int output = 0; output < tables.size(); output++) {
       Postings postings = new Postings(predictor.committed, output, ledger);
-      postings.post(tables.get(output), terms.get(output)::get);
+      postings.post(tables.get(output), termsOf(output));
       postings.postDeletes(tables.get(output), spare);
     }
     ledger.settle();

@@ -137,10 +137,14 @@ final class Predictor {
 
   /** Whether an upsert's only wrong rows come from a history in which other events were late. */
   boolean mayBeRightForALostHistory(int output, Difference difference) {
-    return outputs.get(output).guarantee() == Contract.Guarantee.UPSERT
+    return upserts(output)
         && arrivals.anyLate()
         && difference.onlyRolledBackRowsAreWrong()
         && !difference.zombieRestoredAnOlderRow();
+  }
+
+  boolean upserts(int output) {
+    return outputs.get(output).guarantee() == Contract.Guarantee.UPSERT;
   }
 
   String keyText(long key) {

@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.Output;
+import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.operators.windowing.WindowOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
@@ -30,6 +31,9 @@ public final class StageProbe {
   private final KeyNumbers keys;
   private final boolean byClock;
   private @Nullable LongSupplier firingWindow;
+
+  /** The time of the timer that a window is called for, or the lowest while it takes a record. */
+  long windowTimer = Long.MIN_VALUE;
 
   /** The number of the key that a record, a firing or a timer had last. */
   long key;
@@ -93,6 +97,7 @@ public final class StageProbe {
   }
 
   private void arrived(Step step, Object selected) {
+    windowTimer = Long.MIN_VALUE;
     key = keys.of(selected);
     if (register.lineage() == 0) {
       register.set(madeUp(key, register.timestamp()), register.timestamp(), register.fromPartner());
@@ -117,7 +122,11 @@ public final class StageProbe {
       firingWindow = KeyedInternals.firingWindowOf(operator);
     }
     key = keys.of(operator.getCurrentKey());
-    tap.stepped(stage, Step.FIRED, lineage, firingWindow.getAsLong(), key, null);
+    long stamp = firingWindow.getAsLong();
+    if (windowTimer > stamp && !byClock) {
+      tap.stepped(stage, Step.TIMER, 0, windowTimer, key, null);
+    }
+    tap.stepped(stage, Step.FIRED, lineage, stamp, key, null);
   }
 
   /**
@@ -152,6 +161,12 @@ public final class StageProbe {
     public <X> void collect(OutputTag<X> tag, StreamRecord<X> record) {
       report(Step.EMITTED_ASIDE, record);
       wrapped.collect(tag, record);
+    }
+
+    @Override
+    public void emitWatermark(Watermark mark) {
+      probe.tap.stepped(probe.stage, Step.PASSED, 0, mark.getTimestamp(), 0, null);
+      wrapped.emitWatermark(mark);
     }
 
     private void report(Step step, StreamRecord<?> record) {

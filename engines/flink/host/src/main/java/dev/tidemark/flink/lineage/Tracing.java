@@ -48,6 +48,12 @@ public enum Tracing {
       case STAGE_WINDOW ->
           new WindowTracer(register, operator) {
             @Override
+            public void beginTimer(long time) {
+              super.beginTimer(time);
+              Objects.requireNonNull(register.probe).windowTimer = time;
+            }
+
+            @Override
             public void read(Cell<?> cell) {
               super.read(cell);
               Objects.requireNonNull(register.probe).fired(cell.lineage);

@@ -2,6 +2,7 @@ package dev.tidemark.flink.plan;
 
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
+import org.apache.flink.streaming.api.operators.KeyedProcessOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,6 +65,12 @@ final class TableOperators {
         || is(node, "MapBundleOperator")
         || (node.getStateKeySerializer() != null
             && (isFromRuntime(operator) || isFromRuntime(node.getStateKeySerializer())));
+  }
+
+  /** Whether it is a ChangelogNormalize with no mini-batch. */
+  static boolean normalizesAtOnce(StreamNode node) {
+    return Operators.operator(node) instanceof KeyedProcessOperator<?, ?, ?> keyed
+        && is(keyed.getUserFunction(), "ProcTimeDeduplicateKeepLastRowFunction");
   }
 
   static boolean startsAtWatermarkZero(StreamNode node) {

@@ -35,12 +35,19 @@ final class Timestamps {
   }
 
   private void add(StreamNode origin) {
-    if (!emitsRows(origin) || !addRowTime(origin)) {
+    if (!emitsRows(origin) || !(addRowTime(origin) || feedsATable(origin))) {
       readers.put(origin.getId(), StreamRecord::getTimestamp);
     }
   }
 
-  /** At the first operator that has one on each way downstream, up to a keyed one. */
+  /** SQL ignores a record's own timestamp, which is then only the time of its sending. */
+  private boolean feedsATable(StreamNode origin) {
+    return Operators.from(graph, origin).stream()
+        .map(graph::getStreamNode)
+        .anyMatch(node -> TableOperators.isPlanned(node) || TableOperators.combinesRows(node));
+  }
+
+  /** At the first operator that has one on each way downstream, while rows stand for one record. */
   private boolean addRowTime(StreamNode node) {
     Optional<ToLongFunction<StreamRecord<?>>> reader = RowTimes.reader(node.getTypeSerializerOut());
     if (reader.isPresent()) {
@@ -50,7 +57,9 @@ final class Timestamps {
     boolean any = false;
     for (StreamEdge edge : node.getOutEdges()) {
       StreamNode next = graph.getStreamNode(edge.getTargetId());
-      any |= emitsRows(next) && next.getStateKeySerializer() == null && addRowTime(next);
+      boolean passesOn =
+          next.getStateKeySerializer() == null || TableOperators.normalizesAtOnce(next);
+      any |= emitsRows(next) && passesOn && addRowTime(next);
     }
     return any;
   }

@@ -9,6 +9,7 @@ import dev.tidemark.flink.internals.TableInternals;
 import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.flink.lineage.StageProbe;
 import dev.tidemark.flink.lineage.UnkeyedOperators;
+import dev.tidemark.flink.network.ChainEnd;
 import dev.tidemark.flink.network.DirectOutput;
 import dev.tidemark.flink.network.InFlight;
 import dev.tidemark.flink.network.TaskNetwork;
@@ -123,6 +124,7 @@ public final class HostedTask implements SimTask {
                   }
                 }
                 tapped.attach(created);
+                ChainEnd.attach(created, stage, host.tap());
                 if (stage.watermarks() != WatermarkDuty.NONE) {
                   AssignerProbe.attach(created, running);
                 }

@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.compare;
+package dev.tidemark.oracle.claims;
 
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;

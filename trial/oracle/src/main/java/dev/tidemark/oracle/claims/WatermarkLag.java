@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.compare;
+package dev.tidemark.oracle.claims;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
@@ -24,11 +24,11 @@ import java.util.Objects;
  * <p>A job may shift its timestamps, as to a local zone, and its watermarks shift with them. That
  * is no wait, so each watermark is measured in the job's own time.
  *
- * <p>A comparison does not know all that drops a record or holds a watermark up. So a single
+ * <p>A contract need not know all that drops a record or holds a watermark up. So a single
  * watermark that comes near the contract's clears its input. An output's {@code max-delay} says how
  * near that is.
  */
-final class WatermarkLag {
+public final class WatermarkLag {
   private static final long PATIENCE_MILLIS = 60_000;
 
   /** For a lag that is mostly the same to the millisecond, and so is the job's own bound. */
@@ -39,6 +39,9 @@ final class WatermarkLag {
 
   /** A timestamp that is further from its event is missing, or in another unit. */
   private static final long LONGEST_SHIFT_MILLIS = 366 * 86_400_000L;
+
+  /** A job that sends no watermarks must not fill the heap. */
+  private static final int MOST_AHEAD = 1 << 18;
 
   private final class Input {
     final OwnBound bound = new OwnBound();
@@ -93,7 +96,7 @@ final class WatermarkLag {
   }
 
   /** One task in one attempt. It counts only if it is told of records. */
-  final class Maker {
+  public final class Maker {
     private final TaskView task;
 
     /** By the id of each partition's first event. */
@@ -108,22 +111,34 @@ final class WatermarkLag {
     private long claimed = Long.MIN_VALUE;
     private int lastInput = -1;
     private long lastShift;
+    private boolean measuring = true;
 
     private Maker(TaskView task) {
       this.task = task;
       newest.defaultReturnValue(Long.MIN_VALUE);
     }
 
-    void took(long id, long time) {
+    public void took(long id, long time) {
       long partition = EventIds.of(EventIds.input(id), EventIds.partition(id), 0);
       newest.put(partition, Math.max(time, newest.get(partition)));
-      if (!inputOf(id).isCleared() && inputOf(id).bound.wantsMore()) {
+      if (!inputOf(id).isCleared() && inputOf(id).bound.wantsMore() && ahead.size() < MOST_AHEAD) {
         ahead.add(time);
       }
     }
 
+    /** False once no further record or watermark of the task could show a lag. */
+    boolean isMeasuring() {
+      return measuring;
+    }
+
+    /** Under a contract that holds timestamps to the events' times. */
+    void tookUnshifted(long id, long time) {
+      stamped(id, time, time);
+      took(id, time);
+    }
+
     /** The job has given that timestamp to an event of that time. */
-    void stamped(long id, long time, long timestamp) {
+    public void stamped(long id, long time, long timestamp) {
       long shift =
           Math.abs((double) timestamp - time) <= LONGEST_SHIFT_MILLIS ? timestamp - time : 0;
       inputOf(id).lead.stamped(shift);
@@ -135,13 +150,8 @@ final class WatermarkLag {
       }
     }
 
-    void sent(long watermark) {
-      if (newest.isEmpty()
-          || watermark <= claimed
-          || watermark == Long.MAX_VALUE
-          || task.nowMillis() >= endMillis) {
-        return;
-      }
+    public void sent(long watermark) {
+
       long allowed = Long.MAX_VALUE;
       for (Long2LongMap.Entry each : newest.long2LongEntrySet()) {
         Input input = inputOf(each.getLongKey());
@@ -153,6 +163,19 @@ final class WatermarkLag {
         long disorder = input.terms.watermarks().disorderMillis();
         allowed = Math.min(allowed, each.getLongValue() + shift - disorder - 1);
       }
+      sent(watermark, allowed);
+    }
+
+    /**
+     * @param allowed the contract's own watermark, in the job's time
+     */
+    void sent(long watermark, long allowed) {
+      if (newest.isEmpty()
+          || watermark <= claimed
+          || Math.max(watermark, allowed) == Long.MAX_VALUE
+          || task.nowMillis() >= endMillis) {
+        return;
+      }
       // In doubles, since a generator may send nearly the lowest long.
       long behind = (long) ((double) allowed - watermark);
       List<Input> read = newest.keySet().longStream().mapToObj(this::inputOf).distinct().toList();
@@ -163,6 +186,7 @@ final class WatermarkLag {
         }
       }
       claimed = watermark;
+      measuring = !read.stream().allMatch(Input::isCleared);
       if (read.size() == 1) {
         Input only = read.get(0);
         measureBound(only);
@@ -204,7 +228,7 @@ final class WatermarkLag {
   /** The least by which a timestamp was ahead of its event's time. It is negative west of UTC. */
   private final Map<Input, Long> shiftsOfAnyTask = new HashMap<>();
 
-  WatermarkLag(Spec spec, long endMillis) {
+  public WatermarkLag(Spec spec, long endMillis) {
     this.endMillis = endMillis;
     isScript = spec.pipeline().isScript();
     Long stated = Ledger.statedDelay(spec.contract());
@@ -213,18 +237,22 @@ final class WatermarkLag {
     inputs = spec.contract().inputs().entrySet().stream().map(Input::new).toList();
   }
 
-  Maker taskStarted(TaskView task) {
+  public Maker taskStarted(TaskView task) {
     return new Maker(task);
   }
 
-  boolean anyShift() {
+  public boolean anyShift() {
     return shiftsOfAnyTask.values().stream().anyMatch(millis -> millis != 0);
   }
 
-  void report(Findings findings) {
+  public void report(Findings findings) {
     inputs.stream()
         .filter(Input::lags)
         .forEach(input -> findings.add(FindingKind.BAD_WATERMARK, () -> evidence(input)));
+  }
+
+  /** For a comparison. Other contracts hold each watermark to its records. */
+  public void reportLead(Findings findings) {
     inputs.stream()
         .filter(input -> input.lead.shows())
         .forEach(input -> findings.add(FindingKind.BAD_WATERMARK, () -> ofLead(input)));

@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.compare;
+package dev.tidemark.oracle.claims;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

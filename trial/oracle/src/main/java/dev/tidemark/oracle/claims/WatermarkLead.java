@@ -1,4 +1,4 @@
-package dev.tidemark.oracle.compare;
+package dev.tidemark.oracle.claims;
 
 /**
  * Finds that one input's watermarks run ahead of the contract's, so that production would drop
