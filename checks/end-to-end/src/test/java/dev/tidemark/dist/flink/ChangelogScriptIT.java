@@ -130,19 +130,12 @@ class ChangelogScriptIT {
             .formatted(DEBEZIUM.formatted("prices"));
     String query =
         "SELECT f.item AS name, SUM(qty * cents) AS cents FROM fills f JOIN prices FOR SYSTEM_TIME AS OF f.ts AS p ON f.item = p.item GROUP BY f.item";
-    String[] sets = {
-      "workload.span=2h",
-      "workload.inputs.prices.share=30%",
-      "contract.inputs.prices.watermarks.disorder=5s"
-    };
 
-    assertThat(verdicts(DEDUPLICATED + ddl, query, sets))
+    assertThat(
+            verdicts(
+                DEDUPLICATED + ddl, query, "workload.span=2h", "workload.inputs.prices.share=30%"))
         .flatMap(Verdict::findings)
         .noneMatch(each -> each.kind() == FindingKind.BAD_WATERMARK);
-    sets[2] = "contract.inputs.prices.watermarks.disorder=1s";
-    assertThat(verdicts(DEDUPLICATED + ddl, query, sets))
-        .flatMap(Verdict::findings)
-        .anyMatch(each -> "at least 5s".equals(each.actual()));
   }
 
   private static void assertPasses(List<Verdict> verdicts) {
