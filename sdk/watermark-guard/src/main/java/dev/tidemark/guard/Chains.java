@@ -33,23 +33,56 @@ final class Chains {
 
   private Chains() {}
 
-  /** Call it as a guard is added. Flink translates its inputs before it comes to the guard. */
-  static void prepare(StreamExecutionEnvironment job, Transformation<?> guard) {
+  /**
+   * Call it as a guard is added. Flink translates all earlier steps before it comes to the guard.
+   */
+  static void prepare(StreamExecutionEnvironment job) {
     if (!job.isChainingEnabled()) {
       job.configure(
           new Configuration().set(PipelineOptions.OPERATOR_CHAINING, true).set(CUT_ALL, true));
     }
-    cutAllIfAsked(job, guard.getTransitivePredecessors());
+    cutAllIfAsked(job, steps(job));
   }
 
   /** Call it as Flink translates a guard, when the job has said all that it wants. */
   static void settle(StreamExecutionEnvironment job) {
-    Set<Transformation<?>> steps = new LinkedHashSet<>();
-    job.getTransformations().forEach(step -> steps.addAll(step.getTransitivePredecessors()));
+    Set<Transformation<?>> steps = steps(job);
+    if (job.getConfiguration().get(CUT_ALL)) {
+      refuseUnseenSteps();
+      UnsureIds.refuse(job.getTransformations(), steps);
+    }
     cutAllIfAsked(job, steps);
     for (Transformation<?> step : steps) {
       guardOf(step).ifPresent(guard -> join(job, guard, step, steps));
     }
+  }
+
+  private static Set<Transformation<?>> steps(StreamExecutionEnvironment job) {
+    Set<Transformation<?>> steps = new LinkedHashSet<>();
+    job.getTransformations().forEach(step -> steps.addAll(step.getTransitivePredecessors()));
+    return steps;
+  }
+
+  private static void refuseUnseenSteps() {
+    if (hasUnseenSteps()) {
+      throw new IllegalStateException(
+          "WatermarkGuard cannot keep chaining off in a job that the Table API submits, whose"
+              + " operators would get other ids. Submit it with a statement set's"
+              + " attachAsDataStream(), and execute(). To keep the chains that the guard of 0.7.0"
+              + " made, turn chaining on instead, and call startNewChain() on each DataStream operator.");
+    }
+  }
+
+  /** The Table API hands its steps to this method, and never to the environment's list. */
+  private static boolean hasUnseenSteps() {
+    return StackWalker.getInstance()
+        .walk(
+            calls ->
+                calls.anyMatch(
+                    call ->
+                        call.getMethodName().equals("generateStreamGraph")
+                            && call.getClassName()
+                                .equals(StreamExecutionEnvironment.class.getName())));
   }
 
   private static void cutAllIfAsked(
@@ -74,11 +107,38 @@ final class Chains {
           "Give the guard its slot sharing group too: WatermarkGuard.of(keyed, guard ->"
               + " guard.slotSharingGroup(...))");
     }
+    refuseOtherKeyGroups(job, guard, reader);
     if (neverChains(reader)) {
+      if (reader.getUid() == null && reader.getUserProvidedNodeHash() == null && hasUnseenSteps()) {
+        throw apart(
+            reader,
+            "SQL may then be chained to that operator, which changes its id. Call startNewChain() on it in place of"
+                + " disableChaining(), which keeps the id that it had with the guard of 0.7.0, or pin an earlier id with setUidHash");
+      }
       steps.stream().filter(step -> reads(step, reader)).forEach(Chains::cutBefore);
     }
+    operatorOf(guard).orElseThrow().protects(Lateness.of(factory(reader).orElseThrow()));
     ((PhysicalTransformation<?>) guard).setChainingStrategy(ChainingStrategy.HEAD);
     ((PhysicalTransformation<?>) reader).setChainingStrategy(ChainingStrategy.ALWAYS);
+  }
+
+  /** A task has the key groups of its first operator, which is the guard. */
+  private static void refuseOtherKeyGroups(
+      StreamExecutionEnvironment job, Transformation<?> guard, Transformation<?> reader) {
+    int wanted = maxParallelism(job, reader);
+    if (wanted != maxParallelism(job, guard)
+        && (wanted != job.getMaxParallelism()
+            || !job.isChainingOfOperatorsWithDifferentMaxParallelismEnabled())) {
+      throw apart(
+          reader,
+          "Give both the same maximum parallelism: WatermarkGuard.of(keyed, guard ->"
+              + " guard.setMaxParallelism(...)). A savepoint that was taken with a guard in that"
+              + " task has the guard's, so to restore one, change the other operator's");
+    }
+  }
+
+  private static int maxParallelism(StreamExecutionEnvironment job, Transformation<?> step) {
+    return step.getMaxParallelism() > 0 ? step.getMaxParallelism() : job.getMaxParallelism();
   }
 
   private static IllegalStateException apart(Transformation<?> reader, String cure) {
@@ -96,16 +156,23 @@ final class Chains {
                     && ((PartitionTransformation<?>) edge).getPartitioner()
                         instanceof ForwardPartitioner)
         .<Transformation<?>>map(edge -> edge.getInputs().get(0))
-        .filter(input -> factory(input).filter(Chains::makesGuard).isPresent());
+        .filter(Chains::isGuard);
   }
 
-  private static boolean makesGuard(StreamOperatorFactory<?> factory) {
-    return factory instanceof SimpleOperatorFactory
-        && ((SimpleOperatorFactory<?>) factory).getOperator() instanceof GuardOperator;
+  static boolean isGuard(Transformation<?> step) {
+    return operatorOf(step).isPresent();
+  }
+
+  private static Optional<GuardOperator<?>> operatorOf(Transformation<?> step) {
+    return factory(step)
+        .filter(SimpleOperatorFactory.class::isInstance)
+        .map(factory -> ((SimpleOperatorFactory<?>) factory).getOperator())
+        .filter(GuardOperator.class::isInstance)
+        .map(operator -> (GuardOperator<?>) operator);
   }
 
   /** Directly, or through partitionings, unions and side outputs. */
-  private static boolean reads(Transformation<?> step, Transformation<?> operator) {
+  static boolean reads(Transformation<?> step, Transformation<?> operator) {
     return step.getInputs().stream()
         .anyMatch(
             input ->

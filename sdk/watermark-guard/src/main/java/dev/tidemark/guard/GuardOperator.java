@@ -2,8 +2,8 @@ package dev.tidemark.guard;
 
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import org.apache.flink.api.common.ExecutionConfig;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -31,21 +31,27 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 @SuppressWarnings("NullAway.Init")
 final class GuardOperator<T> extends AbstractStreamOperator<T>
     implements OneInputStreamOperator<T, T>, OutputTypeConfigurable<T> {
-  private static final long serialVersionUID = 2;
+  private static final long serialVersionUID = 3;
   private static final long NO_WATERMARK = Long.MIN_VALUE;
 
-  private final Set<String> inputs;
+  private final Inputs inputs;
+  private Lateness lateness = Lateness.NONE;
 
   private transient Runnable onTranslation = () -> {};
   private transient GuardState state;
   private transient RecentTimes recent;
+  private transient FirstRecords first;
   private transient Counter behindRestored;
   private transient long restored;
   private transient long received;
   private transient long sent;
 
-  GuardOperator(Set<String> inputs) {
-    this.inputs = new TreeSet<>(inputs);
+  GuardOperator(Inputs inputs) {
+    this.inputs = inputs;
+  }
+
+  void protects(Lateness ofTheReader) {
+    lateness = ofTheReader;
   }
 
   void whenTranslated(Runnable action) {
@@ -70,6 +76,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     recent =
         new RecentTimes(
             restored == NO_WATERMARK ? RecentTimes.NONE : SavedWatermark.typicalTime(saved));
+    first = new FirstRecords(restored, lateness, SavedWatermark.handedOver(saved, job()));
     behindRestored = getMetricGroup().counter("numRecordsBehindRestoredWatermark");
     received = NO_WATERMARK;
     sent = NO_WATERMARK;
@@ -102,10 +109,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (watermark == NO_WATERMARK) {
       return NO_WATERMARK;
     }
-    Set<String> added = new TreeSet<>(inputs);
-    added.removeAll(savedInputs);
-    if (!added.isEmpty()) {
-      return forget(watermark, "the job has new inputs, " + added);
+    Set<String> differences = inputs.differences(savedInputs);
+    if (!differences.isEmpty()) {
+      return forget(watermark, "the job's inputs differ in " + differences);
     }
     if (SavedWatermark.ranAhead(watermark, saved)) {
       return forget(watermark, "the records stood at " + SavedWatermark.typicalTime(saved));
@@ -123,6 +129,11 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     return NO_WATERMARK;
   }
 
+  private long job() {
+    JobID id = getRuntimeContext().getJobInfo().getJobId();
+    return id.getLowerPart() ^ id.getUpperPart();
+  }
+
   private TaskInfo task() {
     return getRuntimeContext().getTaskInfo();
   }
@@ -137,8 +148,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
             drains(options.getCheckpointType()) ? NO_WATERMARK : highest(),
             recent.typical(),
             getProcessingTimeService().getCurrentProcessingTime(),
-            options.isExactlyOnceMode()),
-        inputs);
+            options.isExactlyOnceMode(),
+            job()),
+        inputs.names);
     return super.snapshotState(checkpoint, time, options, streams);
   }
 
@@ -161,6 +173,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (record.hasTimestamp()) {
       long time = record.getTimestamp();
       recent.add(time);
+      first.check(record.getValue(), time, received);
       if (time <= restored && time > received) {
         noteBehindRestored(time);
       }
@@ -174,11 +187,11 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (Long.bitCount(behindRestored.getCount()) == 1) {
       LOG.warn(
           "{} records, the last at {}, are late only by the watermark {} that WatermarkGuard"
-              + " restored. If the job is reading old events on purpose, start it again with a new"
-              + " uid for the guard, and --allowNonRestoredState.",
+              + " restored. If the job is reading old events on purpose, {}.",
           behindRestored.getCount(),
           time,
-          restored);
+          restored,
+          FirstRecords.RESET);
     }
   }
 

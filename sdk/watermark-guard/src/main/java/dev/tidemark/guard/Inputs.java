@@ -1,98 +1,77 @@
 package dev.tidemark.guard;
 
-import java.lang.reflect.Field;
-import java.util.ArrayList;
-import java.util.Collection;
+import java.io.Serializable;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
+import java.util.UUID;
 import java.util.stream.Collectors;
 import org.apache.flink.api.dag.Transformation;
-import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
-import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
-import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
-import org.apache.flink.streaming.api.transformations.SourceTransformation;
-import org.jspecify.annotations.Nullable;
+import org.apache.flink.configuration.ConfigOption;
+import org.apache.flink.configuration.ConfigOptions;
+import org.apache.flink.streaming.api.datastream.DataStream;
 
 /**
- * Names what a stream is read from. A watermark says nothing of an input that was added after it
- * was saved, whose whole history may lie behind it.
+ * Names what a stream is read from. A watermark holds only for the inputs that made it: the whole
+ * history of an added one may lie behind it, and a removed one may have led it past an idle one.
  */
-final class Inputs {
-  /** Where Kafka's and Pulsar's sources keep their topics. They have no accessor for them. */
-  private static final Set<String> SUBSCRIPTIONS = Set.of("subscriber", "topicsDescriptor");
+final class Inputs implements Serializable {
+  /** The uids of sources that the guard cannot look into, and that read what they read before. */
+  static final ConfigOption<List<String>> UNCHANGED =
+      ConfigOptions.key("tidemark.guard.unchanged-sources").stringType().asList().defaultValues();
 
-  private Inputs() {}
+  private static final long serialVersionUID = 1;
 
-  /** Each source by its uid, or else by its place in the job, and each topic that it names. */
-  static Set<String> of(Transformation<?> stream) {
+  /** Begins the names that savepoints of 0.6.0 and 0.7.0 lack, and are trusted without. */
+  private static final String DETAIL = "with ";
+
+  final Set<String> names = new TreeSet<>();
+
+  /**
+   * Each source by its uid, or else by its place in the job, and what it reads. One that does not
+   * say gets a name that no other submission of the job has.
+   */
+  static Inputs of(DataStream<?> stream) {
     List<Transformation<?>> sources =
-        stream.getTransitivePredecessors().stream()
+        stream.getTransformation().getTransitivePredecessors().stream()
             .filter(step -> step.getInputs().isEmpty())
             .distinct()
             .sorted(Comparator.comparingInt(Transformation::getId))
             .collect(Collectors.toList());
-    Set<String> names = new TreeSet<>();
+    List<String> unchanged = stream.getExecutionEnvironment().getConfiguration().get(UNCHANGED);
+    Inputs inputs = new Inputs();
     int withoutUid = 0;
     for (Transformation<?> source : sources) {
-      String name =
-          source.getUid() == null
-              ? "source number " + ++withoutUid
-              : "source '" + source.getUid() + "'";
-      names.add(name);
-      topics(connector(source)).forEach(topic -> names.add(topic + " in " + name));
+      String uid = source.getUid();
+      inputs.add(
+          uid == null ? "source number " + ++withoutUid : "source '" + uid + "'",
+          Subscription.of(source),
+          uid != null && unchanged.contains(uid));
     }
-    return names;
+    return inputs;
   }
 
-  private static @Nullable Object connector(Transformation<?> source) {
-    if (source instanceof SourceTransformation) {
-      return ((SourceTransformation<?, ?, ?>) source).getSource();
+  private void add(String source, Subscription reads, boolean unchanged) {
+    names.add(source);
+    reads.parts.forEach(part -> names.add(part + " in " + source));
+    reads.origins.forEach(origin -> names.add(DETAIL + origin + " in " + source));
+    if (!reads.complete && !unchanged) {
+      names.add(
+          String.format(
+              "whatever %s, which is not in %s, reads in submission %s",
+              source, UNCHANGED.key(), UUID.randomUUID()));
     }
-    if (source instanceof LegacySourceTransformation) {
-      var factory = ((LegacySourceTransformation<?>) source).getOperatorFactory();
-      var operator = ((SimpleOperatorFactory<?>) factory).getOperator();
-      return ((AbstractUdfStreamOperator<?, ?>) operator).getUserFunction();
-    }
-    return null;
   }
 
-  private static List<String> topics(@Nullable Object connector) {
-    List<String> topics = new ArrayList<>();
-    for (Field subscription : fields(connector)) {
-      if (SUBSCRIPTIONS.contains(subscription.getName())) {
-        Object subscriber = valueOf(subscription, connector);
-        for (Field field : fields(subscriber)) {
-          Object value = valueOf(field, subscriber);
-          if (value instanceof Pattern) {
-            topics.add(value.toString());
-          } else if (value instanceof Collection
-              && field.getName().matches("(?i).*(topic|partition)s")) {
-            ((Collection<?>) value).forEach(topic -> topics.add(String.valueOf(topic)));
-          }
-        }
-      }
+  /** The names that only these inputs have, or only the saved ones. */
+  Set<String> differences(Set<String> saved) {
+    Set<String> differences = new TreeSet<>(names);
+    differences.addAll(saved);
+    differences.removeIf(name -> names.contains(name) && saved.contains(name));
+    if (saved.stream().noneMatch(name -> name.startsWith(DETAIL))) {
+      differences.removeIf(name -> name.startsWith(DETAIL));
     }
-    return topics;
-  }
-
-  private static List<Field> fields(@Nullable Object owner) {
-    List<Field> fields = new ArrayList<>();
-    for (Class<?> type = owner == null ? null : owner.getClass();
-        type != null;
-        type = type.getSuperclass()) {
-      fields.addAll(List.of(type.getDeclaredFields()));
-    }
-    return fields;
-  }
-
-  private static @Nullable Object valueOf(Field field, @Nullable Object owner) {
-    try {
-      return field.trySetAccessible() ? field.get(owner) : null;
-    } catch (IllegalAccessException e) {
-      throw new IllegalStateException(field + " was made accessible", e);
-    }
+    return differences;
   }
 }

@@ -20,8 +20,9 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  * one task, also where chaining is off, so that an autoscaler cannot scale them apart. An operator
  * with two inputs reads the guard through a shuffle, and is not protected.
  *
- * <p>It restores no watermark after a drain, for inputs that have changed, or if the watermark had
- * run far ahead of the records. It refuses a restore that hands it another operator's state.
+ * <p>It restores no watermark after a drain, for inputs that may have changed, or if the watermark
+ * had run far ahead of the records. It refuses a restore that hands it another operator's state,
+ * and stops a new deployment whose records are all behind the watermark.
  *
  * <p>Barriers are always aligned on the one shuffle into the guard, even if the job's checkpoints
  * are unaligned. A barrier that overtook records there would leave each subtask with a different
@@ -51,7 +52,7 @@ public final class WatermarkGuard {
   public static <T, K> KeyedStream<T, K> of(
       KeyedStream<T, K> stream, Consumer<SingleOutputStreamOperator<T>> settings) {
     StreamExecutionEnvironment job = stream.getExecutionEnvironment();
-    GuardOperator<T> operator = new GuardOperator<>(Inputs.of(stream.getTransformation()));
+    GuardOperator<T> operator = new GuardOperator<>(Inputs.of(stream));
     operator.whenTranslated(() -> Chains.settle(job));
     // Flink keeps only the last of two partitionings in a row. So this adds no shuffle, and the
     // stream's other readers keep their own partitioner.
@@ -59,7 +60,7 @@ public final class WatermarkGuard {
         aligned(stream.keyBy(stream.getKeySelector(), stream.getKeyType()))
             .transform("guard", stream.getType(), operator);
     settings.accept(guard);
-    Chains.prepare(job, guard.getTransformation());
+    Chains.prepare(job);
     return aligned(new GuardedStream<>(guard, stream));
   }
 

@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.JobID;
@@ -55,6 +56,7 @@ final class CountingJob {
   Guard guard;
   int parallelism = 2;
   long watermarkDelay;
+  boolean dropsUnclaimedState;
   Consumer<SingleOutputStreamOperator<?>> naming = window -> window.uid("window");
 
   private final MiniCluster cluster;
@@ -80,6 +82,9 @@ final class CountingJob {
 
   Feed addFeed() {
     feeds.add(new Feed());
+    settings.set(
+        Inputs.UNCHANGED,
+        feeds.stream().map(feed -> "feed-" + feed.number).collect(Collectors.toList()));
     return feeds.get(feeds.size() - 1);
   }
 
@@ -117,7 +122,8 @@ final class CountingJob {
     counted.transform("note", EVENT, new Note());
     JobGraph graph = flink.getStreamGraph().getJobGraph();
     if (savepoint != null) {
-      graph.setSavepointRestoreSettings(SavepointRestoreSettings.forPath(savepoint));
+      graph.setSavepointRestoreSettings(
+          SavepointRestoreSettings.forPath(savepoint, dropsUnclaimedState));
     }
     WATERMARK.set(Long.MIN_VALUE);
     running = cluster.submitJob(graph).get().getJobID();
@@ -131,8 +137,12 @@ final class CountingJob {
             result.isDone()
                 || (feeds.stream().allMatch(feed -> feed.read == feed.log.size()) && isUp()));
     if (result.isDone()) {
-      result.get().toJobExecutionResult(getClass().getClassLoader());
+      awaitEnd();
     }
+  }
+
+  void awaitEnd() throws Exception {
+    cluster.requestJobResult(running).get().toJobExecutionResult(getClass().getClassLoader());
   }
 
   private boolean isUp() {

@@ -189,6 +189,68 @@ class SideBySideIT {
         });
   }
 
+  /** To the guard, a source that has been pointed at older events looks as it did before. */
+  @Test
+  void theNewHistoryOfASourceThatNamesNoInputsIsCounted() throws Exception {
+    assertNeitherLoses(
+        job -> {
+          Feed feed = job.addFeed();
+          job.settings.removeConfig(Inputs.UNCHANGED);
+          job.write(feed, 600, 900);
+          job.start();
+          job.stop(false);
+          job.write(feed, 0, 20);
+          job.start();
+        });
+  }
+
+  @Test
+  void aSourceThatNamesNoInputsIsStillGuardedInAFailover() throws Exception {
+    Story story =
+        job -> {
+          Feed feed = job.addFeed();
+          job.settings.removeConfig(Inputs.UNCHANGED);
+          job.write(feed, 1, 300);
+          job.start();
+          job.checkpointAndFail(feed);
+          job.write(feed, 0, 1);
+        };
+    assertThat(lost(PLAIN, story)).isZero();
+    assertThat(lost(GUARDED, story)).isOne();
+  }
+
+  @Test
+  void aReleaseThatStampsEarlierIsStoppedAndItsAdviceWorks() throws Exception {
+    Story story =
+        job -> {
+          Feed feed = job.addFeed();
+          job.write(feed, 3_600, 3_900);
+          job.start();
+          job.stop(false);
+          job.write(feed, 300, 600);
+          job.start();
+          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(FirstRecords.RESET);
+          job.guard = keyed -> WatermarkGuard.of(keyed, "another guard");
+          job.dropsUnclaimedState = true;
+          job.start();
+        };
+    assertThat(lost(GUARDED, story)).isZero();
+  }
+
+  @Test
+  void lateRecordsThatTheirWindowStillTakesStopNoDeployment() throws Exception {
+    assertNeitherLoses(
+        job -> {
+          job.parallelism = 1;
+          Feed feed = job.addFeed();
+          job.write(feed, 55, 60);
+          job.start();
+          job.stop(false);
+          job.write(feed, 0, 55);
+          job.start();
+        });
+  }
+
   /** The idle source stands still while the others go on, and wakes ahead of them. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})

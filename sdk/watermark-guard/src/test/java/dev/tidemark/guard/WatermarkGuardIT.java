@@ -1,11 +1,11 @@
 package dev.tidemark.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.LockSupport;
@@ -78,14 +78,15 @@ class WatermarkGuardIT {
   }
 
   @Test
-  void theOperatorAloneLosesTheRecordsThatABarrierOvertook() throws Exception {
+  void theOperatorAloneWouldLoseTheRecordsThatABarrierOvertook() {
     Guard unaligned =
         keyed ->
             DataStreamUtils.reinterpretAsKeyedStream(
-                keyed.transform("guard", keyed.getType(), new GuardOperator<>(Set.of())),
+                keyed.transform("guard", keyed.getType(), new GuardOperator<>(new Inputs())),
                 keyed.getKeySelector(),
                 Types.STRING);
-    assertThat(countedAcrossARescale(unaligned, UNALIGNED)).isLessThan(EVENTS);
+    assertThatThrownBy(() -> countedAcrossARescale(unaligned, UNALIGNED))
+        .hasStackTraceContaining("every record since is behind it");
   }
 
   @Test
