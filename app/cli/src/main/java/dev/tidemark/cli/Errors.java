@@ -1,5 +1,6 @@
 package dev.tidemark.cli;
 
+import dev.tidemark.cli.explain.ReportOptions;
 import dev.tidemark.cli.local.EmbeddedCluster;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
@@ -23,7 +24,11 @@ final class Errors {
   private Errors() {}
 
   static void install(CommandLine line) {
-    line.setParameterExceptionHandler((wrong, arguments) -> usage(wrong))
+    line.setParameterExceptionHandler(
+            (wrong, arguments) -> {
+              ReportOptions.blankReportsIn(arguments);
+              return usage(wrong);
+            })
         .setExecutionExceptionHandler((thrown, command, parsed) -> failure(thrown));
     line.registerConverter(Long.class, Errors::seed).registerConverter(long.class, Errors::seed);
     line.registerConverter(Integer.class, Errors::count)

@@ -74,6 +74,31 @@ class JunitExtensionIT {
       }
       """;
 
+  private static final String PARTIAL =
+      """
+      import dev.tidemark.junit.TidemarkTest;
+      import org.junit.jupiter.api.*;
+
+      class Partial {
+        static final String NEVER = "faults.pinned=[{kind: kill, at: 900d}]";
+
+        @BeforeEach
+        void skip(TestInfo test) {
+          String name = test.getTestMethod().get().getName() + " " + test.getDisplayName();
+          Assumptions.assumeFalse(name.matches("withoutFirst seed 0|withoutLast seed 1"));
+        }
+
+        @TidemarkTest(trials = 2, set = {SETS, NEVER})
+        void whole() {}
+
+        @TidemarkTest(trials = 2, set = {SETS, NEVER})
+        void withoutFirst() {}
+
+        @TidemarkTest(trials = 2, set = {SETS, NEVER})
+        void withoutLast() {}
+      }
+      """;
+
   private static UserProject project;
 
   @BeforeAll
@@ -103,6 +128,23 @@ class JunitExtensionIT {
         .contains("right() covers", "longest-outage: 10m", "no trial put to the test")
         .contains("wrong-total", "tidemark explain tidemark.yaml --seed 0")
         .contains("schemas holds no *.case.json file", "evnts");
+  }
+
+  @Test
+  void neitherARerunNorASkippedSeedPassesAnUntestedSpecAndRightSeedsPassInParallel()
+      throws Exception {
+    project.write("src/test/java/Partial.java", PARTIAL.replace("SETS", SETS));
+    String flags =
+        " -Dsurefire.rerunFailingTestsCount=1 -Djunit.jupiter.execution.parallel.enabled=true"
+            + " -Djunit.jupiter.execution.parallel.mode.default=concurrent";
+
+    assertThat(project.run("mvn test -Dtest=RiskTest#right" + flags).expect(0))
+        .contains("right() covers")
+        .doesNotContain("Flakes");
+    for (String method : List.of("whole" + flags, "withoutFirst", "withoutLast")) {
+      assertThat(project.run("mvn test -Dtest=Partial#" + method).expect(1))
+          .contains("INCONCLUSIVE");
+    }
   }
 
   @Test

@@ -37,8 +37,13 @@ final class LoadedPipeline implements AutoCloseable {
     return (String) reflect(() -> trials.getClass().getMethod("scope").invoke(trials));
   }
 
-  void requireTested() {
-    reflect(() -> trials.getClass().getMethod("requireTested").invoke(trials));
+  void requireTested(long firstSeed, int count) {
+    reflect(
+        () ->
+            trials
+                .getClass()
+                .getMethod("requireTested", long.class, int.class)
+                .invoke(trials, firstSeed, count));
   }
 
   @Override

@@ -1,20 +1,14 @@
 package dev.tidemark.junit;
 
 import java.io.IOException;
-import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.extension.Extension;
 import org.junit.jupiter.api.extension.ExtensionConfigurationException;
 import org.junit.jupiter.api.extension.ExtensionContext;
-import org.junit.jupiter.api.extension.InvocationInterceptor;
-import org.junit.jupiter.api.extension.ReflectiveInvocationContext;
 import org.junit.jupiter.api.extension.TestTemplateInvocationContext;
 import org.junit.jupiter.api.extension.TestTemplateInvocationContextProvider;
 import org.junit.platform.commons.support.AnnotationSupport;
@@ -29,7 +23,6 @@ final class TidemarkExtension implements TestTemplateInvocationContextProvider {
     return AnnotationSupport.isAnnotated(context.getTestMethod(), TidemarkTest.class);
   }
 
-  /** JUnit closes the stream after its last test. */
   @Override
   public Stream<TestTemplateInvocationContext> provideTestTemplateInvocationContexts(
       ExtensionContext context) {
@@ -37,32 +30,15 @@ final class TidemarkExtension implements TestTemplateInvocationContextProvider {
         AnnotationSupport.findAnnotation(context.getTestMethod(), TidemarkTest.class).orElseThrow();
     List<Path> cases = Stream.of(test.cases()).map(Path::of).flatMap(this::casesAt).toList();
     LongStream seeds = cases.isEmpty() ? seeds(test, context) : LongStream.empty();
-    LoadedPipeline pipeline = new LoadedPipeline(test);
+    Trials trials = new Trials(test, context);
+    context.getStore(ExtensionContext.Namespace.create(getClass())).put(Trials.class, trials);
     // Cases, and a seed that was singled out, are no sample of what the spec asks for.
-    boolean sample = cases.isEmpty() && context.getConfigurationParameter(SEED).isEmpty();
-    AtomicLong toPass = new AtomicLong(sample ? test.trials() : Long.MAX_VALUE);
-    LongConsumer runSeed =
-        seed -> {
-          pipeline.runSeed(seed);
-          if (toPass.decrementAndGet() == 0) {
-            pipeline.requireTested();
-          }
-        };
-    return Stream.<TestTemplateInvocationContext>concat(
-            cases.stream().map(file -> new Trial(file.toString(), () -> pipeline.runCase(file))),
-            seeds.mapToObj(seed -> new Trial("seed " + seed, () -> runSeed.accept(seed))))
-        .onClose(() -> conclude(pipeline, context));
-  }
-
-  /** Surefire drops report entries, so the scope goes to the standard output too. */
-  private static void conclude(LoadedPipeline pipeline, ExtensionContext context) {
-    try (pipeline) {
-      String scope = pipeline.scope();
-      if (!scope.isEmpty()) {
-        context.publishReportEntry("tidemark", scope);
-        System.out.print("Tidemark: " + context.getDisplayName() + " covers\n" + scope);
-      }
-    }
+    boolean sample = context.getConfigurationParameter(SEED).isEmpty();
+    long last = test.firstSeed() + test.trials() - 1;
+    return Stream.concat(
+        cases.stream().map(trials::ofCase),
+        seeds.mapToObj(
+            seed -> sample && seed == last ? trials.ofLastSeed(seed) : trials.ofSeed(seed)));
   }
 
   private static LongStream seeds(TidemarkTest test, ExtensionContext context) {
@@ -94,28 +70,6 @@ final class TidemarkExtension implements TestTemplateInvocationContextProvider {
       return cases.stream();
     } catch (IOException e) {
       throw new ExtensionConfigurationException("Cannot list " + path, e);
-    }
-  }
-
-  /** The trial runs inside the test's invocation, so that {@code @Timeout} covers it. */
-  private record Trial(String name, Runnable body)
-      implements TestTemplateInvocationContext, InvocationInterceptor {
-    @Override
-    public String getDisplayName(int index) {
-      return name;
-    }
-
-    @Override
-    public List<Extension> getAdditionalExtensions() {
-      return List.of(this);
-    }
-
-    @Override
-    public void interceptTestTemplateMethod(
-        Invocation<Void> method, ReflectiveInvocationContext<Method> call, ExtensionContext context)
-        throws Throwable {
-      body.run();
-      method.proceed();
     }
   }
 }

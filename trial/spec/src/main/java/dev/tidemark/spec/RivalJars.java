@@ -29,6 +29,13 @@ final class RivalJars {
   private static final Pattern IN_ANY_JAR =
       Pattern.compile("(?i)META-INF/.*|module-info\\.class|(licen[cs]e|notice|readme|about)[^/]*");
 
+  /** Published libraries overlap in these packages, as a logging bridge and its model do. */
+  private static final Pattern OF_A_LIBRARY =
+      Pattern.compile(
+          "(javax|jakarta|scala|kotlin|shaded|org/(apache|slf4j|w3c|xml|xmlpull|json|codehaus|jboss|objectweb"
+              + "|aopalliance|hamcrest|checkerframework|jetbrains|intellij|bouncycastle|rocksdb|eclipse)"
+              + "|com/(google|sun|fasterxml|amazonaws|esotericsoftware)|net/(jpountz|jcip)|edu/umd|io/netty)/.*");
+
   /**
    * @param checksums of each file, by name
    */
@@ -62,9 +69,7 @@ final class RivalJars {
     return deployed;
   }
 
-  /**
-   * Libraries may overlap. Two builds of one module may not, and nor may the team's own classes.
-   */
+  /** A module may have been renamed, so only libraries that are known to may differ in a class. */
   private static Optional<String> contested(Match one, Match other, String entryPoint) {
     String main = entryPoint.replace('.', '/') + ".class";
     if (one.checksums.containsKey(main) && other.checksums.containsKey(main)) {
@@ -72,17 +77,18 @@ final class RivalJars {
     }
     Matcher organisation = ORGANISATION.matcher(main);
     boolean oneModule = one.module().equals(other.module());
-    if (!oneModule && !organisation.lookingAt()) {
-      return Optional.empty();
-    }
-    String prefix = oneModule ? "" : organisation.group();
-    return one.checksums.tailMap(prefix).entrySet().stream()
-        .takeWhile(file -> file.getKey().startsWith(prefix))
+    String own = organisation.lookingAt() ? organisation.group() : main;
+    return one.checksums.entrySet().stream()
         .filter(
             file ->
                 !file.getValue()
                     .equals(other.checksums.getOrDefault(file.getKey(), file.getValue())))
         .map(Map.Entry::getKey)
+        .filter(
+            name ->
+                oneModule
+                    || name.startsWith(own)
+                    || (name.endsWith(".class") && !OF_A_LIBRARY.matcher(name).matches()))
         .filter(
             name -> !IN_ANY_JAR.matcher(name).matches() && !name.endsWith("/package-info.class"))
         .findFirst();

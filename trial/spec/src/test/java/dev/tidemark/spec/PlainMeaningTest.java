@@ -133,7 +133,9 @@ class PlainMeaningTest {
     "prices-1.0.jar, prices-1.1-SNAPSHOT.jar, rates/Sum.class, true",
     "prices.jar, prices-1.1.jar, query.sql, true",
     "prices-abc.jar, prices-def.jar, com/example/prices/Sum.class, true",
-    "logging-1.2.jar, bridge-1.7.jar, org/logging/Log.class, false",
+    "fees-1.0.jar, pricing-1.1.jar, io/firm/Fees.class, true",
+    "fees-1.0.jar, pricing-1.1.jar, reference.conf, false",
+    "logging-1.2.jar, bridge-1.7.jar, org/apache/commons/logging/Log.class, false",
     "annotations-2.0.jar, annotations-13.0.jar, META-INF/MANIFEST.MF, false"
   })
   void aGlobMayMatchLibrariesThatOverlapButNotTwoBuildsOfAModule(

@@ -23,8 +23,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Runs a test's trials in supervised runners, as the command line does. The JUnit extension calls
@@ -43,6 +45,8 @@ public final class EmbeddedTrials implements AutoCloseable {
   private final Slot spare;
   private final Rehearsal rehearsal = new Rehearsal();
   private final Map<String, Integer> trialsByCell = new HashMap<>();
+  private final Set<Long> passed = new HashSet<>();
+  private final Set<Long> tried = new HashSet<>();
   private boolean rechecked;
 
   /** With an empty class path, the spec's own jars are tested. */
@@ -65,11 +69,16 @@ public final class EmbeddedTrials implements AutoCloseable {
   }
 
   public synchronized void runSeed(long seed) throws IOException, InterruptedException {
+    if (passed.contains(seed)) {
+      return;
+    }
+    tried.add(seed);
     pass(
         new Replay(Subject.of(loaded), seed, null),
         specFile.toString(),
         "--seed",
         Long.toString(seed));
+    passed.add(seed);
   }
 
   /** Runs a case's events, faults and contract on this pipeline. */
@@ -88,6 +97,20 @@ public final class EmbeddedTrials implements AutoCloseable {
     return TEXT.line("contract", RunText.caveat(trialsByCell.keySet()))
         + ScopeText.of(Scope.ofRun(trialsByCell), sets, TEXT)
         + TEXT.line("shortcuts", RunText.shortcuts(trialsByCell.keySet()));
+  }
+
+  /**
+   * As {@link #requireTested()}, once those of these seeds have run that had not. If one has
+   * already gone wrong, its own test says so.
+   */
+  public synchronized void requireTested(long firstSeed, int count)
+      throws IOException, InterruptedException {
+    if (passed.containsAll(tried)) {
+      for (int i = 0; i < count; i++) {
+        runSeed(firstSeed + i);
+      }
+      requireTested();
+    }
   }
 
   /** Throws if the spec asks for something that none of the trials so far put to the test. */

@@ -1,5 +1,7 @@
 package dev.tidemark.cli.explain;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import dev.tidemark.cli.support.Bounds;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.RunnerOptions;
@@ -16,10 +18,12 @@ import dev.tidemark.report.text.Style;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Scanner;
 import java.util.function.BinaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +31,8 @@ import picocli.CommandLine.Option;
 
 /** The causes of failures, and the files for CI. Neither ever changes the command's exit code. */
 public final class ReportOptions {
+  private static final int MARKED_WITHIN_BYTES = 1 << 20;
+
   @Option(names = "--html", paramLabel = "FILE", description = "Writes a report with timelines.")
   @Nullable Path html;
 
@@ -66,9 +72,46 @@ public final class ReportOptions {
     }
   }
 
+  /**
+   * For a command line that cannot be parsed. Its words may have slipped, as in {@code --junit
+   * $UNSET tidemark.yaml}, so only a file that holds such a report is replaced.
+   */
+  public static void blankReportsIn(String... arguments) {
+    for (int i = 0; i < arguments.length; i++) {
+      String[] parts = arguments[i].split("=", 2);
+      String file = parts.length == 2 ? parts[1] : i + 1 < arguments.length ? arguments[i + 1] : "";
+      switch (parts[0]) {
+        case "--html" -> blankIfItHas(" Tidemark</title>", file, NoResult.html());
+        case "--junit" -> blankIfItHas("classname=\"tidemark.", file, NoResult.junit());
+        case "--markdown" -> blankIfItHas("# Tidemark: [A-Z]+\n\n```", file, NoResult.markdown());
+        default -> {}
+      }
+    }
+  }
+
+  private static void blankIfItHas(String pattern, String name, String text) {
+    try {
+      Path file = Path.of(name);
+      if (isOld(file)) {
+        try (Scanner content = new Scanner(file, ISO_8859_1)) {
+          if (content.findWithinHorizon(pattern, MARKED_WITHIN_BYTES) == null) {
+            return;
+          }
+        }
+        save(file, text);
+      }
+    } catch (IOException | InvalidPathException failure) {
+      Console.note("warning: " + name + " may hold an older report: " + failure);
+    }
+  }
+
   /** A pipe or a terminal holds nothing old, and would get two reports. */
+  private static boolean isOld(Path file) {
+    return Files.isRegularFile(file) && !file.startsWith("/dev");
+  }
+
   private static void blank(@Nullable Path file, String text) {
-    if (file != null && Files.isRegularFile(file) && !file.startsWith("/dev")) {
+    if (file != null && isOld(file)) {
       save(file, text);
     }
   }

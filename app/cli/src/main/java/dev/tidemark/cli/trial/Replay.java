@@ -70,7 +70,7 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<S
   public static Replay ofCase(CaseFile saved, LoadedSpec loaded, Slot slot) {
     Subject subject = Subject.of(loaded);
     Neighbours.Trial trial =
-        saved.onThisHarness(loaded.spec(), seed -> slot.lab(subject, seed), Console::note);
+        saved.trialOn(loaded.spec(), seed -> slot.lab(subject, seed), Console::note);
     return new Replay(
         Subject.of(new LoadedSpec(trial.spec(), loaded.jars())), trial.seed(), null, saved.gaps());
   }

@@ -55,7 +55,7 @@ public final class TrialOptions {
   }
 
   /**
-   * The slot is used only to check a case from another harness version.
+   * The slot is used only to try a case and the trials near it.
    *
    * @throws KeptRelease.Finished if the run is of another harness version
    */

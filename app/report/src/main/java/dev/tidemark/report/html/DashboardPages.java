@@ -9,6 +9,7 @@ import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
+import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunPage;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,8 @@ import org.jspecify.annotations.Nullable;
  * @param coordinators the URL of each
  */
 public record DashboardPages(List<String> coordinators) {
+
+  private static final int MOST_LINKS = 5;
 
   /** All runs, or the history of one pipeline. */
   public String runs(RunPage page, @Nullable String pipeline) {
@@ -70,6 +74,17 @@ public record DashboardPages(List<String> coordinators) {
                 "tidemark %s --cluster client.yaml --run %s --seed %s"
                     .formatted(name, run.run(), seed));
     List<Html> content = new ArrayList<>(html.content());
+    List<Html> others =
+        Stream.ofNullable(run.obstacles())
+            .flatMap(obstacles -> obstacles.failedRuns().stream())
+            .map(Obstacles.FailedRun::run)
+            .filter(id -> !id.equals(run.run()))
+            .limit(MOST_LINKS)
+            .map(id -> tag("span", " ", link("/runs/" + id, id)))
+            .toList();
+    if (!others.isEmpty()) {
+      content.add(1, tag("p", "This build has failed in other runs:", others).key("other-runs"));
+    }
     int open = problems.waiting() + problems.underWay();
     if (open > 0) {
       String words =
@@ -82,10 +97,8 @@ public record DashboardPages(List<String> coordinators) {
         tag("h2", link(RunTable.historyOf(run.pipeline()), "History of " + run.pipeline()))
             .key("history"));
     content.add(RunTable.of(history, run.run()));
-    return page(
-        html.title(),
-        !run.ended() || open > 0 || (html.mayStillCount() && run.saved() < run.trials()),
-        content);
+    // Even one that has ended can still be failed by another run.
+    return page(html.title(), true, content);
   }
 
   /** One that time may mend turns into the page that was asked for. */

@@ -152,7 +152,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
   }
 
   /** A verdict belongs to its commit, so a run that stopped early counts on if another goes on. */
-  boolean mayStillCount() {
+  private boolean mayStillCount() {
     return run.ended()
         && run.state() != RunStatus.State.COMPLETE
         && run.state() != RunStatus.State.REFUSED;

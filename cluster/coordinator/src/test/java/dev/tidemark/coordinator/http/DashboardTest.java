@@ -121,7 +121,8 @@ class DashboardTest {
       worker.report(run, failure(2));
       cluster.worker("rechecker", 1).report(run, failure(1));
       explainAll(cluster.client(ClusterSetup.WORKER), "gap", "other");
-      tab.await("'final' in document.querySelector('main').dataset");
+      tab.await(
+          "document.title.startsWith('fail') && !/the causes of/i.test(document.body.innerText)");
       assertThat(tab.evaluate("String(getSelection())")).startsWith("tidemark replay");
       assertThat(tab.text())
           .contains("gap: duplicate in some of 2 trials (1 of the 2 examined)", "Cause: other")

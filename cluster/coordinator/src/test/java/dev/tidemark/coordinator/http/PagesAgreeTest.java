@@ -81,6 +81,21 @@ class PagesAgreeTest {
   }
 
   @Test
+  void theOpenTabOfAPassTurnsRedAndLinksToTheRunThatFailedItsCommit() throws Exception {
+    RunStatus passed = submit(cluster, "rare", 1, null);
+    worker.report(passed, Stubs.pass(0));
+    open(passed);
+    assertThat(tab.evaluate("document.title")).startsWith("pass");
+
+    RunStatus longer = submit(cluster, "rare", 3, null);
+    worker.report(longer, failure(2));
+
+    tab.await("document.title.startsWith('fail')");
+    assertThat(tab.evaluate("document.querySelector('p a[href^=\"/runs/\"]').innerText"))
+        .isEqualTo(longer.run());
+  }
+
+  @Test
   void twoCountsOfOneFindingEachSayWhatTheyCount() throws Exception {
     RunStatus run = submit(cluster, "two kinds", 2, null);
     for (StubWorker each : List.of(worker, cluster.worker("rechecker", 1))) {

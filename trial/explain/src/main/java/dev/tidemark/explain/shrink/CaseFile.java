@@ -40,7 +40,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param harness the version that made it
  * @param finding what it showed then
- * @param events what the spec's ids stood for then, for people and for {@link #onThisHarness}
+ * @param events what the spec's ids stood for then, for people and for {@link #trialOn}
  * @param eventsChecksum of those lines, since an edit of one would change no event
  * @param jars relative to the file's folder
  * @param specChecksum of the spec's keys in their order, and its values. Cases of 0.3.0 have none.
@@ -195,28 +195,25 @@ public record CaseFile(
   }
 
   /**
-   * The trial that stands for this case. That is its own, unless it was made by another harness
-   * version and passes on this one, and one of its {@link Neighbours} has its kind of finding.
+   * The trial that stands for this case. That is its own, unless that passes and one of its {@link
+   * Neighbours} has its kind of finding.
    *
    * @param loaded the case's spec, on the pipeline that is to be tested
    * @param labs by seed
    * @param notes hears of the search
    */
-  public Neighbours.Trial onThisHarness(
-      Spec loaded, LongFunction<Lab> labs, Consumer<String> notes) {
+  public Neighbours.Trial trialOn(Spec loaded, LongFunction<Lab> labs, Consumer<String> notes) {
     Neighbours.Trial own = new Neighbours.Trial(loaded, seed);
-    if (harness.equals(Harness.version())) {
-      return own;
-    }
-    KeyHistory history = labs.apply(seed).examine(loaded, Focus.of(finding));
-    requireSameEvents(loaded, history);
-    if (history.verdict().outcome() != Outcome.PASS) {
+    boolean older = !harness.equals(Harness.version());
+    Verdict verdict =
+        older ? withSameEvents(loaded, labs.apply(seed)) : labs.apply(seed).run(loaded);
+    if (verdict.outcome() != Outcome.PASS) {
       return own;
     }
     List<Neighbours.Trial> near = Neighbours.of(own, finding);
     List<Neighbours.Trial> alike = List.of();
     Optional<Neighbours.Trial> failing = Neighbours.firstWith(finding, near, labs, other -> {});
-    if (failing.isEmpty() && lacksItsRow(history.verdict())) {
+    if (failing.isEmpty() && older && lacksItsRow(verdict)) {
       alike = Neighbours.ofLookalikes(own, finding, labs.apply(seed));
       List<Verdict> others = new ArrayList<>();
       failing = Neighbours.firstWith(finding, alike, labs, others::add);
@@ -225,8 +222,10 @@ public record CaseFile(
       }
     }
     notes.accept(
-        "This case was made by harness %s, and passes with the timing of %s. "
-                .formatted(harness, Harness.version())
+        (older
+                ? "This case was made by harness %s, and passes with the timing of %s. "
+                    .formatted(harness, Harness.version())
+                : "This case passes with the job's timing as it is now. ")
             + (failing.isPresent()
                 ? "A trial near it still has its finding, and takes its place. Shrink the case to save that one."
                 : "None of %d trials near it has its finding either."
@@ -234,7 +233,7 @@ public record CaseFile(
     return failing.orElse(own);
   }
 
-  /** What a pass of {@link #onThisHarness} leaves open. Empty for a case of this version. */
+  /** What a pass of {@link #trialOn} leaves open. Empty for a case of this version. */
   public List<Scope.Gap> gaps() {
     return harness.equals(Harness.version())
         ? List.of()
@@ -266,7 +265,8 @@ public record CaseFile(
   }
 
   /** Another harness version may draw other events from the seed, and a pass would mean nothing. */
-  private void requireSameEvents(Spec loaded, KeyHistory history) {
+  private Verdict withSameEvents(Spec loaded, Lab lab) {
+    KeyHistory history = lab.examine(loaded, Focus.of(finding));
     if (!SavedEvents.areAlike(loaded.contract(), events, SavedEvents.of(history))) {
       throw new BadInputException(
           "This case was made by harness %s, and harness %s draws other events from its seed."
@@ -274,6 +274,7 @@ public record CaseFile(
               + " Shrink a failure of the old code again, unless the case was edited. "
               + NO_EDITS);
     }
+    return history.verdict();
   }
 
   /** The order of the inputs decides which events the ids stand for, and salts have 64 bits. */

@@ -16,8 +16,8 @@ import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /**
- * Trials near a case, for a harness version on which the case itself passes. A case hangs on
- * timing, such as which of two events is fetched first, and that is not kept between versions.
+ * Trials near a case that passes. A case hangs on timing, such as which of two events is fetched
+ * first, and any change of the job or the harness can shift that without mending anything.
  */
 public final class Neighbours {
   private static final int OTHER_PLANS = 16;

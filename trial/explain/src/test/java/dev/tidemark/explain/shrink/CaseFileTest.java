@@ -3,14 +3,24 @@ package dev.tidemark.explain.shrink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.explain.evidence.Inspection;
+import dev.tidemark.explain.evidence.Lab;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.Checks;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Json;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -71,6 +81,54 @@ class CaseFileTest {
     for (String changed : List.of(sorted, saved.replace("838363", "838400"))) {
       Files.writeString(file, changed);
       assertThatThrownBy(() -> CaseFile.read(file)).hasMessageContaining("has changed");
+    }
+  }
+
+  @Test
+  void aCaseThatPassesGivesWayToANearbyTrialWithItsFinding() {
+    Spec spec =
+        SpecFile.parse(
+            """
+            pipeline: {name: case, jars: none.jar, entry-point: none.None}
+            faults: {search: none, pinned: [{kind: kill, checkpoint: 2}]}
+            contract: {compare: fault-free, inputs: {in: {key: k, watermarks: 0}}, outputs: {out: {}}}
+            """,
+            Path.of("."),
+            List.of());
+    var lost = new Finding(FindingKind.LOST, 1, 0, "", "out", null, null, null, null, null);
+    var saved =
+        new CaseFile(
+            1,
+            Harness.version(),
+            0,
+            lost,
+            List.of(),
+            null,
+            List.of(),
+            null,
+            Json.MAPPER.nullNode());
+
+    for (long failing : new long[] {0, 3, -1}) {
+      LongFunction<Lab> labs =
+          seed ->
+              question -> {
+                Outcome outcome = seed == failing ? Outcome.FAIL : Outcome.PASS;
+                List<Finding> found = seed == failing ? List.of(lost) : List.of();
+                var verdict =
+                    new Verdict(
+                        seed,
+                        outcome,
+                        "a",
+                        "b",
+                        Checks.all(outcome),
+                        found,
+                        null,
+                        List.of(),
+                        List.of());
+                return new Inspection(verdict, List.of(), List.of(), Map.of(), null);
+              };
+
+      assertThat(saved.trialOn(spec, labs, note -> {}).seed()).isEqualTo(Math.max(0, failing));
     }
   }
 }
