@@ -11,4 +11,12 @@ Other overlaps stay, since libraries such as logging bridges have them on purpos
 
 **Test.** `PlainMeaningTest`. It fails with the fix taken out.
 
-**Cost and limits.** Two versions of a third party's library in one glob are refused too. Two builds are not seen if their names differ before any digit and their files lie outside the team's packages.
+**Cost and limits.** Two versions of a third party's library in one glob are refused too.
+
+## A renamed module, in 0.8.0
+
+A model, testing the gate, showed what that left: `fees-1.0.jar` beside `pricing-1.1.jar`, with classes outside the entry point's packages. The rule took any overlap that it did not recognise for a library's.
+
+Now any class that differs between two matches is refused, unless it is in a short list of published libraries' packages. Refusing those too would stop every `lib/*.jar` that has a logging bridge.
+
+**Cost.** Other libraries that overlap must be named in `jars` one by one, or by globs of their own. `PlainMeaningTest` has the case.

@@ -10,4 +10,4 @@ Found by a model, testing the clients. In a kept workspace, a commit that did no
 
 **Test.** `GateIT`.
 
-**Cost and limits.** A command line that cannot be parsed still leaves the files alone.
+**Cost and limits.** A command line that cannot be parsed left the files alone [until 0.8.0](bug-bad-flag-leaves-green-reports.md).

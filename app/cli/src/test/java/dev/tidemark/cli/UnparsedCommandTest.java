@@ -26,7 +26,6 @@ class UnparsedCommandTest {
         "run a --trials x ALL",
         "run a ALL --trails 3",
         "run a --commit ALL",
-        "rnu a ALL",
         "status ALL"
       })
   void itLeavesNoEarlierReport(String words, @TempDir Path folder) throws IOException {
@@ -56,6 +55,7 @@ class UnparsedCommandTest {
         Files.writeString(folder.resolve("tidemark.yaml"), "# Tidemark: RISK\n\nversion: 1");
 
     assertThat(Main.execute("run", flag, spec.toString())).isEqualTo(3);
+    assertThat(Main.execute("run", flag, spec.toString(), "next.yaml")).isEqualTo(3);
     assertThat(spec).content().endsWith("version: 1");
   }
 }

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Scanner;
 import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -32,6 +33,7 @@ import picocli.CommandLine.Option;
 /** The causes of failures, and the files for CI. Neither ever changes the command's exit code. */
 public final class ReportOptions {
   private static final int MARKED_WITHIN_BYTES = 1 << 20;
+  private static final Pattern INPUT = Pattern.compile("(?i)\\.(ya?ml|json|sql|jar)$");
 
   @Option(names = "--html", paramLabel = "FILE", description = "Writes a report with timelines.")
   @Nullable Path html;
@@ -65,6 +67,12 @@ public final class ReportOptions {
     blank(markdown, NoResult.markdown());
     Bounds.require("--explain-seconds", explainSeconds, 0, 86_400);
     for (Path file : files()) {
+      if (isAnInput(file)) {
+        throw new BadInputException(
+            "The report "
+                + file
+                + " has the name of an input. Put a report's own file after --html, --junit or --markdown.");
+      }
       Path folder = Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
       if (Files.isDirectory(file) || !Files.isWritable(Files.exists(file) ? file : folder)) {
         throw new BadInputException("Cannot write the report " + file + ".");
@@ -107,7 +115,11 @@ public final class ReportOptions {
 
   /** A pipe or a terminal holds nothing old, and would get two reports. */
   private static boolean isOld(Path file) {
-    return Files.isRegularFile(file) && !file.startsWith("/dev");
+    return Files.isRegularFile(file) && !file.startsWith("/dev") && !isAnInput(file);
+  }
+
+  private static boolean isAnInput(Path file) {
+    return INPUT.matcher(file.toString()).find();
   }
 
   private static void blank(@Nullable Path file, String text) {

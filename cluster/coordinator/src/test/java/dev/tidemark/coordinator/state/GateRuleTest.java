@@ -19,10 +19,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each defect takes green away, with or without a failure that a list could excuse. */
 class GateRuleTest {
@@ -45,7 +45,6 @@ class GateRuleTest {
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
     state = new LedgerFixture(folder);
-    state.apply(new Command.Raise(ClusterVersion.CURRENT));
   }
 
   @AfterEach
@@ -109,8 +108,10 @@ class GateRuleTest {
     assertThat(requireNonNull(run.obstacles()).doubt() == null).isEqualTo(defect == Defect.NONE);
   }
 
-  @Test
-  void aRunThatGoesOnFailsEveryRunOfItsCommitThatHasEnded() {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.6", "0.7", "0.8"})
+  void aRunThatGoesOnFailsEveryRunOfItsCommitThatHasEnded(String version) {
+    state.apply(new Command.Raise(ClusterVersion.of(version)));
     RunStatus passed = submit(0, 1);
     save(passed, Stubs.pass(0));
     RunStatus cancelled = submit(1, 1);
@@ -127,6 +128,7 @@ class GateRuleTest {
           .containsExactly(new Obstacles.FailedRun(soak.run(), false));
     }
     assertThat(requireNonNull(state.status(passed.run()).obstacles()).doubt()).isNull();
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
     assertThat(state.status(cancelled.run()).revision()).isGreaterThan(revision);
   }
 }
