@@ -33,7 +33,10 @@ record Cures(Spec spec, Scope scope, Set<String> cells) {
           spec.assume().has(Assumption.HARMLESS_EXPIRY)
               ? "the length that assume.harmless-expiry trusts, as in {seen: 24h}"
               : null;
-      case UID -> null;
+      case UID ->
+          spec.pipeline().previous() == null
+              ? "a pipeline.previous, unless its gate has --upgrade-from-deployed"
+              : null;
       case LOGIC, STATE, TIMER, RESTORE, WINDOW -> ofValues();
     };
   }

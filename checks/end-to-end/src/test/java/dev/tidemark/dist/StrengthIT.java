@@ -47,6 +47,14 @@ class StrengthIT {
   }
 
   @Test
+  void aJobWhoseRunWouldBeInconclusiveGetsNoScore() throws Exception {
+    String never = "--set=faults.pinned=[{kind: kill, at: 900d}]";
+
+    assertThat(tidemark.run("strength", PRICES, ROW_MAKER, never, "--runners=1").expect(2).err())
+        .contains("never struck");
+  }
+
+  @Test
   void aClusterKillsItUnderTheWholeSpecAndSavesNoVerdictOfThePipeline() throws Exception {
     tidemark.startSmallCluster();
     try {

@@ -139,7 +139,7 @@ public final class EmbeddedTrials implements AutoCloseable {
     List<String> words = new ArrayList<>(List.of("explain"));
     words.addAll(List.of(name));
     sets.forEach(set -> words.addAll(List.of("--set", set)));
-    throw new AssertionError(report + TEXT.line("next", Installation.commandLine(words)));
+    throw new AssertionError(report + TEXT.command("next", Installation.commandLine(words)));
   }
 
   private void recheckFirst(Replay trial, Verdict passed) throws IOException, InterruptedException {

@@ -129,6 +129,11 @@ public final class StrengthCommand implements Callable<Integer> {
         Console.note("  " + Installation.commandLine(replay));
         return control.outcome() == Outcome.FAIL ? ExitCode.FAIL : ExitCode.INCONCLUSIVE;
       }
+      String shortfall = control.scope().shortfall();
+      if (shortfall != null) {
+        Console.note("The job must pass before mistakes are planted in it. " + shortfall);
+        return ExitCode.INCONCLUSIVE;
+      }
       if (!classes.files().isEmpty()) {
         probe(here, reach.probed(job, scratch.resolve("probed.jar")), reach);
       }
@@ -217,7 +222,7 @@ public final class StrengthCommand implements Callable<Integer> {
   }
 
   /** A script's spec is read anew, since what it takes from the DDL follows the mistake. */
-  private LoadedSpec planted(Mutant mutant, LoadedSpec job, SpecOptions options, Path folder)
+  LoadedSpec planted(Mutant mutant, LoadedSpec job, SpecOptions options, Path folder)
       throws IOException {
     byte[] content = mutant.content().get();
     String className = mutant.className();
@@ -228,7 +233,7 @@ public final class StrengthCommand implements Callable<Integer> {
     LoadedSpec changed =
         OwnClasses.replaced(job, Map.of(className, content), folder.resolve("mutant.jar"));
     PipelineSpec pipeline = job.spec().pipeline().alone();
-    return mutant.kind() == Mutant.Kind.UID
+    return mutant.kind() == Mutant.Kind.UID && job.spec().pipeline().previous() != null
         ? changed.after(pipeline.asRelease(pipeline.consumers().get(0)), job.classPath())
         : changed;
   }

@@ -72,7 +72,7 @@ public final class RunText {
         + verdicts.line("also found", others.isEmpty() ? null : others)
         + (account == null ? "" : verdicts.cause(account.cause(), account.conclusion()))
         + seeds(problem.seeds(), problem.trials())
-        + verdicts.line("explain", command.apply("explain", Long.toString(example.seed())))
+        + verdicts.command("explain", command.apply("explain", Long.toString(example.seed())))
         + verdicts.help(finding.kind());
   }
 
@@ -98,7 +98,7 @@ public final class RunText {
     String more =
         trials > shown.size() ? " and " + Figures.count(trials - shown.size()) + " more" : "";
     return verdicts.line(trials == 1 ? "seed" : "seeds", String.join(" ", shown) + more)
-        + verdicts.line("replay", command.apply("replay", seeds.get(0)));
+        + verdicts.command("replay", command.apply("replay", seeds.get(0)));
   }
 
   public String summary(RunStatus run, List<Problem> problems) {

@@ -103,10 +103,18 @@ public final class VerdictText {
       return "";
     }
     String indent = "\n" + " ".repeat(VALUE_COLUMN);
-    return "  "
-        + style.faint(label + " ".repeat(Math.max(1, LABEL_WIDTH - label.length())))
+    return label(label)
         + Style.inert(value.strip()).replace("\n\t", "\n  ").replace("\n", indent)
         + "\n";
+  }
+
+  /** A line break in a command is inside a quoted word, where an indent would change that word. */
+  public String command(String label, String command) {
+    return label(label) + Style.inert(command) + "\n";
+  }
+
+  private String label(String label) {
+    return "  " + style.faint(label + " ".repeat(Math.max(1, LABEL_WIDTH - label.length())));
   }
 
   public static String window(Finding.Window window) {

@@ -3,6 +3,7 @@ package dev.tidemark.report.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Happening;
@@ -54,6 +55,15 @@ class TextTest {
         new ProcessBuilder("/bin/sh", "-c", "printf '%s\\n' " + ShellWords.join(words)).start();
 
     assertThat(shell.inputReader(UTF_8).lines()).containsExactlyElementsOf(words);
+  }
+
+  @Test
+  void aPrintedCommandKeepsTheLinesOfAValue() {
+    String command = ShellWords.join(List.of("--set", "fields=a: 1\nb: 2"));
+    var group = new RunStatus.InconclusiveGroup("No heap", 1, List.of("7"));
+
+    assertThat(new RunText(Style.PLAIN, (name, seed) -> command).inconclusive(group))
+        .contains(command);
   }
 
   @Test

@@ -14,10 +14,12 @@ import java.nio.file.ProviderNotFoundException;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
@@ -27,7 +29,7 @@ import org.objectweb.asm.tree.ClassNode;
 
 /**
  * The class files that a job's team wrote. Generated records are left out, as are the classes that
- * the spec names for its own use, such as a model or a codec.
+ * the spec names for its own use, such as a model or a codec, and their helpers.
  *
  * @param files by internal name
  */
@@ -51,10 +53,9 @@ public record OwnClasses(SortedMap<String, byte[]> files) {
     String json = SpecJson.write(spec);
     Predicate<String> wanted =
         name ->
-            (prefixes.isEmpty()
-                    ? name.startsWith(own.prefix()) && own.isOwn(name)
-                    : prefixes.stream().anyMatch(name::startsWith))
-                && !isNamedIn(json, name, entryPoint);
+            prefixes.isEmpty()
+                ? name.startsWith(own.prefix()) && own.isOwn(name)
+                : prefixes.stream().anyMatch(name::startsWith);
     SortedMap<String, byte[]> files = new TreeMap<>();
     for (Path jar : jars) {
       if (Files.isDirectory(jar)) {
@@ -67,6 +68,13 @@ public record OwnClasses(SortedMap<String, byte[]> files) {
         }
       }
     }
+    Set<String> named =
+        files.keySet().stream()
+            .filter(name -> isNamedIn(json, name.replace('/', '.'), entryPoint))
+            .collect(Collectors.toSet());
+    files
+        .keySet()
+        .removeAll(new Uses(files).andWhatOnlyTheyUse(named, entryPoint.replace('.', '/')));
     List<String> generated =
         files.keySet().stream()
             .filter(name -> isGenerated(parse(Objects.requireNonNull(files.get(name)))))
