@@ -1,6 +1,7 @@
 package dev.tidemark.junit;
 
 import java.io.IOException;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -28,7 +29,8 @@ final class TidemarkExtension implements TestTemplateInvocationContextProvider {
       ExtensionContext context) {
     TidemarkTest test =
         AnnotationSupport.findAnnotation(context.getTestMethod(), TidemarkTest.class).orElseThrow();
-    List<Path> cases = Stream.of(test.cases()).map(Path::of).flatMap(this::casesAt).toList();
+    List<Path> cases =
+        Stream.of(test.cases()).map(Path::of).flatMap(TidemarkExtension::casesAt).toList();
     LongStream seeds = cases.isEmpty() ? seeds(test, context) : LongStream.empty();
     Trials trials = new Trials(test, context);
     context.getStore(ExtensionContext.Namespace.create(getClass())).put(Trials.class, trials);
@@ -57,11 +59,11 @@ final class TidemarkExtension implements TestTemplateInvocationContextProvider {
   }
 
   /** An empty folder is a mistake, or a test that checks nothing would pass. */
-  private Stream<Path> casesAt(Path path) {
+  static Stream<Path> casesAt(Path path) {
     if (!Files.isDirectory(path)) {
       return Stream.of(path);
     }
-    try (Stream<Path> files = Files.list(path)) {
+    try (Stream<Path> files = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
       List<Path> cases =
           files.filter(file -> file.toString().endsWith(CASE_SUFFIX)).sorted().toList();
       if (cases.isEmpty()) {
