@@ -82,6 +82,7 @@ public final class GeneratedJob {
               .process(new NewestQuote<>(step))
               .uid(step.name);
       case "delay" -> keys.of(items).process(new Delay<>(step)).uid(step.name);
+      case "by-key" -> keys.of(items);
       case "reorder" -> items.rebalance();
       default -> items.flatMap(new Slip(step)).name(step.name);
     };

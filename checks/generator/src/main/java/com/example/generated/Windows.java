@@ -33,6 +33,9 @@ final class Windows {
     if (terms.has("late")) {
       windows = windows.sideOutputLateData(LATE);
     }
+    if (terms.has("any-timer")) {
+      windows = windows.trigger(new AtAnyTimer());
+    }
     SingleOutputStreamOperator<Item> totals =
         terms.has("buffered")
             ? windows.process(new Bounds<>(false, terms.has("skips")))

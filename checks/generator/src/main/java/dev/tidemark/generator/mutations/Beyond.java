@@ -41,7 +41,8 @@ public record Beyond(
           new Beyond(
               Set.of(COMPARE),
               name ->
-                  !Set.of("weak-sink", "unsaved-state", "reorder", "delete-first").contains(name),
+                  !Set.of("weak-sink", "unsaved-state", "reorder", "delete-first", "slow-watermark")
+                      .contains(name),
               job -> true,
               Limit.UNSEEN,
               "The job is wrong in the same way without faults."),

@@ -20,7 +20,13 @@ public record Mutant(
     String name, Job job, Step.Boundary boundary, BiPredicate<Committed, Committed> shows) {
 
   private static final List<Function<Job, Stream<Mutant>>> MUTATIONS =
-      List.of(Mutant::ofSteps, Slip::mutants, Reorder::mutants, Delay::mutants, WeakSink::mutants);
+      List.of(
+          Mutant::ofSteps,
+          Slip::mutants,
+          Reorder::mutants,
+          Delay::mutants,
+          WeakSink::mutants,
+          Timing::mutants);
 
   /** All the mistakes that this job can make. */
   public static List<Mutant> of(Job right) {
