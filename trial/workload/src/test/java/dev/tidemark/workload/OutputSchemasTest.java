@@ -4,6 +4,8 @@ import static dev.tidemark.workload.Payments.bytes;
 import static dev.tidemark.workload.Payments.events;
 import static dev.tidemark.workload.Payments.field;
 import static dev.tidemark.workload.Payments.framed;
+import static java.nio.charset.StandardCharsets.UTF_16;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.Descriptor;
@@ -81,6 +83,33 @@ class OutputSchemasTest {
       RowShape shape = scenario.rows().get(0);
       assertThat(shape.read(row, 0, row.length)).as(shape.problem()).isTrue();
       assertThat(shape.actual()).containsEntry("unit", 100L).containsEntry("total", 1L).hasSize(4);
+    }
+  }
+
+  @Test
+  void aRowInAnotherFormatThanItsSchemasIsMalformed() throws IOException {
+    payments.avro("out.avsc", field("x", "'long'"));
+    byte[] json = "{\"card\": \"card-1\", \"time\": 0, \"x\": 1}".getBytes(UTF_8);
+    assertThat(underBoth("x: count()"))
+        .noneMatch(scenario -> scenario.rows().get(0).read(json, 0, json.length));
+  }
+
+  @Test
+  void jsonIsWholeAndInUtf8_andNamesEachMemberOnce() {
+    String sound = "{\"card\": \"card-1\", \"time\": 0, \"x\": 1}";
+    for (String rule :
+        List.of(
+            WHOLE.replace("schema: out.avsc", "format: json"),
+            SUMS.formatted("format: json", "x: count()"))) {
+      RowShape shape = payments.scenarioUnder(rule, 1, INPUT).rows().get(0);
+      assertThat(
+              List.of(
+                  sound.getBytes(UTF_8),
+                  sound.getBytes(UTF_16),
+                  sound.replace("}", "").getBytes(UTF_8),
+                  sound.replace("{", "{\"x\": 2, ").getBytes(UTF_8)))
+          .map(row -> shape.read(row, 0, row.length))
+          .containsExactly(true, false, false, false);
     }
   }
 

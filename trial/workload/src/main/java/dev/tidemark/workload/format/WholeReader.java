@@ -1,10 +1,12 @@
 package dev.tidemark.workload.format;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.google.protobuf.Message;
@@ -13,6 +15,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedItem;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Wire;
+import dev.tidemark.verdict.Names;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
@@ -28,16 +31,22 @@ import org.apache.avro.AvroTypeException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads every field of a row, for a contract that names none. No row is refused: one that is not in
- * its output's format is a line of text with the fields f0, f1 and so on, or else just its bytes.
+ * Reads every field of a row, for a contract that names none. One that is not in its output's
+ * format is a line of text with the fields f0, f1 and so on, or else just its bytes.
  */
 public final class WholeReader {
   private static final Pattern SEPARATOR = Pattern.compile("[,\t]");
   private static final Pattern NUMBER =
       Pattern.compile("-?(0|[1-9]\\d{0,30})(\\.\\d{1,30}(E-?\\d{1,3})?)?");
 
+  /** In any of Unicode's encodings. */
+  private static final Pattern JSON_START =
+      Pattern.compile("[\\s\\x00\\xFE\\xFF]*\\{[\\s\\x00]*\"");
+
   private final JsonFactory factory =
       JsonFactory.builder()
+          .disable(JsonFactory.Feature.CHARSET_DETECTION)
+          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
@@ -123,8 +132,26 @@ public final class WholeReader {
       }
       return fields;
     } catch (IOException | RuntimeException notInItsFormat) {
+      if (problem.isEmpty() && output.holds() == Contract.Holds.RESULTS && mustBeInItsFormat(row)) {
+        problem = "it is not in the output's format, " + Names.of(output.wire().format());
+      }
       return flat(asText(row));
     }
+  }
+
+  /**
+   * Without a schema the format may be a mere default, so it binds only a row that begins in it.
+   */
+  private boolean mustBeInItsFormat(byte[] row) {
+    return output.wire().schema() != null
+        || switch (output.wire().format()) {
+          case JSON -> JSON_START.matcher(new String(row, ISO_8859_1)).lookingAt();
+          case CONFLUENT_AVRO ->
+              row.length >= AvroWriter.FRAME_BYTES
+                  && row[0] == 0
+                  && registry.schema(ByteBuffer.wrap(row).getInt(1)).isPresent();
+          default -> false;
+        };
   }
 
   private Map<String, Object> flat(Map<?, ?> row) {
