@@ -7,6 +7,7 @@ import dev.tidemark.oracle.checks.LeftOut;
 import dev.tidemark.oracle.checks.MissedWindows;
 import dev.tidemark.oracle.checks.Pairing;
 import dev.tidemark.oracle.checks.PartnerRecords;
+import dev.tidemark.oracle.checks.Passengers;
 import dev.tidemark.oracle.checks.ResultCheck;
 import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
@@ -55,6 +56,7 @@ public final class Oracle implements Judge {
   private final MissedWindows missedWindows;
   private final EventAudit audit;
   private final Pairing pairing;
+  private final Passengers passengers;
   private final ResultCheck results;
   private final SideOutputs sideOutputs;
   private final Commits commits;
@@ -99,6 +101,7 @@ public final class Oracle implements Judge {
                 scenario.lineage(),
                 spill);
     audit = new EventAudit(context);
+    passengers = context.passengers;
     pairing = new Pairing(contract, partners);
     results = new ResultCheck(context, windows, pairing, missedWindows, monitor, spill);
     sideOutputs = new SideOutputs(context, spill);
@@ -161,6 +164,9 @@ public final class Oracle implements Judge {
       Invariant.check(
           stampedBy <= marks.windowLowest(), "no window is forgotten before it is due", marks);
       long earliest = windows.retire(stampedBy, results::settled);
+      if (contract.window().kind() != Contract.WindowKind.SESSION) {
+        passengers.forgetBefore(Math.min(earliest, stampedBy) - contract.window().sizeMillis());
+      }
       if (partners != null) {
         partners.forgetBefore(Math.min(earliest, stampedBy));
         pairing.forgetBefore(Math.min(earliest, stampedBy));

@@ -5,6 +5,7 @@ import dev.tidemark.oracle.checks.EventAudit;
 import dev.tidemark.oracle.checks.Intake;
 import dev.tidemark.oracle.checks.LeftOut;
 import dev.tidemark.oracle.checks.Pairing;
+import dev.tidemark.oracle.checks.Passengers;
 import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.OvertakenEvents;
 import dev.tidemark.oracle.claims.SurvivorListener;
@@ -44,6 +45,7 @@ final class Router implements SurvivorListener {
   private final RouteListener listener;
   private final int windowInput;
   private final Intake intake;
+  private final Passengers passengers;
   private final Event event;
   private final Arrived arrived;
   private final Lookups lookups = new Lookups();
@@ -66,6 +68,7 @@ final class Router implements SurvivorListener {
     windowInput = inputs.indexOf(contract.window().input());
     intake = new Intake(context, targets.audit, targets.sideOutputs, this::setAside);
     event = intake.event;
+    passengers = context.passengers;
   }
 
   void beginEpoch() {
@@ -74,6 +77,9 @@ final class Router implements SurvivorListener {
 
   @Override
   public void reachedWindow(TaskView task, long[] lineages, int from, int to, long watermark) {
+    for (int next = from; next < to; next++) {
+      intake.copies.arrived(lineages[next]);
+    }
     for (int next = from; next < to; ) {
       long id = inputs.eventOf(lineages[next]);
       if (!mayEnterWindow(id, lineages[next], task)) {
@@ -109,6 +115,9 @@ final class Router implements SurvivorListener {
     long id = arrived.ids[arrived.first()];
     if (arrived.flawed()) {
       intake.setsAside(id, task, true);
+      if (!event.corrupt && contract.checksWindowLineage()) {
+        passengers.add(event, inputs.lineage.of(id));
+      }
       return;
     }
     Route route = targets.windows.add(arrived, watermark, epoch);

@@ -106,6 +106,18 @@ class MadeOrderTest {
   }
 
   @Test
+  void aBatchMayDeleteARowAndBringItBack_unlessThatIsHowItUpdates() {
+    for (boolean splits : List.of(false, true)) {
+      Job job = new Job(COMPARE, UPSERT, true);
+      Place last = job.partition.get();
+      for (boolean tombstone : List.of(false, splits, false, true, false)) {
+        job.send(0, job.operator.emits(0, 0, last), tombstone);
+      }
+      assertThat(job.found()).hasSize(splits ? 1 : 0);
+    }
+  }
+
+  @Test
   void aRowThatMovesToAnotherKeyExcusesNoOtherDelete() {
     assertThat(new Job(COMPARE, UPSERT, true).replace(1, 2).found()).isEmpty();
     assertThat(new Job(COMPARE, UPSERT, true).replace(0, 0).replace(1, 2).found())

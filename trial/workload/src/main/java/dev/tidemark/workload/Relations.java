@@ -35,19 +35,24 @@ public final class Relations {
 
   /** Whether a record repeats an earlier one. This may call the user's generator. */
   public static boolean isResend(Workload workload, long id) {
-    boolean[] repeats = {false};
+    return repeatedBy(workload, id) >= 0;
+  }
+
+  /** The {@link Workload#originalId} of the record that it repeats, or -1. */
+  public static long repeatedBy(Workload workload, long id) {
+    long[] repeated = {-1};
     workload.relate(
         workload.originalId(id),
         new Listener() {
           @Override
           public void repeats(long originalId) {
-            repeats[0] = true;
+            repeated[0] = originalId;
           }
 
           @Override
           public void drawsFrom(long subject) {}
         });
-    return repeats[0];
+    return repeated[0];
   }
 
   /** Of some events, in the order of the log, those that have all that they need among them. */

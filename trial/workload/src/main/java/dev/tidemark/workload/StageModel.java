@@ -72,6 +72,7 @@ public final class StageModel implements SequentialModel.Context {
   }
 
   private static final int MAX_TIMERS_IN_A_ROW = 1_000_000;
+  private static final int MAX_TIMERS_AHEAD = 10_000;
 
   private final Layout emits;
   private final Stage stage;
@@ -135,6 +136,19 @@ public final class StageModel implements SequentialModel.Context {
       call(new Call(key, 0, next.getKey(), next.getKey(), null));
     }
     key.firstTimer = Long.MAX_VALUE;
+  }
+
+  /** Fires one timer after the other, up to a watermark, until the key has a record to pair. */
+  public void fireUntilItEmits(Key key, long watermark) {
+    for (int fired = 0;
+        fired < MAX_TIMERS_AHEAD
+            && key.emitted.isEmpty()
+            && !key.timers.isEmpty()
+            && key.timers.firstKey() <= watermark
+            && !broken;
+        fired++) {
+      fireTimers(key, key.timers.firstKey(), true);
+    }
   }
 
   /** From now on a timer that is later than this sets no other, as the job's do not. */

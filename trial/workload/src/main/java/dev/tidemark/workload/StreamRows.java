@@ -137,6 +137,16 @@ public final class StreamRows extends UnreadRows {
     return hash(cell -> expected[registers[cell]]);
   }
 
+  /** The same for two records that call for the very same row. */
+  public long exactHashOf(long[] record) {
+    long[] expected = formulas.over(record);
+    long hash = 1;
+    for (int register : registers) {
+      hash = Dice.mix(hash + expected[register]);
+    }
+    return hash;
+  }
+
   /** The same for two records whose rows replace each other in an upsert. */
   public long keyOf(long[] record) {
     long[] expected = formulas.over(record);

@@ -14,6 +14,7 @@ import java.util.List;
 
 /** What every check of one trial works from, and where it reports. */
 public final class CheckContext {
+  public final Passengers passengers = new Passengers();
   final Contract contract;
   final Scenario scenario;
   final Inputs inputs;

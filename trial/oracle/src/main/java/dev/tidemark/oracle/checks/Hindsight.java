@@ -1,5 +1,8 @@
 package dev.tidemark.oracle.checks;
 
+import dev.tidemark.workload.KeptResends;
+import dev.tidemark.workload.Scenario;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -14,13 +17,30 @@ import org.jspecify.annotations.Nullable;
  * @param rowsHeld whether a sink may write a row checkpoints after it got it
  * @param fired whether the window ever fired with a lineage, if that is known and rows do not show
  *     it
+ * @param keptResends by their originals, the resends that came first
  */
 public record Hindsight(
-    boolean secondExecution, boolean byValues, boolean rowsHeld, @Nullable LongPredicate fired) {
+    boolean secondExecution,
+    boolean byValues,
+    boolean rowsHeld,
+    @Nullable LongPredicate fired,
+    Map<Long, Long> keptResends) {
   public static final Hindsight NONE = new Hindsight(false, false, false, null);
 
+  public Hindsight(
+      boolean secondExecution, boolean byValues, boolean rowsHeld, @Nullable LongPredicate fired) {
+    this(secondExecution, byValues, rowsHeld, fired, Map.of());
+  }
+
+  /** The scenario as the oracle is to see it. */
+  public Scenario applyTo(Scenario scenario) {
+    return keptResends.isEmpty()
+        ? scenario
+        : scenario.withWorkload(new KeptResends(scenario.workload(), keptResends));
+  }
+
   public Hindsight withFirings(@Nullable LongPredicate firings) {
-    return new Hindsight(secondExecution, byValues, rowsHeld, firings);
+    return new Hindsight(secondExecution, byValues, rowsHeld, firings, keptResends);
   }
 
   boolean mayHaveFired(long lineage) {

@@ -18,6 +18,8 @@ public final class Intake {
   /** The one that was looked at last. */
   public final Event event;
 
+  public final FirstCopies copies;
+
   private final Workload workload;
   private final Inputs inputs;
   private final EventAudit audit;
@@ -30,11 +32,13 @@ public final class Intake {
     this.onAside = onAside;
     workload = context.scenario.workload();
     inputs = context.inputs;
+    copies = new FirstCopies(inputs, context.findings);
     event = workload.newEvent();
   }
 
   /** False if an arrival is no event, has come before, or must be left out by its stage. */
   public boolean admits(long lineage, TaskView task) {
+    copies.arrived(lineage);
     long id = inputs.eventOf(lineage);
     if (id == Inputs.NO_EVENT) {
       audit.unknownArrival(lineage, task.name());

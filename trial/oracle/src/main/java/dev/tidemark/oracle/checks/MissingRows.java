@@ -9,6 +9,7 @@ import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners.Partner;
 import dev.tidemark.oracle.model.Total;
 import dev.tidemark.oracle.model.Windows;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.Rows;
 import java.util.HashMap;
@@ -53,7 +54,14 @@ final class MissingRows {
     int place = pairing.due(pane, row, partner);
     Invariant.check(place != Pairing.NO_TOTAL, "a row that is owed has a total", pane.window());
     Total due = pane.total(place);
-    if (!context.hindsight.mayHaveFired(due.lineage()) && lastRowLooksLike(pane, due, partner)) {
+    boolean fired = context.hindsight.mayHaveFired(due.lineage());
+    if (fired
+        && maySkipUnchanged()
+        && !strandedIn.containsKey(new Place(pane))
+        && lastRowLooksLike(pane, due, partner)) {
+      return;
+    }
+    if (!fired && lastRowLooksLike(pane, due, partner)) {
       context.findings.add(
           LINEAGE_MISMATCH,
           () ->
@@ -75,10 +83,17 @@ final class MissingRows {
     }
   }
 
+  /** An upsert need not write a row again, unless a field that is ignored may have changed. */
+  private boolean maySkipUnchanged() {
+    return context.contract.upserts()
+        && !context.outputs.get(row.output).fields().containsValue(Cell.IGNORED);
+  }
+
   private boolean lastRowLooksLike(Pane pane, Total due, Partner partner) {
     int last = Writes.last(pane, row.slot(partner));
     return last != Pairing.NO_TOTAL
-        && row.expected(pane, pane.total(last), partner).equals(row.expected(pane, due, partner));
+        && row.wanted(pane, pane.total(last), partner)
+        && row.fields(pane, pane.total(last), partner).equals(row.fields(pane, due, partner));
   }
 
   private Evidence lost(Pane pane, Total due, Partner partner, boolean stranded) {

@@ -12,6 +12,7 @@ import dev.tidemark.workload.Event;
 import dev.tidemark.workload.Lineage;
 import dev.tidemark.workload.RowFacts;
 import dev.tidemark.workload.RowShape;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The result row in hand, and how it compares with a total and a partner of the model's. */
@@ -84,8 +85,12 @@ final class ResultRow {
 
   /** What the row's lineage says of its window, if this is its partner. */
   long windowPart(Pane pane, long rowLineage, Partner partner) {
-    long rest = rowLineage - partner.lineage();
-    return partnerLineage || (mayHavePartnerLineage && pane.hasTotal(rest)) ? rest : rowLineage;
+    long whole = context.passengers.takenFrom(rowLineage, pane);
+    if (!mayHavePartnerLineage) {
+      return whole;
+    }
+    long rest = context.passengers.takenFrom(rowLineage - partner.lineage(), pane);
+    return partnerLineage || pane.hasTotal(rest) ? rest : whole;
   }
 
   long slot(Partner partner) {
@@ -107,11 +112,15 @@ final class ResultRow {
     return !filtered || shape.wanted(facts(pane, total, partner));
   }
 
+  Map<String, Object> fields(Pane pane, Total total, Partner partner) {
+    return shape.expected(facts(pane, total, partner));
+  }
+
   /** The row that the model expects, in words. */
   String expected(Pane pane, Total total, Partner partner) {
     long lineage = total.lineage() + (partnerLineage ? partner.lineage() : 0);
     return (wanted(pane, total, partner) ? "" : "no row, since the filter is not true of ")
-        + shape.expected(facts(pane, total, partner))
+        + fields(pane, total, partner)
         + madeFrom(lineage);
   }
 

@@ -6,7 +6,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -18,6 +20,7 @@ public final class Findings {
   private final LongSupplier clockMillis;
   private final Consumer<Finding> onFirst;
   private final Set<FindingKind> unconfirmed = EnumSet.noneOf(FindingKind.class);
+  private final Map<Long, Long> resendsByOriginal = new TreeMap<>();
   private boolean overtaken;
 
   /** The listener hears of the trial's very first finding. */
@@ -67,7 +70,17 @@ public final class Findings {
 
   /** Whether a second execution could say more, or say it in truer words. */
   public boolean mayBeMisnamed() {
-    return overtaken || !unconfirmed.isEmpty();
+    return overtaken || !unconfirmed.isEmpty() || !keptResends().isEmpty();
+  }
+
+  /** Says that findings may rest on the wrong one of two equal events. */
+  public void resendCameFirst(long original, long resend) {
+    resendsByOriginal.put(original, resend);
+  }
+
+  /** Those resends by their originals, if anything was found. */
+  public Map<Long, Long> keptResends() {
+    return firsts.isEmpty() ? Map.of() : resendsByOriginal;
   }
 
   /** Findings on the same clock, which count only if they are added here. */

@@ -17,6 +17,7 @@ import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.Rows;
+import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Scenario;
@@ -213,6 +214,9 @@ public final class GraphJudge implements Judge {
 
   @Override
   public void committed(Rows rows) {
+    for (int row = 0; row < rows.size() && rows.stretch().fate() == Stretch.Fate.SURVIVED; row++) {
+      run.copies.arrived(rows.lineage(row));
+    }
 
     commits.committed(rows);
   }

@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.RouteListener;
+import dev.tidemark.oracle.checks.FirstCopies;
 import dev.tidemark.oracle.claims.StepListener;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Ledger;
@@ -23,6 +24,7 @@ final class GraphRun implements StepListener {
   final Reports reports;
   final Wiring wiring;
   final Routes routes;
+  final FirstCopies copies;
 
   private final Rule[] rules;
   private final boolean[] takesEvents;
@@ -58,6 +60,7 @@ final class GraphRun implements StepListener {
               .flatMap(stream -> wiring.graph.upstreamOf(stream).stream())
               .noneMatch(earlier -> earlier.kind() == Stage.Kind.WINDOW);
     }
+    copies = new FirstCopies(inputs, findings);
     routes = new Routes(scenario.workload(), inputs, listener);
     sources = new Sources(contract, scenario.workload(), inputs, wiring, routes, this::deadLetters);
   }
@@ -98,11 +101,16 @@ final class GraphRun implements StepListener {
     Rule rule = rules[seen.stage];
     chains[seen.stage] = task.stageName();
     wiring.step.stepped(task, seen);
+    if (seen.step.isArrival()) {
+      copies.arrived(seen.lineage);
+    }
     switch (seen.step) {
       case ARRIVED -> routes.arrived(rule, seen, takesEvents[seen.stage], rule.arrived(seen), task);
       case PARTNER_ARRIVED -> routes.arrived(rule, seen, true, rule.partnerArrived(seen), task);
       case FIRED -> rule.fired(seen);
       case TIMER -> rule.timerFired(seen);
+      case PASSED ->
+          throw new IllegalStateException("a watermark is logged with the steps after it");
       case EMITTED, EMITTED_ASIDE -> {
         rule.emitted(seen);
         rule.jobFields.forget();

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stage whose records the user's model gives. Under each key, the operator must emit as many as
  * the model does, and they are paired in order. A timer of the model fires when the operator's
- * does, or else once the operator has been given a watermark that would have fired it.
+ * does, or else once the operator has been given a watermark that would have fired it. So one timer
+ * of the operator may release all that is due.
  */
 final class ModelRule extends Rule {
   private final StageValues values;
@@ -136,6 +137,10 @@ final class ModelRule extends Rule {
   @Override
   void emitted(Seen emission) {
     StageModel.Key key = keyOf(emission);
+    if (key != null && !blind) {
+      model.stopTimersAfter(wiring.timers.stoppedAfter());
+      model.fireUntilItEmits(key, emission.passed);
+    }
     StageModel.Emitted next = key == null || blind ? null : key.emitted.poll();
     if (key != null && next != null) {
       // What a timer emits has its time.

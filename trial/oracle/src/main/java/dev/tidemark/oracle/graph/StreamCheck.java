@@ -12,6 +12,7 @@ import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.taps.Rows;
+import dev.tidemark.taps.Stretch;
 import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,6 +32,8 @@ final class StreamCheck implements Predictions, Reader {
   /** Whether a window may have several totals, and a row shows which it is. */
   private final boolean hasUpdates;
 
+  private final WrittenUpdates updates;
+
   StreamCheck(
       Account account,
       Contract.Output output,
@@ -44,6 +47,7 @@ final class StreamCheck implements Predictions, Reader {
     foresight = wiring.spill.foresight;
     this.row = row;
     this.findings = findings;
+    updates = new WrittenUpdates(wiring.spill);
     Layout layout = stream == null ? Layout.EMPTY : wiring.values.code().layoutOf(stream);
     awaited =
         new Awaited(
@@ -75,7 +79,13 @@ final class StreamCheck implements Predictions, Reader {
   }
 
   @Override
-  public void offer(TrueRecord record, Need need, String stage) {
+  public boolean wants(TrueRecord record) {
+    return upserts == null || !upserts.changesNothing(record);
+  }
+
+  @Override
+  public void offer(TrueRecord record, Need offered, String stage) {
+    Need need = offered == Need.OWED && !wants(record) ? Need.OPTIONAL : offered;
     if (need.allowed()) {
       row.predicted(record);
     }
@@ -151,6 +161,9 @@ final class StreamCheck implements Predictions, Reader {
       // A session that has grown is another window.
       terms.window = Keys.mix(Keys.mix(total.id(), total.start()), total.end());
       terms.update = total.update();
+      if (rows.stretch().fate() == Stretch.Fate.SURVIVED) {
+        updates.written(total);
+      }
     }
     if (upserts != null) {
       upserts.matched(rows, index, entry, open.entries.serial(entry), record);
@@ -184,7 +197,14 @@ final class StreamCheck implements Predictions, Reader {
 
   @Override
   public void reportMissing(int entry, @Nullable String transaction) {
-    findings.missing(awaited.record(entry), awaited.stage(entry), transaction);
+    TrueRecord record = awaited.record(entry);
+    // An upsert's key says which row replaces which.
+    if (transaction != null
+        || upserts != null
+        || record.total() == null
+        || !updates.supersede(record.total())) {
+      findings.missing(record, awaited.stage(entry), transaction);
+    }
   }
 
   /** As {@link UpsertRecords#finish}. */

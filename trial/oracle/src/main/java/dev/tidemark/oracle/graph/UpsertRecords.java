@@ -45,6 +45,9 @@ final class UpsertRecords implements LastRows.Keys {
 
   private final RecordColumns columns;
 
+  /** By predicted key, a hash of the row that a reader is sure to be left with so far, or 0. */
+  private final @Nullable KeyedRows standing;
+
   /** The keys whose records are not all totals of one window. */
   private final BitSet mixed = new BitSet();
 
@@ -75,9 +78,27 @@ final class UpsertRecords implements LastRows.Keys {
     fields = Objects.requireNonNull(row.fields);
     this.findings = findings;
     sessions = ofSessions ? new StageSessions(key, fields, findings) : null;
+    // A merge may delete a row, and an ignored field may change it.
+    standing =
+        ofSessions || !fields.formula().ignored().isEmpty() ? null : new KeyedRows(1, 2, spill);
+  }
+
+  /** Whether its key is already owed the very same row. */
+  boolean changesNothing(TrueRecord record) {
+    if (standing == null || record.values() == null) {
+      return false;
+    }
+    int kept = standing.find(fields.keyOf(record.values()));
+    return kept != KeyedRows.NONE && standing.get(kept, 1) == fields.exactHashOf(record.values());
   }
 
   void offered(int entry, TrueRecord record, Need need) {
+    if (standing != null && need.allowed() && record.values() != null && !changesNothing(record)) {
+      standing.set(
+          standing.findOrInsert(fields.keyOf(record.values())),
+          1,
+          need == Need.OWED ? fields.exactHashOf(record.values()) : 0);
+    }
     if (sessions != null) {
       sessions.offered(record, need);
     }

@@ -57,7 +57,7 @@ final class WindowRule extends Rule {
   private long lateTimer = WindowTimers.NO_TIMER;
 
   private int emitted;
-  private boolean emittedAside;
+  private boolean sentAside;
   private boolean anyMissed;
 
   WindowRule(StageCode code, Wiring wiring) {
@@ -203,7 +203,7 @@ final class WindowRule extends Rule {
     }
     lateTimer = WindowTimers.NO_TIMER;
     emitted = 0;
-    emittedAside = false;
+    sentAside = false;
     if (open) {
       contents.fired();
       if (window.byClock()) {
@@ -290,8 +290,16 @@ final class WindowRule extends Rule {
   @Override
   void emitted(Seen emission) {
     TrueRecord record = fired;
-    if (record == null || emission.step == Step.EMITTED_ASIDE) {
-      emittedAside = true;
+    if (record == null) {
+      return;
+    }
+    if (emission.step == Step.EMITTED_ASIDE) {
+      // This may be the firing's one record, and the next stage may take it at once.
+      if (emitted == 0 && !sentAside && hasOneRow()) {
+        sentAside = true;
+        jobFields.forget();
+        send(record);
+      }
       return;
     }
     if (record.total() != null) {
@@ -305,17 +313,19 @@ final class WindowRule extends Rule {
               reports.about(
                   record, "was emitted twice in one firing. If that is meant, say 'rows: any'."));
     }
-    send(record);
+    if (emitted > 1 || !sentAside) {
+      send(record);
+    }
   }
 
-  /** The last firing is over. A side output may have had its one record, or a filter dropped it. */
+  /** The last firing is over. A filter may have dropped its one record, or nobody needs it. */
   private void settle() {
     TrueRecord record = fired;
     fired = null;
-    if (record == null || emitted > 0 || window.rows() == Stage.Rows.ANY) {
+    if (record == null || emitted > 0 || sentAside || window.rows() == Stage.Rows.ANY) {
       return;
     }
-    if (emittedAside || !outlet.wants(record)) {
+    if (!outlet.wants(record)) {
       step.belatedly(() -> send(record));
     } else {
       reports.add(
@@ -359,6 +369,11 @@ final class WindowRule extends Rule {
   /** Of several records for one firing, it is unknown which replaces which. */
   boolean hasOneRow() {
     return window.rows() == Stage.Rows.ONE;
+  }
+
+  /** Whether a firing holds all that its window's earlier ones did. */
+  boolean accumulates() {
+    return !window.purges();
   }
 
   Evidence about(TrueRecord.Total total, String message) {

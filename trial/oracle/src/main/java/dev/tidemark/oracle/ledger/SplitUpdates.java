@@ -8,7 +8,9 @@ import java.util.function.Function;
 /**
  * The rule for one upsert's deletes where the contract predicts none: one record or timer must not
  * delete a row and write it again. A job with session windows that puts one key's row in the place
- * of another's is left alone: it deletes what an event merges with, also if the bounds stay.
+ * of another's is left alone: it deletes what an event merges with, also if the bounds stay. So is
+ * one that writes batches, and an update in them as one record. No single record has cause to write
+ * a row twice, so a call that does is such a batch.
  */
 final class SplitUpdates {
   /** What is kept of a key that has a row. Of a deleted one it is the call that deleted it. */
@@ -17,6 +19,8 @@ final class SplitUpdates {
   private final LatestValues byKey = new LatestValues();
   private final LatestValues deletingCalls = new LatestValues();
   private final Suspicions<Boolean> suspicions = new Suspicions<>();
+  private final LatestValues writingCalls = new LatestValues();
+  private boolean overwritesInABatch;
   private boolean replacesRows;
   private boolean hasSessions;
 
@@ -25,6 +29,7 @@ final class SplitUpdates {
   }
 
   void deleted(long key, long call) {
+    writingCalls.put(key, LatestValues.NONE);
     long before = byKey.put(key, LatestValues.NONE);
     if (before == STANDS || before == call) {
       byKey.put(key, call);
@@ -34,6 +39,7 @@ final class SplitUpdates {
 
   void written(long key, long call, Stretch stretch, Function<String, Evidence> about) {
     boolean hasDeleted = deletingCalls.put(call, LatestValues.NONE) != LatestValues.NONE;
+    overwritesInABatch |= writingCalls.put(key, call) == call;
     if (byKey.put(key, STANDS) == call) {
       suspicions.add(
           stretch,
@@ -47,6 +53,6 @@ final class SplitUpdates {
   }
 
   Optional<Evidence> breach() {
-    return suspicions.first(any -> !(hasSessions && replacesRows));
+    return suspicions.first(any -> !overwritesInABatch && !(hasSessions && replacesRows));
   }
 }

@@ -4,6 +4,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Aggregates;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.EventRun;
+import dev.tidemark.workload.KeptResends;
 import dev.tidemark.workload.RunCache;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Untied;
@@ -62,7 +63,9 @@ public final class RunSummaries {
     // A user's generator is run every time, or one that keeps state would go unnoticed.
     boolean fits = wanted * EventRun.MOST * (2 + width) <= MOST_KEPT_LONGS;
     mostKept =
-        fits && spec.workload().generator() == null && !(workload instanceof Untied)
+        fits
+                && spec.workload().generator() == null
+                && !(workload instanceof Untied || workload instanceof KeptResends)
             ? (int) wanted
             : 0;
   }

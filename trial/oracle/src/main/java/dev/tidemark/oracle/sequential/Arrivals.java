@@ -14,6 +14,7 @@ import dev.tidemark.oracle.model.Route;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Event;
+import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.UserModel;
 import dev.tidemark.workload.Workload;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -22,6 +23,7 @@ import it.unimi.dsi.fastutil.ints.IntIterator;
 import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -182,6 +184,38 @@ final class Arrivals implements SurvivorListener {
       }
     }
     return whole;
+  }
+
+  /** This history, had each key's changes kept their order in the log. Null if they have. */
+  @Nullable Arrivals withChangesInOrder() {
+    if (IntStream.range(0, inputs.count())
+        .allMatch(input -> inputs.get(input).changelog() == null)) {
+      return null;
+    }
+    Long2ObjectMap<LongHeapPriorityQueue> changes = new Long2ObjectOpenHashMap<>();
+    for (int place = 0; place < size(); place++) {
+      if (isChange(place)) {
+        changes
+            .computeIfAbsent(rowChangedAt(place), first -> new LongHeapPriorityQueue())
+            .enqueue(idAt(place));
+      }
+    }
+    Arrivals whole = first(0, restores);
+    boolean moved = false;
+    for (int place = 0; place < size(); place++) {
+      long id = isChange(place) ? changes.get(rowChangedAt(place)).dequeueLong() : idAt(place);
+      moved |= id != idAt(place);
+      whole.add(id, keyAt(place), watermarkAt(place));
+    }
+    return moved ? whole : null;
+  }
+
+  private boolean isChange(int place) {
+    return inputs.get(EventIds.input(idAt(place))).changelog() != null;
+  }
+
+  private long rowChangedAt(int place) {
+    return (long) EventIds.input(idAt(place)) << Integer.SIZE | keyAt(place);
   }
 
   /** This history, had no watermark overtaken an event. */

@@ -10,6 +10,7 @@ import dev.tidemark.oracle.checks.SideOutputs;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
+import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Commits;
 import dev.tidemark.oracle.ledger.Ledger;
@@ -29,6 +30,7 @@ import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.UserModel;
@@ -184,6 +186,9 @@ public final class ModelJudge implements Judge {
         if (findings.list().isEmpty() && doubt == null) {
           post(search.nearest().rows());
         }
+        if (findings.list().isEmpty() && doubt == null) {
+          predictor.harmOfReorderedChanges(search.nearest()).forEach(this::reportReordered);
+        }
         if (findings.list().isEmpty() && predictor.usedWatermarks()) {
           monitor.finish(timers);
           findings.addAll(badWatermarks);
@@ -206,6 +211,17 @@ public final class ModelJudge implements Judge {
     if (findings.list().isEmpty()) {
       ledger.reportHeld();
     }
+  }
+
+  private void reportReordered(int output, Difference harm) {
+    findings.add(
+        FindingKind.OUT_OF_ORDER,
+        () ->
+            new Evidence(
+                    "Changes of one key overtook each other on their way to the model's stage, so a key ends with another row than the changelog gives. A rebalance, a shuffle or a keyBy on another key lets them.")
+                .output(List.copyOf(spec.contract().outputs().keySet()).get(output))
+                .expected("the last rows of the log's order")
+                .actual(harm.example()));
   }
 
   private void leaveOutWhatItNeverGives(Predictor predictor) {

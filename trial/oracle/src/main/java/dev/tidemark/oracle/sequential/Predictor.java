@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,28 @@ final class Predictor {
             output -> new Difference(owed.get(output), given.get(output)).missingCount() > 0)) {
       arrivals.overtaken.reportLost();
     }
+  }
+
+  /**
+   * By output, how an upsert's last rows suffer from changes of one key that have overtaken each
+   * other.
+   */
+  Map<Integer, Difference> harmOfReorderedChanges(Prediction nearest) {
+    Map<Integer, Difference> harm = new TreeMap<>();
+    int[] upserts = IntStream.range(0, outputs.size()).filter(this::upserts).toArray();
+    // In another order, other changes might have been late.
+    Arrivals ordered =
+        upserts.length == 0 || (usedWatermarks && arrivals.anyLate())
+            ? null
+            : arrivals.withChangesInOrder();
+    if (ordered != null) {
+      List<RowTable> owed = of(ordered).allRows(nearest.reversed);
+      for (int output : upserts) {
+        harm.put(output, new Difference(owed.get(output), nearest.rows().tables.get(output)));
+      }
+      harm.values().removeIf(difference -> !difference.breaksGuarantee());
+    }
+    return harm;
   }
 
   private List<RowTable> allRows(Set<Race> reversed) {

@@ -8,6 +8,7 @@ import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Symptom;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -155,11 +156,24 @@ class GraphAgreesWithNaiveJobTest {
     Assume.that(made.get() > 0);
     made.set(new Random(seed).nextInt(made.get()));
     NaiveJob job = new NaiveJob(graph, seed);
+    boolean losesARow =
+        doctor == Doctor.DROP
+            && graph.written.stream().map(RandomGraph::outputOf).anyMatch(place::equals);
+    // A total is lost only if its updates are too.
+    Set<Object> lost = new HashSet<>();
     job.doctor =
-        (where, item) ->
-            where.equals(place) && made.getAndDecrement() == 0
-                ? doctor.treat.apply(item)
-                : List.of(item);
+        (where, item) -> {
+          if (!where.equals(place)) {
+            return List.of(item);
+          }
+          if (made.getAndDecrement() != 0) {
+            return Collections.disjoint(lost, item.replaces()) ? List.of(item) : List.of();
+          }
+          if (losesARow && item.window() != null) {
+            lost.add(item.window());
+          }
+          return doctor.treat.apply(item);
+        };
     List<Finding> found = job.run();
     Assume.that(job.doubt == null || !found.isEmpty());
     return found;

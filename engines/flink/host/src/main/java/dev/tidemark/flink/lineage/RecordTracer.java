@@ -18,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  * <p>A row that is emitted with a record in hand stands for that record. What the call stores is
  * marked with it. Any other row stands for a held record that the call has read and whose timestamp
  * its timer has reached: the same object, or else the next. Each guess is noted as a doubt. In the
- * task of a contract's stage, several of one timestamp are first told apart by their values.
+ * task of a contract's stage, records are first told apart by their values.
  */
 final class RecordTracer extends Tracer {
   /** A record in state, and the value that stands for it. */
   private record Held(Mark mark, @Nullable Object value) {}
 
   private static final int RECORDS_TO_COMPARE_KEYS = 16_384;
+
+  /** Each row is compared with each of them. */
+  private static final int MOST_TOLD_APART = 2_000;
 
   private final TracedOperator operator;
   private final Counter records = new SimpleCounter();
@@ -35,6 +38,12 @@ final class RecordTracer extends Tracer {
 
   /** A number or a string is more often bookkeeping than a record, so it counts only if alone. */
   private final ArrayList<Held> dueScalars = new ArrayList<>();
+
+  /** Only in a stage's task. A timer may release all that the watermark has passed. */
+  private final ArrayList<Held> afterTheTimer = new ArrayList<>();
+
+  /** If a row is more like one of these, an earlier row of the call was mistaken for it. */
+  private final ArrayList<Held> released = new ArrayList<>();
 
   private final Lists values = new Lists();
 
@@ -50,6 +59,7 @@ final class RecordTracer extends Tracer {
   private boolean hasFlushed;
   private boolean inTimer;
   private long reachedEventTime;
+  private long watermark = Long.MIN_VALUE;
   private long lastRow;
 
   /** What the call's last row stood for, of which a side output may get a copy. */
@@ -80,6 +90,11 @@ final class RecordTracer extends Tracer {
   }
 
   @Override
+  public void watermarkArrives(long time) {
+    watermark = time;
+  }
+
+  @Override
   public void beginTimer(long eventTime) {
     begin(true, eventTime);
     super.beginTimer(eventTime);
@@ -88,6 +103,8 @@ final class RecordTracer extends Tracer {
   private void begin(boolean timer, long eventTime) {
     settle();
     originals.clear();
+    afterTheTimer.clear();
+    released.clear();
     if (!due.isEmpty() || !dueScalars.isEmpty()) {
       due.clear();
       dueScalars.clear();
@@ -143,6 +160,12 @@ final class RecordTracer extends Tracer {
   private void offer(List<Held> candidates, @Nullable Mark mark, @Nullable Object value) {
     if (mark != null && mark.timestamp <= reachedEventTime && mark.lineage != lastRow) {
       candidates.add(new Held(mark, value));
+    } else if (mark != null
+        && mark.timestamp > reachedEventTime
+        && mark.timestamp <= watermark
+        && register.probe != null
+        && !isScalar(value)) {
+      afterTheTimer.add(new Held(mark, value));
     }
   }
 
@@ -208,6 +231,16 @@ final class RecordTracer extends Tracer {
     }
     List<Held> candidates = due.isEmpty() && lastRow == 0 ? dueScalars : due;
     int next = next(candidates, row);
+    if (register.probe != null && next < 0 && candidates.size() <= MOST_TOLD_APART) {
+      next = Likeness.clearlyClosest(candidates.stream().map(Held::value).toList(), row);
+    }
+    int drained = candidates.isEmpty() ? drained(row) : -1;
+    if (drained >= 0) {
+      // In another call, such a row may have been taken for a record that was dropped.
+      doubt("emitted a row for a record that is later than its timer");
+      candidates = afterTheTimer;
+      next = drained;
+    }
     if (next < 0) {
       doubt(
           candidates.isEmpty()
@@ -216,6 +249,9 @@ final class RecordTracer extends Tracer {
       return 0;
     }
     lastHeld = candidates.remove(next);
+    if (!afterTheTimer.isEmpty()) {
+      released.add(lastHeld);
+    }
     Mark mark = lastHeld.mark;
     if (mark.spent) {
       tally.surplus();
@@ -223,6 +259,19 @@ final class RecordTracer extends Tracer {
     mark.spent = true;
     lastRow = mark.lineage;
     return lastRow;
+  }
+
+  /**
+   * The place of a record after the timer that the row is clearly more like than any other. Else
+   * negative.
+   */
+  private int drained(@Nullable Object row) {
+    if (afterTheTimer.isEmpty() || released.size() + afterTheTimer.size() > MOST_TOLD_APART) {
+      return -1;
+    }
+    return Likeness.clearlyClosest(
+            Stream.concat(released.stream(), afterTheTimer.stream()).map(Held::value).toList(), row)
+        - released.size();
   }
 
   private long lineageOfSideRow(@Nullable Object row) {

@@ -37,6 +37,9 @@ public class Tracer {
     input = register.lineage();
   }
 
+  /** Said before the timers that it fires. */
+  public void watermarkArrives(long time) {}
+
   /** Begins a timer's call. A processing-time timer has reached every event time. */
   public void beginTimer(long reachedEventTime) {
     input = 0;

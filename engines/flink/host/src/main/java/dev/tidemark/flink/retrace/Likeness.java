@@ -14,23 +14,33 @@ public final class Likeness {
 
   /** The place of the one that shares most. Of equal records the first; -1 if unequal ones tie. */
   public static int closest(List<? extends @Nullable Object> records, @Nullable Object row) {
+    return closest(records, row, 1);
+  }
+
+  /** The same, but -1 unless it leads by as much as an id under its own name counts. */
+  public static int clearlyClosest(List<? extends @Nullable Object> records, @Nullable Object row) {
+    return closest(records, row, 2);
+  }
+
+  private static int closest(
+      List<? extends @Nullable Object> records, @Nullable Object row, int lead) {
     RecordValues made = RecordValues.of(row, 0);
     int closest = -1;
-    long most = -1;
+    long most = Integer.MIN_VALUE;
+    long second = Integer.MIN_VALUE;
     long whole = 0;
-    boolean tied = false;
     for (int place = 0; place < records.size(); place++) {
       RecordValues values = RecordValues.of(records.get(place), 0);
       long shared = made.sharedWith(values);
       if (shared > most) {
         closest = place;
+        second = most;
         most = shared;
         whole = values.whole();
-        tied = false;
-      } else if (shared == most) {
-        tied |= values.whole() != whole;
+      } else if (values.whole() != whole) {
+        second = Math.max(second, shared);
       }
     }
-    return tied ? -1 : closest;
+    return most - second < lead ? -1 : closest;
   }
 }

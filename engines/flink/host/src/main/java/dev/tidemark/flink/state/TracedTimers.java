@@ -85,6 +85,7 @@ record TracedTimers<K>(
   }
 
   private void noteWatermark(Watermark watermark) throws Exception {
+    tracer.watermarkArrives(watermark.getTimestamp());
     if (watermark.getTimestamp() == Long.MAX_VALUE && clockTimers != null) {
       clockTimers.timeEnds();
     }
