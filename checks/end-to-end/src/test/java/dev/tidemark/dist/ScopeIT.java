@@ -57,7 +57,10 @@ class ScopeIT {
     assertThat(run.path("reason").asText()).contains("faults.pinned.1", "never struck");
     assertThat(run.path("notChecked").findValuesAsText("what"))
         .containsExactly(
-            "faults.pinned.1", "a start from an older checkpoint", "values in dead-letters");
+            "faults.pinned.1",
+            "a start from an older checkpoint",
+            "an outage",
+            "values in dead-letters");
     assertThat(run.path("assumed")).hasToString("[{\"key\":\"longest-outage\",\"value\":\"2m\"}]");
     assertThat(run.path("size").path("events").asInt()).isEqualTo(20_000);
     assertThat(run.path("sets")).hasSize(4);

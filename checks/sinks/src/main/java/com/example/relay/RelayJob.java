@@ -44,6 +44,10 @@ public final class RelayJob {
       case "commit" -> rows.addSink(new OwnAppends(true, how.equals("drops"))).uid("relayed");
       case "async" -> AsyncSends.of(rows, how).uid("send");
       case "file" -> rows.sinkTo(new OwnFile(how)).uid("relayed");
+      case "folder" ->
+          (how.equals("swallows") ? rows.flatMap(new Swallow()) : rows)
+              .sinkTo(folder(options.get("to", "hdfs://lake/rows")))
+              .uid("relayed");
       case "folders" -> {
         rows.sinkTo(folder("hdfs://lake/rows")).uid("relayed");
         rows.sinkTo(folder(options.get("second"))).uid("copy");

@@ -13,7 +13,7 @@ import org.postgresql.xa.PGXADataSource;
 
 /**
  * Inserts the rows, or with {@code --key} upserts them, or runs a {@code --statement}. {@code --api
- * xa} commits in two phases.
+ * xa} commits in two phases, and {@code --before} is the statement of another sink.
  */
 final class ToDatabase {
   private static final String INSERT =
@@ -24,9 +24,17 @@ final class ToDatabase {
   private ToDatabase() {}
 
   static void write(DataStream<Spending> rows, Map<String, String> options) {
-    String url = options.getOrDefault("to", "");
+    if (options.containsKey("before")) {
+      write(rows, options.get("before"), "before", options);
+    }
     String sql =
         options.getOrDefault("statement", options.containsKey("key") ? INSERT + OR_UPDATE : INSERT);
+    write(rows, sql, "spending", options);
+  }
+
+  private static void write(
+      DataStream<Spending> rows, String sql, String uid, Map<String, String> options) {
+    String url = options.getOrDefault("to", "");
     JdbcStatementBuilder<Spending> parameters =
         (statement, row) -> {
           statement.setString(1, row.card);
@@ -49,7 +57,7 @@ final class ToDatabase {
                         .withUrl(url)
                         .build()))
         .name("spending")
-        .uid("spending");
+        .uid(uid);
   }
 
   private static XADataSource twoPhase(String url) {

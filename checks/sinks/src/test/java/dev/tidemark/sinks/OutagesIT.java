@@ -27,6 +27,7 @@ class OutagesIT {
     "append, drops, throws",
     "commit, drops, throws",
     "async, ignores, throws",
+    "folder, swallows, throws",
     "file, swallows, throws",
     "file, prints, throws"
   })

@@ -19,6 +19,7 @@ import dev.tidemark.trial.Step.End;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.SpanCells;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
@@ -42,6 +43,12 @@ import org.jspecify.annotations.Nullable;
 record LongerSpans(
     Spec spec, Rehearsal rehearsal, History history, Function<Plan, End> overOneSpan) {
   private static final int MOST_SPANS = 3;
+  private static final int SEEDS_PER_QUIET_KEYS = 4;
+
+  /** A time to live is tried as a timer of so many spans would be, for even busy keys to pause. */
+  private static final int QUIET_SPANS = 20;
+
+  private static final String EXPIRED = "It passes if no state runs out by its time to live.";
 
   private static final String NO_OWN_SPAN =
       "every trial drew a longer one, for a timer or a model. Run more trials";
@@ -101,8 +108,42 @@ record LongerSpans(
       factor = next;
       seen = history.of(longer.source());
     }
+    if (letsStateRunOut(seed, passed)) {
+      Plan quiet = quietKeys(history.of(first.source()));
+      End aged = overOneSpan.apply(quiet);
+      Outcome outcome = unlessStarved(aged.verdict(), quiet.spanFactor()).outcome();
+      if (outcome == Outcome.PASS) {
+        passed.add(aged);
+      } else if (outcome == Outcome.FAIL && control(quiet).verdict().outcome() == Outcome.PASS) {
+        return aged.with(aged.verdict().withSentence(EXPIRED));
+      }
+    }
     Verdict gained = first.verdict().withTargets(targetsOf(passed));
     return first.with(factor == 1 ? gained : gained.withCells(List.of(SpanCells.cell(factor))));
+  }
+
+  /**
+   * Over every other longer span, state lasts. So one seed in four that has missed an expiry tries
+   * it, unless that would also end a time to live which the spec trusts.
+   */
+  private boolean letsStateRunOut(long seed, List<End> passed) {
+    return Math.floorMod(seed, SEEDS_PER_QUIET_KEYS) == 0
+        && history.of(passed.get(0).source()).sightings().anyTimeToLive()
+        && !spec.assume().has(Assumption.HARMLESS_EXPIRY)
+        && !spec.assume().has(Assumption.SETTINGS, "table.exec.state.ttl")
+        && targetsOf(passed).stream()
+            .anyMatch(target -> !target.met() && target.subject().kind() == Subject.Kind.EXPIRY);
+  }
+
+  /** Keys are quiet for longer, and nothing else keeps a record from its state. */
+  private Plan quietKeys(Observations seen) {
+    long factor =
+        factors()
+            .after(
+                1,
+                QUIET_SPANS * spec.workload().spanMillis(),
+                seen.sightings().timersLeft().repeats());
+    return Plan.FIRST.overSpanTimes(factor).with(SHORT_WAITS, NO_FAULTS);
   }
 
   private SpanFactors factors() {

@@ -27,13 +27,16 @@ final class Machines {
   /** Keeps these draws apart from others that the seed starts. */
   private static final long STREAM = 0x6D616368696E6573L;
 
+  /** Of so many seeds in a row, at least one has task managers whose hashes differ. */
+  private static final int SEEDS_PER_CLUSTER = 4;
+
   private Machines() {}
 
   static MachineSetup of(Spec spec, long seed) {
     SplittableRandom random = new SplittableRandom(seed ^ STREAM);
     TimeZone zone = TimeZone.getTimeZone(ZONES.get(random.nextInt(ZONES.size())));
     Locale locale = LOCALES.get(random.nextInt(LOCALES.size()));
-    boolean manyProcesses = random.nextBoolean();
+    boolean manyProcesses = random.nextBoolean() || Math.floorMod(seed, SEEDS_PER_CLUSTER) == 1;
     // Java 17 and older take ASCII from a machine with no locale.
     boolean ascii = random.nextBoolean() && !spec.assume().has(Assumption.UTF8_CHARSET);
     return JvmOptions.of(spec.pipeline())

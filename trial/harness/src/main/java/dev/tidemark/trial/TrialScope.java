@@ -264,6 +264,7 @@ final class TrialScope {
   private void reported(Hazards hazards) {
     hazards.notChecked().forEach((check, whys) -> whys.forEach(why -> add(check, why)));
     hazards.untried().forEach(this::add);
+    hazards.owed().forEach((what, why) -> add(what, why, true));
     hazards.leftOut().forEach(what -> add(what, "the contract does not name them"));
     for (Hazard hazard : Unassumed.among(hazards, spec.assume())) {
       add("hazard " + hazard.name(), "it is neither simulated nor assumed", true);

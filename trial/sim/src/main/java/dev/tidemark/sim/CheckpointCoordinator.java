@@ -101,6 +101,7 @@ final class CheckpointCoordinator {
     storedId = id;
     settledId = id;
     storedByStage = states;
+    world.recoveries.storedBy(List.of());
   }
 
   /** A new job counts on from the checkpoint that it is given, so ids may be used again. */
@@ -227,6 +228,7 @@ final class CheckpointCoordinator {
     check(checkpoint.id > storedId, "a checkpoint replaces only older ones", checkpoint.id);
     storedId = checkpoint.id;
     storedByStage = checkpoint.takeStates();
+    world.recoveries.storedBy(checkpoint.tasks);
     if (world.faults.plans(FaultKind.REWIND)) {
       world.job.engine().retain(stored());
       boolean savepoint = stopAt(storedId).isPresent();

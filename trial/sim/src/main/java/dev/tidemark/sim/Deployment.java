@@ -11,6 +11,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** What an operator can change between restarts: parallelism, consumer versions and the job id. */
 final class Deployment {
@@ -109,13 +112,18 @@ final class Deployment {
   }
 
   /**
-   * Picks another width, from one task up to half as many again as at the start. Half of the time
-   * the struck process is one that never comes back, as when a cluster loses a machine for good.
+   * Picks another width, from one task up to half as many again as at the start, if the maximum
+   * parallelism leaves one. Half of the time the struck process is one that never comes back, as
+   * when a cluster loses a machine for good.
    */
-  String rescale(int struckSubtask, Draws draws) {
-    int widest = widest(dataflow());
+  Optional<String> rescale(int struckSubtask, Draws draws) {
+    int widest = rescalable(dataflow()).mapToInt(Stage::parallelism).max().orElse(0);
+    int most = widest + Math.min(room(), Math.max(1, widest / 2));
+    if (most < 2) {
+      return Optional.empty();
+    }
     int before = Math.max(1, widest + extraTasks);
-    int drawn = 1 + draws.below(Math.max(2, widest * 3 / 2) - 1);
+    int drawn = 1 + draws.below(most - 1);
     int after = drawn >= before ? drawn + 1 : drawn;
     if (struckSubtask > 0 && struckSubtask < before && draws.chance(0.5)) {
       after = 1 + draws.below(struckSubtask);
@@ -123,12 +131,26 @@ final class Deployment {
     extraTasks = after - widest;
     rescaled = true;
     restartCoordinator();
-    return "from " + before + " tasks to " + after;
+    return Optional.of("from " + before + " tasks to " + after);
+  }
+
+  /** How many tasks every version can add to each stage, since an upgrade keeps a rescale. */
+  private int room() {
+    return IntStream.range(0, consumerCount)
+        .mapToObj(engine::dataflow)
+        .flatMap(Deployment::rescalable)
+        .mapToInt(stage -> stage.maxParallelism() - stage.parallelism())
+        .min()
+        .orElse(0);
+  }
+
+  private static Stream<Stage> rescalable(Dataflow dataflow) {
+    return dataflow.stages().stream().filter(Stage::rescalable);
   }
 
   void addTask() {
-    extraTasks++;
-    rescaled = true;
+    rescaled = room() > 0;
+    extraTasks = rescaled ? 1 : 0;
   }
 
   boolean rescaled() {

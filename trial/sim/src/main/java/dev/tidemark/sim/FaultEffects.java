@@ -7,10 +7,9 @@ import dev.tidemark.sim.spi.ServiceTrouble;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
-import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Point;
-import dev.tidemark.verdict.RestoreCells;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** What one fault does to the task it strikes. Its details come from its salt alone. */
@@ -54,7 +53,9 @@ final class FaultEffects {
         world.job.takeDown(draws.anyMagnitude(100, 30_000));
       }
       case RESCALE -> {
-        hit(world.job.deployment().rescale(task.placement.subtask(), draws));
+        if (!rescale()) {
+          world.faults.hit(fault, FaultKind.CLOSE, task, "");
+        }
         stopJob();
       }
       case NEW_JOB_ID -> {
@@ -67,6 +68,13 @@ final class FaultEffects {
       case REWIND -> rewind();
       default -> applyLesser();
     }
+  }
+
+  /** False if the job has room for no other parallelism. */
+  private boolean rescale() {
+    Optional<String> change = world.job.deployment().rescale(task.placement.subtask(), draws);
+    change.ifPresent(detail -> world.faults.hit(fault, FaultKind.RESCALE, task, detail));
+    return change.isPresent();
   }
 
   private void rewind() {
@@ -201,11 +209,7 @@ final class FaultEffects {
 
   private void perhapsRedeploy() {
     if (allowed(FaultKind.RESCALE) && draws.chance(REDEPLOY_SHARE)) {
-      world.faults.hit(
-          fault,
-          FaultKind.RESCALE,
-          task,
-          world.job.deployment().rescale(task.placement.subtask(), draws));
+      rescale();
     }
     FaultKind shift = draws.chance(0.5) ? FaultKind.UPGRADE : FaultKind.ROLLBACK;
     if (allowed(shift) && draws.chance(REDEPLOY_SHARE)) {
@@ -239,11 +243,6 @@ final class FaultEffects {
     boolean shifted =
         world.job.deployment().shiftConsumer(task.placement.subtask(), directionOf(kind));
     if (shifted) {
-      PipelineSpec pipeline = world.spec.pipeline();
-      if (pipeline.runsPreviousRelease(pipeline.consumers().get(task.placement.consumer()))
-          && world.checkpoints.storedId() > 0) {
-        world.coverage.add(RestoreCells.UPGRADE_FROM_PREVIOUS);
-      }
       world.faults.hit(fault, kind, task, how);
     }
     return shifted;

@@ -130,6 +130,7 @@ final class Job {
     check(created.size() == fresh.size(), "the engine makes a task for each host", restarts);
     if (restarts > 0) {
       recordRestore(fresh);
+      world.recoveries.restarted(fresh);
     }
     if (newProcess) {
       onRestart.accept(restarts);

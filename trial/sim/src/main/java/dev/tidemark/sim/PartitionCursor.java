@@ -109,6 +109,7 @@ final class PartitionCursor implements Partition {
     }
     index = position++ % EventRun.MOST;
     task.taps.read(run, index);
+    world.recoveries.recordIsRead();
     return true;
   }
 

@@ -19,16 +19,20 @@ import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 
 /** Runs one job through one seed's world, on one thread. Budgets end it, never the wall clock. */
 public final class Simulation {
   private static final long BASE_STEPS = 20_000_000;
   private static final long STEPS_PER_EVENT = 20;
+  private static final int SEEDS_PER_UPGRADE = 4;
+  private static final int UPGRADE_SEED = 2;
   private static final long SPARE_MILLIS = 24 * 3_600_000;
 
   /** A task's own timers tick however few events there are. */
@@ -57,7 +61,7 @@ public final class Simulation {
     plan = FaultSearch.withOutage(plan, spec.faults(), seed, workload.durationMillis());
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();
     PipelineSpec.Consumer first = versions.get(firstConsumer(spec, seed));
-    return spec.pipeline().runsPreviousRelease(first)
+    return spec.pipeline().runsPreviousRelease(first) || upgradeInTurn(spec, seed).isPresent()
         ? FaultSearch.withUpgrade(plan, spec.faults(), seed, workload.durationMillis())
         : plan;
   }
@@ -68,13 +72,33 @@ public final class Simulation {
    */
   public static int firstConsumer(Spec spec, long seed) {
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();
-    int drawn = new Draws(seed, "deployment").below(versions.size());
+    int drawn =
+        upgradeInTurn(spec, seed).orElse(new Draws(seed, "deployment").below(versions.size()));
     boolean upgrades =
         FaultSearch.plansUpgrades(spec.faults())
             || spec.faults().pinned().stream().anyMatch(pin -> pin.kind() == FaultKind.UPGRADE);
     return !upgrades && spec.pipeline().runsPreviousRelease(versions.get(drawn))
         ? Math.min(drawn + 1, versions.size() - 1)
         : drawn;
+  }
+
+  /**
+   * This release's versions that only an upgrade leaves. Those of a pipeline on the API run side by
+   * side.
+   */
+  static int[] olderConsumers(PipelineSpec pipeline) {
+    return IntStream.range(0, pipeline.consumers().size() - 1)
+        .filter(each -> pipeline.engine() == PipelineSpec.Engine.FLINK)
+        .filter(each -> !pipeline.runsPreviousRelease(pipeline.consumers().get(each)))
+        .toArray();
+  }
+
+  /** One seed in four starts in one of those, each in turn, and is upgraded. */
+  private static OptionalInt upgradeInTurn(Spec spec, long seed) {
+    int[] older = olderConsumers(spec.pipeline());
+    return older.length == 0 || Math.floorMod(seed, SEEDS_PER_UPGRADE) != UPGRADE_SEED
+        ? OptionalInt.empty()
+        : OptionalInt.of(older[Math.floorMod(seed / SEEDS_PER_UPGRADE, older.length)]);
   }
 
   /** Has the job start as a rescale to one more task would leave it. */
@@ -125,6 +149,7 @@ public final class Simulation {
       }
     }
     world.job.discard();
+    world.recoveries.report(world.hazards);
     return ending;
   }
 

@@ -119,6 +119,7 @@ final class SystemOutages {
       if (due.containsKey(system) && task.live() && !world.job.failing()) {
         Outage outage = due.remove(system);
         outage.onMet.run();
+        world.recoveries.callMeetsAnOutage();
         long untilMillis = nowMillis() + outage.millis;
         brief.remove(system);
         if (outage.brief) {

@@ -26,6 +26,7 @@ final class World {
   final SortedSet<String> coverage = new TreeSet<>();
 
   final RetainedCheckpoints retained = new RetainedCheckpoints();
+  final Recoveries recoveries = new Recoveries(this);
   final Pace pace;
   final TransactionClock transactionClock;
   final Outages outages;

@@ -46,6 +46,8 @@ final class ScriptedWorld implements Engine {
   /** Each of the two tasks is a region. */
   boolean restartsRegions;
 
+  int maxParallelism = 128;
+
   private final RecoverySettings settings;
 
   ScriptedWorld(long seed, RecoverySettings settings, String... sets) {
@@ -99,7 +101,9 @@ final class ScriptedWorld implements Engine {
   @Override
   public Dataflow dataflow() {
     return new Dataflow(
-        List.of(new Dataflow.Stage("only", Set.of(Role.SOURCE, Role.SINK), 2, true)), List.of());
+        List.of(
+            new Dataflow.Stage("only", Set.of(Role.SOURCE, Role.SINK), 2, true, maxParallelism)),
+        List.of());
   }
 
   @Override

@@ -39,6 +39,11 @@ class OrdinaryJobsIT {
   private static final String SUMMED =
       "summed: qty, fields: {at: ignored}, query: 'SELECT trader, SUM(qty) AS qty FROM orders GROUP BY trader'";
 
+  private static final String MODELLED =
+      "model: {class: %s, emits: {trader: string, qty: long}}"
+          .formatted(OrdersJob.Model.class.getName());
+  private static final String TOTALS = "fields: {trader: trader, qty: qty, at: ignored}";
+
   @TempDir Path folder;
 
   @ParameterizedTest
@@ -53,15 +58,32 @@ class OrdinaryJobsIT {
 
   @Test
   void overlappingCallsAreHeldToTheirModel() throws Exception {
-    String stage =
-        "model: {class: %s, emits: {trader: string, qty: long}}"
-            .formatted(OrdersJob.Model.class.getName());
-
-    staged(stage, "does=position", FORST).assertEachTrialPasses();
-    assertFails(staged(stage, "does=position", "mistake=shared-field"));
-    assertFails(staged(stage, "does=position", "mistake=no-wait"));
-    staged(stage, "does=position", "mistake=no-wait", FORST.replace("forst", "rocksdb"))
+    staged(MODELLED, "does=position", FORST).assertEachTrialPasses();
+    assertFails(staged(MODELLED, "does=position", "mistake=shared-field"));
+    assertFails(staged(MODELLED, "does=position", "mistake=no-wait"));
+    staged(MODELLED, "does=position", "mistake=no-wait", FORST.replace("forst", "rocksdb"))
         .assertEachTrialPasses();
+  }
+
+  /** No trader is quiet for 18 minutes within the spec's span. */
+  @ParameterizedTest
+  @ValueSource(strings = {"PT10S", "PT18M"})
+  void aPositionThatExpiresFailsAModelThatNeverForgets(String lifetime) throws Exception {
+    assertFails(staged(MODELLED, "does=position", "mistake=" + lifetime, FORST));
+  }
+
+  @Test
+  void stateThatATrialKeepsFromExpiringHasNotExpired() throws Exception {
+    TimeRun run =
+        TimeRun.of(
+            folder,
+            yaml("stages: {total: {key: trader, " + MODELLED + "}}", TOTALS),
+            LongStream.range(0, 8),
+            "does=position",
+            "mistake=PT19M",
+            "assume.harmless-expiry=[another after 24h]",
+            FORST);
+    assertThat(run.shortfall()).contains("hazard harmless-expiry position");
   }
 
   @ParameterizedTest
@@ -156,10 +178,7 @@ class OrdinaryJobsIT {
   }
 
   private TimeRun staged(String stage, String... settings) throws Exception {
-    return run(
-        "stages: {total: {key: trader, " + stage + "}}",
-        "fields: {trader: trader, qty: qty, at: ignored}",
-        settings);
+    return run("stages: {total: {key: trader, " + stage + "}}", TOTALS, settings);
   }
 
   private TimeRun widened(String does, String setting) throws Exception {

@@ -43,6 +43,17 @@ class VersionsApartIT {
         .hasMessageContainingAll("the maximum parallelism 50", "128");
   }
 
+  @Test
+  void oneOfAnyFourSeedsMakesTheUpgrade() throws Exception {
+    List<Outcome> outcomes =
+        new KeysTrials(folder, "2.3")
+            .outcomes(
+                "pipeline.consumers={old: {uid: set-property}, new: {uid: read-property}}",
+                "faults.crashes=0");
+    assertThat(outcomes.subList(0, 4)).contains(FAIL);
+    assertThat(outcomes.subList(4, 8)).contains(FAIL);
+  }
+
   private List<Outcome> upgrade(String older, String newer) throws Exception {
     return new KeysTrials(folder, "2.3")
         .outcomes(

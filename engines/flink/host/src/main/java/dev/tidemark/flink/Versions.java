@@ -107,7 +107,8 @@ record Versions(List<JobPlan> plans, JobPlan own) {
               taken.add(name) ? name : name + "#" + stages.size(),
               stage.roles(),
               stage.parallelism(),
-              stage.rescalable()));
+              stage.rescalable(),
+              stage.maxParallelism()));
     }
     return new Dataflow(stages, plan.dataflow().edges());
   }
@@ -138,7 +139,13 @@ record Versions(List<JobPlan> plans, JobPlan own) {
     return new Dataflow(
         plan.dataflow().stages().stream()
             .map(
-                each -> new Dataflow.Stage("", each.roles(), each.parallelism(), each.rescalable()))
+                each ->
+                    new Dataflow.Stage(
+                        "",
+                        each.roles(),
+                        each.parallelism(),
+                        each.rescalable(),
+                        each.maxParallelism()))
             .toList(),
         plan.dataflow().edges());
   }

@@ -16,8 +16,14 @@ public record Dataflow(List<Stage> stages, List<Edge> edges) {
    * @param parallelism at the first start
    * @param rescalable whether a rescale may change that. Stages that start with equal parallelism
    *     and may be rescaled keep equal parallelism.
+   * @param maxParallelism the most tasks that its state can be divided among
    */
-  public record Stage(String name, Set<Role> roles, int parallelism, boolean rescalable) {}
+  public record Stage(
+      String name, Set<Role> roles, int parallelism, boolean rescalable, int maxParallelism) {
+    public Stage(String name, Set<Role> roles, int parallelism, boolean rescalable) {
+      this(name, roles, parallelism, rescalable, Integer.MAX_VALUE);
+    }
+  }
 
   /** Whether a stage's records were dealt to its tasks, or to those that forward them to it. */
   public boolean isDealtTo(int stage) {

@@ -28,6 +28,7 @@ public final class Hazards {
   private final Set<Hazard> met = new LinkedHashSet<>();
   private final Set<Assumed> trusted = new LinkedHashSet<>();
   private final Map<String, String> untried = new TreeMap<>();
+  private final Map<String, String> owed = new TreeMap<>();
   private final SortedSet<String> leftOut = new TreeSet<>();
   private final Map<Check, SortedSet<String>> notChecked = new EnumMap<>(Check.class);
 
@@ -94,6 +95,15 @@ public final class Hazards {
   /** This seed does not try something that others do. A run with none of those lists it. */
   public void untried(String what, String why) {
     untried.put(what, why);
+  }
+
+  /** The same, of something that the spec asks for. A run with none of those does not pass. */
+  public void owed(String what, String why) {
+    owed.put(what, why);
+  }
+
+  public Map<String, String> owed() {
+    return Collections.unmodifiableMap(owed);
   }
 
   public Map<String, String> untried() {

@@ -10,6 +10,7 @@ import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.functions.MapFunction;
 import org.apache.flink.api.common.functions.OpenContext;
 import org.apache.flink.api.common.functions.ReduceFunction;
+import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.state.v2.ListState;
 import org.apache.flink.api.common.state.v2.ListStateDescriptor;
 import org.apache.flink.api.common.state.v2.StateFuture;
@@ -136,7 +137,11 @@ public final class OrdersJob {
 
     @Override
     public void open(OpenContext context) {
-      position = getRuntimeContext().getState(new ValueStateDescriptor<>("position", Types.LONG));
+      var state = new ValueStateDescriptor<>("position", Types.LONG);
+      if (mistake.startsWith("PT")) {
+        state.enableTimeToLive(StateTtlConfig.newBuilder(Duration.parse(mistake)).build());
+      }
+      position = getRuntimeContext().getState(state);
     }
 
     @Override

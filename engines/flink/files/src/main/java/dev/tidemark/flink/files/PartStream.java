@@ -1,6 +1,7 @@
 package dev.tidemark.flink.files;
 
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.sim.spi.OutsideSystem;
 import dev.tidemark.sim.spi.StoreCall;
 import java.io.IOException;
 import org.apache.flink.core.fs.RecoverableFsDataOutputStream;
@@ -13,6 +14,9 @@ import org.apache.flink.core.fs.RecoverableWriter;
 final class PartStream extends RecoverableFsDataOutputStream {
   /** Shorter than the trial's end waits for a row, so that an open file is never taken for lost. */
   private static final long LONGEST_OPEN_MILLIS = 75 * 60_000;
+
+  /** How long a file system's client repeats a write by itself. */
+  private static final long PATIENCE_MILLIS = 60_000;
 
   private final Client client;
   private final StoredFile file;
@@ -36,6 +40,9 @@ final class PartStream extends RecoverableFsDataOutputStream {
     file.bulk = bulk;
     RunningTask task = client.task();
     if (file.sources.isEmpty()) {
+      if (!task.host().reaches(OutsideSystem.STORE, PATIENCE_MILLIS)) {
+        throw new IOException("The file system does not take a write to " + temporary);
+      }
       file.marks.add(
           new StoredFile.Mark(
               file.size(), task.host().readBackStore().written(task.lineageOfRow())));

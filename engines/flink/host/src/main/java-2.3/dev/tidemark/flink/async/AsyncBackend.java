@@ -111,13 +111,14 @@ public final class AsyncBackend<K> extends AsyncKeyedStateBackendAdaptor<K>
     }
     State state = states.get(descriptor.getStateId());
     if (state == null) {
+      var ordinary = StateDescriptorUtils.transformFromV2ToV1(descriptor);
+      // Flink's conversion drops the time to live, so only ForSt, which needs none, applies it.
+      if (descriptor.getTtlConfig().isEnabled()) {
+        ordinary.enableTimeToLive(descriptor.getTtlConfig());
+      }
       InternalKvState stored =
           (InternalKvState)
-              getKeyedStateBackend()
-                  .getPartitionedState(
-                      usualNamespace,
-                      namespaces,
-                      StateDescriptorUtils.transformFromV2ToV1(descriptor));
+              getKeyedStateBackend().getPartitionedState(usualNamespace, namespaces, ordinary);
       state = newState(descriptor, stored);
       states.put(descriptor.getStateId(), state);
       requests.serve(state, stored, usualNamespace);
@@ -131,8 +132,16 @@ public final class AsyncBackend<K> extends AsyncKeyedStateBackendAdaptor<K>
       case VALUE -> new AbstractValueState<>(this, values);
       case MAP -> new AbstractMapState<>(this, values);
       case REDUCING ->
-          new AbstractReducingState<>(
-              this, ((ReducingStateDescriptor) descriptor).getReduceFunction(), values);
+          new AbstractReducingState<K, Object, Object>(
+              this, ((ReducingStateDescriptor) descriptor).getReduceFunction(), values) {
+            /** The wrapper that ForSt gives a state with a time to live overwrites here. */
+            @Override
+            public StateFuture<Void> asyncAdd(Object value) {
+              return descriptor.getTtlConfig().isEnabled()
+                  ? asyncUpdateInternal(value)
+                  : super.asyncAdd(value);
+            }
+          };
       case AGGREGATING ->
           new AbstractAggregatingState<>(
               this, ((AggregatingStateDescriptor) descriptor).getAggregateFunction(), values);

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.network;
 
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.flink.internals.ChainEnds;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.TaskInput;
 import dev.tidemark.flink.lineage.Register;
@@ -116,6 +117,9 @@ public final class TaskNetwork {
    * @param runMail runs the task's mailbox until it has nothing to do
    */
   public void connectInputs(StreamTask<?, ?> task, boolean direct, TaskHost.Action runMail) {
+    if (!neverEnds && !stage.endless().isEmpty()) {
+      ChainEnds.spare(task, stage.endless());
+    }
     if (gates.length == 0) {
       return;
     }

@@ -89,7 +89,7 @@ final class Connectors {
         || (!seen.contains(node.getId()) && !node.getInEdges().isEmpty());
   }
 
-  /** Whether a node's tasks are not to learn that the input ends. */
+  /** Whether an operator is not to learn that the input ends. */
   boolean neverEnds(StreamNode node) {
     return endless.includes(node);
   }
@@ -162,7 +162,7 @@ final class Connectors {
 
   void replaceOperators(StreamGraph graph) {
     if (!sources.values().stream().allMatch(BoundSource::endsInProduction)) {
-      endless.separate(graph);
+      endless.findIn(graph);
     }
     for (StreamNode node : graph.getStreamNodes()) {
       StreamOperatorFactory<?> replacement =

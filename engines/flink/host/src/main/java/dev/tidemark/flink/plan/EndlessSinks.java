@@ -3,19 +3,17 @@ package dev.tidemark.flink.plan;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.Objects;
 import java.util.Set;
 import org.apache.flink.api.connector.sink2.Sink;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
-import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.runtime.operators.sink.SinkWriterOperatorFactory;
 
 /**
  * The sinks that must not learn that a trial's input ends. Their {@code endInput} and {@code
  * finish} are code that a job which never ends never runs: they close every file and commit at
- * once, which hides some mistakes and makes others. Flink ends a chain as a whole, so each writer
- * starts a chain, and from there on the tasks are not told.
+ * once, which hides some mistakes and makes others. So each writer and all that follows it are not
+ * told.
  */
 final class EndlessSinks {
   private final Set<Sink<?>> sinks = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -30,13 +28,11 @@ final class EndlessSinks {
     writers.add(id);
   }
 
-  void separate(StreamGraph graph) {
+  void findIn(StreamGraph graph) {
     for (StreamNode node : graph.getStreamNodes()) {
       if (writers.contains(node.getId())
           || (node.getOperatorFactory() instanceof SinkWriterOperatorFactory<?, ?> writer
               && sinks.contains(writer.getSink()))) {
-        Objects.requireNonNull(node.getOperatorFactory())
-            .setChainingStrategy(ChainingStrategy.HEAD);
         spared.addAll(Operators.from(graph, node));
       }
     }

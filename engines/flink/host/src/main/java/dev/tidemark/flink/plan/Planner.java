@@ -47,9 +47,6 @@ import org.jspecify.annotations.Nullable;
  * Turns one version of a job into stages. Flink chains the operators, and each chain is a stage.
  */
 public final class Planner {
-  /** With fewer key groups, a rescale could ask for more tasks than there are groups. */
-  private static final int MIN_KEY_GROUPS_TO_RESCALE = 32;
-
   /** A vertex of the job graph, with its operators from the head down. */
   private record Chain(JobVertex vertex, List<StreamNode> operators, List<StreamEdge> inputs) {
     boolean holds(@Nullable StreamNode operator) {
@@ -226,12 +223,6 @@ public final class Planner {
             && spec.contract().outputs().values().stream()
                 .anyMatch(each -> each.query() == null && each.holds() != Contract.Holds.UNCHECKED);
     List<JobVertex> vertices = chains.stream().map(Chain::vertex).toList();
-    boolean roomy =
-        chains.stream()
-            .allMatch(
-                chain ->
-                    chain.keyGroups() >= MIN_KEY_GROUPS_TO_RESCALE
-                        || chain.vertex.getParallelism() != jobParallelism);
     Set<String> names = new HashSet<>();
     List<Dataflow.Stage> stages = new ArrayList<>();
     List<Dataflow.Edge> links = new ArrayList<>();
@@ -243,7 +234,8 @@ public final class Planner {
               names.add(name) ? name : name + "#" + stages.size(),
               roles(chain),
               parallelism,
-              roomy && !single && parallelism == jobParallelism));
+              !single && parallelism == jobParallelism,
+              chain.keyGroups()));
       for (int gate = 0; gate < chain.inputs.size(); gate++) {
         JobEdge edge = chain.vertex.getInputs().get(gate);
         links.add(
@@ -346,6 +338,10 @@ public final class Planner {
         sources.get(chain.operators.get(0).getId()),
         landmarks.tappedIn(chain.operators),
         neverEnds.test(chain.operators.get(0)),
+        chain.operators.stream()
+            .filter(neverEnds)
+            .map(StreamNode::getId)
+            .collect(Collectors.toSet()),
         spare.goIdle(chain.operators));
   }
 }

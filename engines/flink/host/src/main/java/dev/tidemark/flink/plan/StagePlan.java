@@ -6,6 +6,7 @@ import dev.tidemark.flink.lineage.Tracing;
 import dev.tidemark.taps.WatermarkDuty;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
 import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
@@ -22,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * @param assigns whether one of its operators makes watermarks, used or not
  * @param source what the chain reads, if it is the head of the job
  * @param tapped the operator that stands for a stage of the contract, if it has one
- * @param neverEnds whether its operators are not told that the input ends
+ * @param neverEnds whether none of its operators is told that the input ends
+ * @param endless those of its operators that are not, by their ids in the stream graph
  * @param idlesWithoutPartitions whether its readers go idle in production if they have no partition
  */
 public record StagePlan(
@@ -39,6 +41,7 @@ public record StagePlan(
     @Nullable BoundSource<?, ?> source,
     @Nullable Tapped tapped,
     boolean neverEnds,
+    Set<Integer> endless,
     boolean idlesWithoutPartitions) {
 
   /**

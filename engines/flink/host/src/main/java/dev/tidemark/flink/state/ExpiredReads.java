@@ -25,6 +25,7 @@ final class ExpiredReads extends StateWatcher {
     Object oldest =
         cell.value instanceof List<?> list && !list.isEmpty() ? list.get(0) : cell.value;
     if (oldest instanceof TtlValue<?> value
+        && site.expiries().ages(state.state(), state.millis())
         && site.epochNowMillis() - value.getLastAccessTimestamp() >= state.millis()) {
       noted = true;
       site.expiries().readWhenExpired(state);

@@ -250,11 +250,13 @@ public final class Expiries {
 
   /** The clock by which a state ages. One that is shorter than the spec trusts never lasts. */
   TtlTimeProvider ageClock(String state, StateTtlConfig config, TtlTimeProvider epochNowMillis) {
-    boolean lasts =
-        statesLastForEver
-            && !(config.isEnabled()
-                && assume.trustsOnlyLonger(state, config.getTimeToLive().toMillis()));
-    return lasts ? () -> 0 : epochNowMillis;
+    return config.isEnabled() && ages(state, config.getTimeToLive().toMillis())
+        ? epochNowMillis
+        : () -> 0;
+  }
+
+  boolean ages(String state, long millis) {
+    return !statesLastForEver || assume.trustsOnlyLonger(state, millis);
   }
 
   public void report(Hazards hazards) {

@@ -18,6 +18,11 @@ final class FlushTimers {
 
   private FlushTimers() {}
 
+  /** Any three seeds in a row take both extremes, out of step with the host's turns of four. */
+  static boolean flushEachRecord(long seed) {
+    return ((seed + (seed >> 2)) & 1) == 0;
+  }
+
   static void replace(Object sink, boolean eachRecord) {
     try {
       visit(sink, eachRecord, Collections.newSetFromMap(new IdentityHashMap<>()));

@@ -25,7 +25,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
@@ -71,11 +70,7 @@ public final class JdbcBinding implements Binding, Postgres.Source {
             .map(Lookup::inPostgres)
             .toList();
     store.mayDeleteFrom = this::mayDeleteFrom;
-    // A row that is bound from a batch has no lineage, and an upsert's last row is judged by that.
-    boolean needsLineage =
-        (spec.contract().basis() == Contract.Basis.WINDOW || spec.contract().graph() != null)
-            && spec.contract().upserts();
-    flushesEachRecord = needsLineage || new SplittableRandom(seed).nextBoolean();
+    flushesEachRecord = FlushTimers.flushEachRecord(seed);
   }
 
   /** For MySQL's driver: a connection of the running task. */

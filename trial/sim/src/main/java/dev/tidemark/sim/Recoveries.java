@@ -1,0 +1,105 @@
+package dev.tidemark.sim;
+
+import dev.tidemark.sim.search.FaultSearch;
+import dev.tidemark.sim.spi.Dataflow;
+import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.FaultSpec;
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.RestoreCells;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** What a job was seen to come through. A fault that has struck may yet have tested nothing. */
+final class Recoveries {
+  private static final String RESCALE = "a rescale";
+
+  private final World world;
+
+  /** The versions whose state a later one has restored. */
+  private final Set<Integer> upgradedFrom = new HashSet<>();
+
+  private List<TaskPlacement> writers = List.of();
+  private boolean read;
+  private boolean restartedAfterARecord;
+  private boolean restartedBetweenRecords;
+  private boolean outage;
+
+  Recoveries(World world) {
+    this.world = world;
+  }
+
+  void recordIsRead() {
+    read = true;
+    restartedBetweenRecords = restartedAfterARecord;
+  }
+
+  void callMeetsAnOutage() {
+    outage = true;
+  }
+
+  /** Takes the tasks that wrote the checkpoint which the next start has. */
+  void storedBy(List<TaskRun> tasks) {
+    writers = tasks.stream().map(task -> task.placement).toList();
+  }
+
+  void restarted(List<TaskRun> tasks) {
+    restartedAfterARecord = read;
+    PipelineSpec pipeline = world.spec.pipeline();
+    for (TaskPlacement writer : writers) {
+      if (tasks.stream().anyMatch(task -> succeeds(task.placement, writer))) {
+        upgradedFrom.add(writer.consumer());
+        if (pipeline.runsPreviousRelease(pipeline.consumers().get(writer.consumer()))) {
+          world.coverage.add(RestoreCells.UPGRADE_FROM_PREVIOUS);
+        }
+      }
+    }
+  }
+
+  private static boolean succeeds(TaskPlacement task, TaskPlacement writer) {
+    return task.subtask() == writer.subtask() && task.consumer() > writer.consumer();
+  }
+
+  void report(Hazards hazards) {
+    FaultSpec faults = world.spec.faults();
+    List<FaultKind> asked =
+        faults.search() == FaultSpec.Search.NONE ? List.of() : FaultSearch.kinds(faults);
+    if (!restartedBetweenRecords) {
+      String why = "no restart came between two records";
+      hazards.notChecked(Check.NOTHING_WRITTEN_TWICE, why);
+      hazards.notChecked(Check.NOTHING_LOST, why);
+    }
+    if (asked.contains(FaultKind.CALL_REFUSED) && !outage) {
+      hazards.untried("an outage", "no call met one; one seed in four has it");
+    }
+    if (asked.contains(FaultKind.RESCALE)) {
+      reportRescales(hazards);
+    }
+    if (FaultSearch.plansUpgrades(faults)) {
+      reportUpgrades(hazards);
+    }
+  }
+
+  private void reportRescales(Hazards hazards) {
+    if (!world.job.deployment().rescaled()) {
+      hazards.untried(RESCALE, "the job's parallelism never changed");
+    }
+    for (Dataflow.Stage stage : world.job.engine().dataflow().stages()) {
+      if (!stage.rescalable() && stage.parallelism() > 1) {
+        hazards.untried(RESCALE + " of " + stage.name(), "it has a parallelism of its own");
+      }
+    }
+  }
+
+  private void reportUpgrades(Hazards hazards) {
+    for (int older : Simulation.olderConsumers(world.spec.pipeline())) {
+      if (!upgradedFrom.contains(older)) {
+        hazards.owed(
+            "the upgrade from consumer " + world.spec.pipeline().consumers().get(older).name(),
+            "no later one restored its state; run four trials for each consumer");
+      }
+    }
+  }
+}

@@ -1,0 +1,86 @@
+package dev.tidemark.sim;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.sim.spi.RecoverySettings;
+import dev.tidemark.spec.Fault;
+import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.Point;
+import dev.tidemark.spec.Role;
+import dev.tidemark.verdict.Check;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class RecoveriesTest {
+  private static boolean strike(ScriptedWorld job, FaultKind kind, int salt) {
+    Fault fault = new Fault(kind, Point.ANY_TIME, Role.SINK, 0, 0, 0, salt);
+    new FaultEffects(job.world, fault, job.task(0)).apply();
+    job.awaitStart();
+    return job.world.faults.struck(fault);
+  }
+
+  private static Hazards report(ScriptedWorld job) {
+    Hazards hazards = new Hazards();
+    job.world.recoveries.report(hazards);
+    return hazards;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true, KILL, true, true",
+    "true, PAUSE, true, false",
+    "false, KILL, true, false",
+    "true, KILL, false, false"
+  })
+  void onlyARestartBetweenRecordsTestsLoss(
+      boolean before, FaultKind kind, boolean after, boolean tested) {
+    ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
+    if (before) {
+      job.world.recoveries.recordIsRead();
+    }
+    assertThat(strike(job, kind, 1)).isTrue();
+    if (after) {
+      job.world.recoveries.recordIsRead();
+    }
+    assertThat(report(job).notChecked().containsKey(Check.NOTHING_LOST)).isEqualTo(!tested);
+  }
+
+  @Test
+  void eachRescaleChangesTheWidth_withinTheMaximum() {
+    ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
+    job.maxParallelism = 2;
+    assertThat(report(job).untried()).containsKeys("a rescale", "an outage");
+    for (int salt = 1; salt <= 20; salt++) {
+      assertThat(strike(job, FaultKind.RESCALE, salt)).isTrue();
+      assertThat(job.world.job.tasks()).hasSize(2 - salt % 2);
+    }
+    assertThat(report(job).untried()).doesNotContainKey("a rescale");
+  }
+
+  @Test
+  void anUpgradeCountsOnlyIfTheOlderVersionWroteTheCheckpoint() {
+    ScriptedWorld job =
+        new ScriptedWorld(
+            2,
+            RecoverySettings.NONE,
+            "pipeline.engine=flink",
+            "pipeline.consumers={old: {}, new: {}}");
+    assertThat(strike(job, FaultKind.UPGRADE, 1)).isTrue();
+    checkpoint(job);
+    assertThat(strike(job, FaultKind.ROLLBACK, 1)).isTrue();
+    assertThat(strike(job, FaultKind.UPGRADE, 3)).isTrue();
+    assertThat(report(job).owed()).containsOnlyKeys("the upgrade from consumer old");
+
+    strike(job, FaultKind.ROLLBACK, 3);
+    checkpoint(job);
+    strike(job, FaultKind.UPGRADE, 5);
+    assertThat(report(job).owed()).isEmpty();
+  }
+
+  private static void checkpoint(ScriptedWorld job) {
+    job.world.checkpoints.trigger();
+    job.runFor(120_000);
+  }
+}
