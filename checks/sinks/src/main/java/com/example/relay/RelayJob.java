@@ -1,6 +1,8 @@
 package com.example.relay;
 
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
 import java.util.Properties;
 import java.util.regex.Pattern;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -19,8 +21,11 @@ import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamSource;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.functions.sink.filesystem.bucketassigners.DateTimeBucketAssigner;
 import org.apache.flink.streaming.connectors.kafka.FlinkKafkaConsumer;
 import org.apache.flink.util.Collector;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetResetStrategy;
 import org.apache.kafka.clients.producer.ProducerRecord;
 
@@ -36,6 +41,11 @@ public final class RelayJob {
     flink.enableCheckpointing(5_000);
     DataStream<String> rows = read(flink, options).uid(options.get("uid", "source"));
     String how = options.get("how", "");
+    if (options.has("creates")) {
+      try (Admin admin = Admin.create(Map.<String, Object>of("bootstrap.servers", BROKERS))) {
+        admin.createTopics(List.of(new NewTopic(options.get("creates"), 1, (short) 1))).all().get();
+      }
+    }
     switch (options.get("sink", "kafka")) {
       case "producer" -> rows.process(new OwnProducer(how)).uid("send");
       case "jdbc" -> rows.addSink(new OwnInserts(how.equals("drops"))).uid("relayed");
@@ -48,6 +58,7 @@ public final class RelayJob {
           (how.equals("swallows") ? rows.flatMap(new Swallow()) : rows)
               .sinkTo(folder(options.get("to", "hdfs://lake/rows")))
               .uid("relayed");
+      case "buckets" -> rows.sinkTo(buckets("'land=" + how + "'")).uid("relayed");
       case "folders" -> {
         rows.sinkTo(folder("hdfs://lake/rows")).uid("relayed");
         rows.sinkTo(folder(options.get("second"))).uid("copy");
@@ -64,6 +75,9 @@ public final class RelayJob {
     settings.put("bootstrap.servers", BROKERS);
     settings.put("group.id", "relay");
     settings.put("isolation.level", "read_committed");
+    if (options.has("poll")) {
+      settings.put("max.poll.records", options.get("poll"));
+    }
     String topic = options.get("topic", "payments");
     if (options.get("consumer", "no").equals("yes")) {
       settings.put("auto.offset.reset", "earliest");
@@ -94,6 +108,12 @@ public final class RelayJob {
     return FileSink.forRowFormat(new Path(path), new SimpleStringEncoder<String>()).build();
   }
 
+  private static FileSink<String> buckets(String pattern) {
+    return FileSink.forRowFormat(new Path("hdfs://lake/rows"), new SimpleStringEncoder<String>())
+        .withBucketAssigner(new DateTimeBucketAssigner<>(pattern))
+        .build();
+  }
+
   /** Both sinks come from one builder, and so share their settings. */
   private static void toKafka(DataStream<String> rows, ParameterTool options) {
     KafkaSinkBuilder<String> sinks =
@@ -102,7 +122,11 @@ public final class RelayJob {
             .setDeliveryGuarantee(
                 DeliveryGuarantee.valueOf(options.get("guarantee", "EXACTLY_ONCE")))
             .setProperty("transaction.timeout.ms", "900000");
+    if (options.has("producer")) {
+      sinks.setProperty(options.get("producer"), options.get("value"));
+    }
     String topic = options.get("to", "relayed");
+    long ahead = options.getLong("ahead", 0);
     int partitions = options.getInt("partitions", 0);
     KafkaRecordSerializationSchema<String> records =
         partitions == 0
@@ -111,6 +135,7 @@ public final class RelayJob {
                 new ProducerRecord<>(
                     topic,
                     Math.floorMod(row.hashCode(), partitions),
+                    ahead == 0 ? null : System.currentTimeMillis() + ahead,
                     null,
                     row.getBytes(StandardCharsets.UTF_8));
     rows.sinkTo(sinks.setTransactionalIdPrefix("first").setRecordSerializer(records).build())

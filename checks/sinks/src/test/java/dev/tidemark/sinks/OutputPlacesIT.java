@@ -58,6 +58,37 @@ class OutputPlacesIT {
     }
   }
 
+  @Test
+  void anUpgradeToAnotherFolderOrClusterDoesNotPass() {
+    String folders =
+        "pipeline.consumers={old: {to: 'hdfs://lake/%s'}, new: {to: 'hdfs://lake/%s'}}";
+    try (Job job = Job.open("relay", "sink=folder", folders.formatted("rows", "rows-dev"))) {
+      job.assertInconclusive("a reader of one folder misses some");
+    }
+    assertPasses("sink=folder", folders.formatted("rows/v=1", "rows/v=2"));
+
+    String clusters = "pipeline.consumers={old: {}, new: {brokers: 'other:9092'}}";
+    try (Job job = Job.open("relay", clusters, "faults.search=none")) {
+      job.assertInconclusive("on different brokers");
+    }
+    assertPasses(clusters, "assume.settings=[bootstrap.servers]");
+  }
+
+  @Test
+  void aFoldersNameIsAColumnOfItsRows() {
+    String query =
+        "contract.outputs.relayed.query=SELECT card, UNIX_MILLIS(`time`) AS `time`, cents, 'de' AS land FROM payments";
+    assertPasses("sink=buckets", "how=de", query);
+    try (Job job = Job.open("relay", "sink=buckets", "how=fr", query)) {
+      assertThat(job.run(1).findings()).isNotEmpty();
+    }
+  }
+
+  @Test
+  void aMainMethodThatDiesOnceItsTopicExistsIsRefused() {
+    assertRefused("TopicExistsException", "creates=relayed");
+  }
+
   private static void assertRefused(String why, String... settings) {
     assertThatThrownBy(() -> Job.open("relay", settings).close())
         .isInstanceOf(BadInputException.class)

@@ -3,6 +3,8 @@ package dev.tidemark.sim;
 import dev.tidemark.sim.search.FaultSearch;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.sim.spi.RestartStrategy;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.PipelineSpec;
@@ -77,8 +79,24 @@ final class Recoveries {
     if (asked.contains(FaultKind.RESCALE)) {
       reportRescales(hazards);
     }
+    if (asked.stream().anyMatch(FaultKind::restartsJob)) {
+      reportRestartLimit(hazards);
+    }
     if (FaultSearch.plansUpgrades(faults)) {
       reportUpgrades(hazards);
+    }
+  }
+
+  /** Production uses up any count that is never reset, and a trial that does so fails. */
+  private void reportRestartLimit(Hazards hazards) {
+    int newest = world.spec.pipeline().consumers().size() - 1;
+    if (world.job.engine().recovery(newest).restarts() instanceof RestartStrategy.FixedDelay fixed
+        && !fixed.limit().isEmpty()
+        && !world.spec.assume().has(Assumption.RESUBMITTED_AFTER_FAILURE)) {
+      hazards.owed(
+          "the last restart",
+          "the restart strategy %s, which no trial reached (use exponential-delay, or say assume: {%s: true})"
+              .formatted(fixed.limit(), Assumption.RESUBMITTED_AFTER_FAILURE));
     }
   }
 

@@ -120,7 +120,18 @@ final class RemoteStore implements Store {
 
   @Override
   public void commit(String transaction) {
-    call(StoreCall.COMMIT, transaction, () -> local.commit(transaction));
+    call(
+        StoreCall.COMMIT,
+        transaction,
+        () -> {
+          world.store.expireIfOpen(transaction, this::isGone);
+          local.commit(transaction);
+        });
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each attempt has a placement of its own.
+  private boolean isGone(TaskPlacement owner) {
+    return task.live() && world.job.tasks().stream().noneMatch(each -> each.placement == owner);
   }
 
   @Override

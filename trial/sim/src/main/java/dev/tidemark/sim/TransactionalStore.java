@@ -206,6 +206,16 @@ final class TransactionalStore {
     }
   }
 
+  /** Only a prepared transaction is durable, so no later attempt can commit an open one. */
+  void expireIfOpen(String id, Predicate<TaskPlacement> ownerIsGone) {
+    Transaction transaction = transactions.get(id);
+    if (transaction != null
+        && transaction.state == State.OPEN
+        && ownerIsGone.test(transaction.owner)) {
+      expire(id, transaction.owner);
+    }
+  }
+
   @SuppressWarnings("ReferenceEquality") // Each attempt has a placement of its own.
   boolean hasPrepared(TaskPlacement owner) {
     return transactions.values().stream()

@@ -4,11 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.RecoverySettings;
+import dev.tidemark.sim.spi.RestartStrategy;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
 import dev.tidemark.verdict.Check;
+import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -77,6 +80,36 @@ class RecoveriesTest {
     checkpoint(job);
     strike(job, FaultKind.UPGRADE, 5);
     assertThat(report(job).owed()).isEmpty();
+  }
+
+  @Test
+  void aLaterAttemptCannotCommitWhatWasNeverPrepared() {
+    ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
+    job.task(0)
+        .run(
+            () -> {
+              List.of("own", "open", "prepared").forEach(job.task(0).store::begin);
+              job.task(0).store.prepare("prepared");
+              job.task(0).store.commit("own");
+            });
+    strike(job, FaultKind.CLOSE, 1);
+    job.runFor(1_000);
+    job.task(0).run(() -> List.of("prepared", "open").forEach(job.task(0).store::commit));
+    job.runFor(1_000);
+
+    assertThat(List.of("own", "prepared", "open"))
+        .map(id -> job.world.store.state(id).name())
+        .containsExactly("COMMITTED", "COMMITTED", "ABORTED");
+  }
+
+  @Test
+  void aRestartLimitThatNoTrialReachesIsOwed() {
+    RecoverySettings ten =
+        new RecoverySettings(
+            OptionalLong.empty(), OptionalLong.empty(), new RestartStrategy.FixedDelay(10, 0));
+    assertThat(report(new ScriptedWorld(1, ten)).owed()).containsOnlyKeys("the last restart");
+    assertThat(report(new ScriptedWorld(1, ten, "assume.resubmitted-after-failure=true")).owed())
+        .isEmpty();
   }
 
   private static void checkpoint(ScriptedWorld job) {

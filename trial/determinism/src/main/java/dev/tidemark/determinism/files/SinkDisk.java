@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One trial's files, as lines. It is shared by all tasks and outlives them. A reader sees a line as
- * soon as it is in a file whose name does not mark it as unfinished. A file that is written again
+ * soon as it is in a file whose path does not mark it as unfinished. A file that is written again
  * with the lines that it had shows nothing new.
  */
 public final class SinkDisk implements WrittenFiles.Disk {
@@ -41,8 +41,21 @@ public final class SinkDisk implements WrittenFiles.Disk {
     boolean hasRoom();
   }
 
+  private static final String MARK = "(tmp|temp|temporary|in-?progress|pending|staging|staged)";
+
+  /**
+   * A hidden file, one in a hidden folder or anywhere under a hidden staging folder, or one with a
+   * mark as an extension or at its end. Other hidden folders may lie above the one that is read.
+   */
   private static final Pattern UNFINISHED =
-      Pattern.compile("^[._]|[.\\-_](tmp|temp|in-?progress|pending|staging|staged)\\b");
+      Pattern.compile(
+          String.join(
+              "|",
+              "/[._][^/]*(/[^/]+)?$",
+              "/[._]" + MARK + "\\b",
+              "\\." + MARK + "\\b[^/]*$",
+              "[-_]" + MARK + "$"));
+
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -150,8 +163,8 @@ public final class SinkDisk implements WrittenFiles.Disk {
     return lines != null;
   }
 
-  private static boolean isUnfinished(Path file) {
-    return UNFINISHED.matcher(String.valueOf(file.getFileName())).find();
+  static boolean isUnfinished(Path file) {
+    return UNFINISHED.matcher(file.normalize().toString()).find();
   }
 
   /** A writer's place in a file. */

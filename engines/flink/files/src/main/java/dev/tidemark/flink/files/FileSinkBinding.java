@@ -193,6 +193,8 @@ public final class FileSinkBinding implements Binding {
 
   @Override
   public void report(Hazards hazards) {
+    folders.report(hazards);
+    storage.partitions.report(hazards);
     storage.tables.keySet().forEach(output -> hazards.leftOut("the success files of " + output));
   }
 

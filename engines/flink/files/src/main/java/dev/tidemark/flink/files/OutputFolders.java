@@ -1,13 +1,15 @@
 package dev.tidemark.flink.files;
 
 import dev.tidemark.flink.bind.Site;
+import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.Assumption;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.core.fs.Path;
 
 /**
  * The folders that a job's sinks name. A trial gives each output a folder of its own, so it cannot
- * show that a reader of one would see the rows of another.
+ * show that a reader of one would see the rows of another, or miss some of its own.
  */
 final class OutputFolders {
   /**
@@ -29,6 +31,33 @@ final class OutputFolders {
       }
     }
     uses.add(use);
+  }
+
+  void report(Hazards hazards) {
+    for (Use one : uses) {
+      for (Use other : uses.subList(0, uses.indexOf(one))) {
+        if (one.output.equals(other.output)
+            && !shows(tableOf(one), other.folder)
+            && !shows(tableOf(other), one.folder)) {
+          hazards.notModelled(
+              Assumption.SETTINGS,
+              one.output + ".path",
+              "The rows of %s go to both %s and %s, so a reader of one folder misses some."
+                  .formatted(one.output, other.folder, one.folder));
+        }
+      }
+    }
+  }
+
+  /** What a reader opens: the folder above a partition's, or one that has the output's name. */
+  private static Path tableOf(Use use) {
+    Path table = use.folder;
+    while (table.getName().contains("=") && table.getParent() != null) {
+      table = table.getParent();
+    }
+    return table.getParent() != null && table.getParent().getName().equals(use.output)
+        ? table.getParent()
+        : table;
   }
 
   private static boolean shows(Path outer, Path inner) {

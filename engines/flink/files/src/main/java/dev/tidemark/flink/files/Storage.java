@@ -27,6 +27,7 @@ final class Storage {
   /** A compaction runs in one piece, so what it reads goes into the file that was made last. */
   private @Nullable StoredFile newest;
 
+  final FolderColumns partitions;
   boolean showsFineDigits;
 
   /** The outputs that a script writes. */
@@ -34,6 +35,7 @@ final class Storage {
 
   Storage(Contract contract, ClassLoader userCode) {
     this.contract = contract;
+    partitions = new FolderColumns(contract);
     this.userCode = userCode;
     outputs = List.copyOf(contract.outputs().keySet());
   }
@@ -126,6 +128,11 @@ final class Storage {
     caller
         .host()
         .readBackStore()
-        .publish(nameOf(path), output, table == null ? rows.of(file) : rows.of(file, table, path));
+        .publish(
+            nameOf(path),
+            output,
+            table == null
+                ? partitions.addTo(rows.of(file), output, path)
+                : rows.of(file, table, path));
   }
 }

@@ -15,6 +15,7 @@ import org.apache.flink.configuration.ConfigOption;
 /** The properties of a KafkaSource or a FlinkKafkaConsumer, as its connector has left them. */
 final class ConsumerSettings {
   private static final String SOURCE_PACKAGE = "org.apache.flink.connector.kafka.source.";
+  private static final String CONFIG = "clients.consumer.ConsumerConfig";
   private static final String DISCOVERY = "partition.discovery.interval.ms";
   private static final String READ_COMMITTED = "read_committed";
   private static final String READ_UNCOMMITTED = "read_uncommitted";
@@ -29,8 +30,20 @@ final class ConsumerSettings {
   ConsumerSettings(Object source) {
     this.source = source;
     consumer = KafkaSources.isConsumer(source);
-    ((Map<?, ?>) Internals.get(source, consumer ? "properties" : "props"))
-        .forEach((name, value) -> values.put(String.valueOf(name), text(value)));
+    properties().forEach((name, value) -> values.put(String.valueOf(name), text(value)));
+  }
+
+  private Map<?, ?> properties() {
+    return (Map<?, ?>) Internals.get(source, consumer ? "properties" : "props");
+  }
+
+  private void refuseWhatKafkaDoes(Site site) {
+    try {
+      Internals.clientClass(CONFIG, source.getClass().getClassLoader())
+          .ifPresent(config -> ClientSettings.parse(config, properties()));
+    } catch (RuntimeException refusal) {
+      site.refuse("Kafka's consumer does not start with its settings: " + refusal.getMessage());
+    }
   }
 
   private static String text(Object value) {
@@ -47,6 +60,8 @@ final class ConsumerSettings {
       site.refuse(
           "its isolation.level is \"%s\". Kafka's consumer starts only with %s or %s."
               .formatted(isolation, READ_COMMITTED, READ_UNCOMMITTED));
+    } else {
+      refuseWhatKafkaDoes(site);
     }
     if (!consumer && !get(DISCOVERY, "0").matches("[+-]?\\d{1,18}")) {
       site.refuse(
@@ -128,8 +143,7 @@ final class ConsumerSettings {
   private boolean clientKnows(String name) {
     try {
       Class<?> config =
-          Internals.clientClass(
-                  "clients.consumer.ConsumerConfig", source.getClass().getClassLoader())
+          Internals.clientClass(CONFIG, source.getClass().getClassLoader())
               .orElseThrow(ClassNotFoundException::new);
       return ((Set<?>) config.getMethod("configNames").invoke(null)).contains(name);
     } catch (ReflectiveOperationException e) {

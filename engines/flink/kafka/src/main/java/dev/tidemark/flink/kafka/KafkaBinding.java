@@ -73,10 +73,9 @@ public final class KafkaBinding
     site.job().subscribes(KafkaSources.subscription(source).asMatchPredicate());
     ConsumerSettings settings = new ConsumerSettings(source);
     sources.add(new SourceHazards(site.name(), bound, settings.heeded()));
-    uses.read(
-            site.name(),
-            TopicUses.Place.of(settings.get("bootstrap.servers", "")),
-            KafkaSources.subscription(source).asMatchPredicate())
+    TopicUses.Place place = TopicUses.Place.of(settings.get(TopicMoves.SETTING, ""));
+    bound.topics().forEach(input -> uses.moves.add(input, site.job(), place));
+    uses.read(site.name(), place, KafkaSources.subscription(source).asMatchPredicate())
         .ifPresent(site::refuse);
     if (KafkaSources.hasStoppingOffsets(source)) {
       bound.topics().forEach(input -> allowStop(input, site));
@@ -177,6 +176,7 @@ public final class KafkaBinding
   public void report(Hazards hazards) {
     sources.forEach(source -> source.report(spec, hazards));
     sinks.report(hazards);
+    uses.moves.report(hazards);
     if (registry != null) {
       registry.report(hazards);
     }

@@ -4,6 +4,7 @@ import dev.tidemark.flink.bind.JobNames;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.kafka.broker.Broker;
 import dev.tidemark.flink.kafka.broker.BrokerLimits;
+import dev.tidemark.flink.kafka.broker.FutureStamps;
 import dev.tidemark.flink.kafka.broker.RivalJob;
 import dev.tidemark.flink.kafka.standin.Parts;
 import dev.tidemark.sim.spi.EngineFailure;
@@ -12,7 +13,10 @@ import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
@@ -40,6 +44,8 @@ public final class SinkBinding {
   private final TopicUses uses;
   private final Broker broker;
   private final SinkHazards hazards = new SinkHazards();
+  private final List<List<String>> clusters = new ArrayList<>();
+  private final FutureStamps stamps;
   private final Set<String> starts = new HashSet<>();
 
   SinkBinding(
@@ -49,6 +55,7 @@ public final class SinkBinding {
     this.userCode = userCode;
     this.descriptions = descriptions;
     topics = Topics.of(spec);
+    stamps = new FutureStamps(spec.workload().spanMillis());
     boolean single = spec.assume().has(Assumption.SINGLE_PARTITION_OUTPUTS);
     broker =
         new Broker(
@@ -135,13 +142,21 @@ public final class SinkBinding {
             () -> refuseUnknownTopic(topic, site));
     topic.flatMap(name -> writes(config, name.toString())).ifPresent(site::refuse);
     noteNames(topic.map(String::valueOf), config, site.job());
+    uses.moves.add(
+        "the sink " + site.names().get(0),
+        site.job(),
+        TopicUses.Place.of(config.get(TopicMoves.SETTING)));
   }
 
   private void noteNames(Optional<String> topic, Properties config, JobNames job) {
     topic.ifPresentOrElse(job.connectors::add, job::writesAnywhere);
     Optional.ofNullable(config.getProperty(BOUND_OUTPUT))
         .or(() -> topic.map(topics.outputs()::get))
-        .ifPresent(job.outputsInTopics::add);
+        .ifPresent(
+            output -> {
+              job.outputsInTopics.add(output);
+              uses.moves.add(output, job, TopicUses.Place.of(config.get(TopicMoves.SETTING)));
+            });
   }
 
   /**
@@ -207,6 +222,24 @@ public final class SinkBinding {
     }
   }
 
+  /** Counts the clusters from 0, unless the spec says that all its addresses lead to one. */
+  public int clusterOf(Map<String, Object> config) {
+    List<String> brokers = TopicUses.Place.of(config.get(TopicMoves.SETTING)).brokers();
+    for (List<String> known : clusters) {
+      if (known.equals(brokers)
+          || !Collections.disjoint(known, brokers)
+          || spec.assume().has(Assumption.SETTINGS, TopicMoves.SETTING)) {
+        return clusters.indexOf(known);
+      }
+    }
+    clusters.add(brokers);
+    return clusters.size() - 1;
+  }
+
+  public FutureStamps stamps() {
+    return stamps;
+  }
+
   Broker broker() {
     return broker;
   }
@@ -214,5 +247,6 @@ public final class SinkBinding {
   void report(Hazards into) {
     hazards.report(spec.contract(), into);
     broker.limits().report(into);
+    stamps.report(into);
   }
 }

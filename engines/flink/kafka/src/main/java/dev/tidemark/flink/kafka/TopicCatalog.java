@@ -46,9 +46,9 @@ public final class TopicCatalog {
     return partitions.keySet();
   }
 
-  /** It succeeds, as at a job's first deployment. */
-  public void create(String topic) {
-    partitions.putIfAbsent(topic, usualPartitions);
+  /** False if it exists, as the contract's topics do at every deployment but a job's first. */
+  public boolean create(String topic) {
+    return partitions.putIfAbsent(topic, usualPartitions) == null;
   }
 
   /** A topic that a job asks about is taken to exist. */

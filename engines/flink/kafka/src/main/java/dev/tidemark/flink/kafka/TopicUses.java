@@ -44,6 +44,8 @@ final class TopicUses {
 
   private record Write(Place place, String topic, String output) {}
 
+  final TopicMoves moves = new TopicMoves();
+
   private final List<Read> reads = new ArrayList<>();
   private final List<Write> writes = new ArrayList<>();
 

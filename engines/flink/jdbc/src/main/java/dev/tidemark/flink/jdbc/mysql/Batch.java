@@ -32,6 +32,7 @@ final class Batch {
   private final String sql;
   private final @Nullable Term[] parameters;
   private final List<Mysql.Row> waiting = new ArrayList<>();
+  private boolean closed;
 
   Batch(Session session, String sql) {
     this.session = session;
@@ -40,6 +41,13 @@ final class Batch {
   }
 
   @Nullable Object answer(String method, @Nullable Object[] arguments) throws SQLException {
+    if (method.equals("isClosed")) {
+      return closed;
+    }
+    if (closed && !method.equals("close")) {
+      throw new SQLException("No operations allowed after statement closed.", "S1009");
+    }
+    closed = method.equals("close");
     switch (method + (method.startsWith("set") || arguments.length == 0 ? "" : "(sql)")) {
       case "executeBatch" -> {
         return executeBatch();

@@ -19,6 +19,7 @@ import net.sf.jsqlparser.statement.create.table.ColumnDefinition;
 import net.sf.jsqlparser.statement.create.table.ColumnOption;
 import net.sf.jsqlparser.statement.create.table.CreateTable;
 import net.sf.jsqlparser.statement.create.table.Index;
+import net.sf.jsqlparser.statement.create.table.NamedConstraint;
 import net.sf.jsqlparser.statement.create.table.TableOption;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,7 @@ final class Definition {
   /** In the order in which MySQL looks for a duplicate. */
   final List<Table.Key> keys = new ArrayList<>();
 
+  final Map<Table.Key, String> keyNames = new LinkedHashMap<>();
   long firstId = 1;
 
   private final Scope scope;
@@ -104,9 +106,15 @@ final class Definition {
   private void column(ColumnDefinition definition) throws SQLException {
     ColDataType type = definition.getColDataType();
     String written = lower(type.getDataType().split("\\(", -1)[0].strip());
+    // That is how MySQL prints a boolean, and its driver reads it as one.
+    boolean isFlag =
+        written.equals("tinyint")
+            && Integer.valueOf(1).equals(type.getPrecision())
+            && type.getSignedness() != ColDataType.Signedness.UNSIGNED;
     Column column =
         new Column(
-            Parser.name(definition.getColumnName()), SYNONYMS.getOrDefault(written, written));
+            Parser.name(definition.getColumnName()),
+            isFlag ? "boolean" : SYNONYMS.getOrDefault(written, written));
     column.unsigned = type.getSignedness() == ColDataType.Signedness.UNSIGNED;
     column.characterSet =
         type.getCharacterSet() == null ? characterSet : lower(type.getCharacterSet());
@@ -162,9 +170,9 @@ final class Definition {
       case "collate" -> column.characterSet = lower(words.remove());
       case "comment" -> words.remove();
       case "check" -> conditions.add(Parser.expression(words.remove()));
-      case "primary key" -> key(List.of(columns.size() - 1), true);
+      case "primary key" -> key(List.of(columns.size() - 1), true, null);
       case "unique" -> {
-        key(List.of(columns.size() - 1), false);
+        key(List.of(columns.size() - 1), false, null);
         if (!words.isEmpty() && lower(words.element()).equals("key")) {
           words.remove();
         }
@@ -190,11 +198,13 @@ final class Definition {
         Errors.require(!part.isExpression() && !part.toString().contains("("), "a key of " + part);
         places.add(scope.placeOf(part.getColumnName()));
       }
-      key(places, primary);
+      String own = index instanceof NamedConstraint named ? named.getIndexName() : null;
+      key(places, primary, own == null ? index.getName() : own);
     }
   }
 
-  private void key(List<Integer> places, boolean primary) {
+  private void key(List<Integer> places, boolean primary, @Nullable String given)
+      throws SQLException {
     for (int place : places) {
       Column column = columns.get(place);
       column.nullable &= !primary;
@@ -206,6 +216,16 @@ final class Definition {
           !unbounded,
           "a key of the %s column %s, and nor does MySQL".formatted(column.declared, column.name));
     }
-    keys.add(primary ? 0 : keys.size(), new Table.Key(places, false));
+    String base =
+        primary ? "PRIMARY" : given == null ? columns.get(places.get(0)).name : Parser.name(given);
+    String free = base;
+    for (int number = 2; keyNames.containsValue(free); number++) {
+      free = base + "_" + number;
+    }
+    Table.Key key = new Table.Key(places, false);
+    if (primary || !keyNames.containsKey(key)) {
+      keyNames.put(key, free);
+    }
+    keys.add(primary ? 0 : keys.size(), key);
   }
 }

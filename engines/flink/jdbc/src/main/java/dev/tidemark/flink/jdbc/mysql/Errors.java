@@ -1,12 +1,15 @@
 package dev.tidemark.flink.jdbc.mysql;
 
 import dev.tidemark.sim.spi.EngineFailure;
+import java.io.IOException;
+import java.lang.reflect.Constructor;
 import java.sql.DataTruncation;
 import java.sql.SQLException;
 import java.sql.SQLIntegrityConstraintViolationException;
 import java.sql.SQLNonTransientConnectionException;
 import java.sql.SQLRecoverableException;
 import java.sql.SQLSyntaxErrorException;
+import java.util.Optional;
 
 /** The server's errors, in the classes in which the driver throws them, and our own refusals. */
 final class Errors {
@@ -20,7 +23,7 @@ final class Errors {
 
     Truncation(String reason, int code) {
       super(0, false, false, 0, 0);
-      this.reason = "Data truncation: " + reason;
+      this.reason = reason;
       this.code = code;
     }
 
@@ -48,7 +51,36 @@ final class Errors {
   }
 
   static SQLException broken(String reason) {
-    return new SQLRecoverableException("Communications link failure: " + reason, "08S01");
+    String message = "Communications link failure: " + reason;
+    return ofTheDriver("CommunicationsException", message, new IOException(reason))
+        .orElseGet(() -> new SQLRecoverableException(message, "08S01"));
+  }
+
+  private static SQLException truncation(String reason, int code) {
+    String message = "Data truncation: " + reason;
+    return ofTheDriver("MysqlDataTruncation", reason, 0, true, false, 0, 0, code)
+        .orElseGet(() -> new Truncation(message, code));
+  }
+
+  /** Empty if the job's jars lack the driver, and so cannot tell its class from JDBC's. */
+  private static Optional<SQLException> ofTheDriver(String name, Object... arguments) {
+    try {
+      Class<?> type =
+          Class.forName(
+              "com.mysql.cj.jdbc.exceptions." + name,
+              true,
+              Thread.currentThread().getContextClassLoader());
+      for (Constructor<?> constructor : type.getConstructors()) {
+        if (constructor.getParameterCount() == arguments.length) {
+          return Optional.of((SQLException) constructor.newInstance(arguments));
+        }
+      }
+      throw refusal("this release of its driver");
+    } catch (ClassNotFoundException absent) {
+      return Optional.empty();
+    } catch (ReflectiveOperationException e) {
+      throw new EngineFailure("MySQL's " + name + " cannot be made.", e);
+    }
   }
 
   static SQLException closed() {
@@ -56,9 +88,9 @@ final class Errors {
         "No operations allowed after connection closed.", "08003");
   }
 
-  static SQLException duplicate(String key) {
+  static SQLException duplicate(String values, String key) {
     return new SQLIntegrityConstraintViolationException(
-        "Duplicate entry for key '" + key + "'", "23000", 1062);
+        "Duplicate entry '" + values + "' for key '" + key + "'", "23000", 1062);
   }
 
   static SQLException isNull(String column) {
@@ -98,27 +130,27 @@ final class Errors {
   }
 
   static SQLException outOfRange(String column) {
-    return new Truncation("Out of range value for column '" + column + "'", 1264);
+    return truncation("Out of range value for column '" + column + "'", 1264);
   }
 
   static SQLException tooLong(String column) {
-    return new Truncation("Data too long for column '" + column + "'", 1406);
+    return truncation("Data too long for column '" + column + "'", 1406);
   }
 
   static SQLException noTime(Object value, String column) {
-    return new Truncation(
+    return truncation(
         "Incorrect datetime value: '%s' for column '%s'".formatted(value, column), 1292);
   }
 
   static SQLException noJson(String column) {
-    return new Truncation("Invalid JSON text in value for column '" + column + "'", 3140);
+    return truncation("Invalid JSON text in value for column '" + column + "'", 3140);
   }
 
   static SQLException overflow() {
-    return new Truncation("BIGINT value is out of range", 1690);
+    return truncation("BIGINT value is out of range", 1690);
   }
 
   static SQLException divisionByZero() {
-    return new Truncation("Division by 0", 1365);
+    return truncation("Division by 0", 1365);
   }
 }

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -78,7 +79,8 @@ public final class Mysql {
     }
     requireUnended(transaction);
     LocalDateTime now =
-        LocalDateTime.ofInstant(Instant.ofEpochMilli(host.epochNowMillis()), ZoneOffset.UTC);
+        LocalDateTime.ofInstant(
+            Instant.EPOCH.plus(store.clock.nextMicros(host), ChronoUnit.MICROS), ZoneOffset.UTC);
     List<Execution> executions = new ArrayList<>();
     Execution.Ids ids = new Execution.Ids(rows.size());
     int[] counts = new int[rows.size()];

@@ -3,12 +3,15 @@ package dev.tidemark.flink.jdbc.mysql;
 import dev.tidemark.flink.jdbc.tables.Change;
 import dev.tidemark.flink.jdbc.tables.Table;
 import java.sql.SQLException;
+import java.time.LocalDateTime;
+import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -67,9 +70,17 @@ final class StoredTable {
   }
 
   SQLException duplicate(Entry entry) {
-    List<String> names =
-        entry.key.columns().stream().map(place -> definition.columns.get(place).name).toList();
-    return Errors.duplicate(table.name + "." + String.join("-", names));
+    @Nullable Object[] row = Objects.requireNonNull(find(entry));
+    List<String> values = entry.key.columns().stream().map(place -> spell(row[place])).toList();
+    return Errors.duplicate(
+        String.join("-", values), table.name + "." + definition.keyNames.get(entry.key));
+  }
+
+  private static String spell(@Nullable Object value) {
+    if (value instanceof LocalDateTime time) {
+      return time.format(DateTimeFormatter.ISO_LOCAL_DATE_TIME).replace('T', ' ');
+    }
+    return value instanceof Boolean flag ? (flag ? "1" : "0") : String.valueOf(value);
   }
 
   void apply(Change change) {

@@ -3,8 +3,8 @@ package dev.tidemark.flink.jdbc.postgres;
 import dev.tidemark.flink.jdbc.postgres.Lexer.Kind;
 import dev.tidemark.flink.jdbc.postgres.Lexer.Token;
 import java.util.List;
-import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The ways in which SQL reads the clock. The functions are replaced in {@code template.sql}. A
@@ -15,7 +15,11 @@ final class Clocks {
       Set.of("now", "transaction_timestamp", "statement_timestamp", "clock_timestamp");
   private static final Set<String> KEYWORDS =
       Set.of("current_timestamp", "localtimestamp", "current_time", "localtime", "current_date");
-  private static final Set<String> TEXTS = Set.of("now", "today", "tomorrow", "yesterday");
+
+  /** The server skips punctuation, and takes a time of day on either side. */
+  private static final Pattern RELATIVE =
+      Pattern.compile(
+          "(?is)[^a-z]*([ap]m\\W+)?(now|today|tomorrow|yesterday)\\W*((\\d|allballs).*)?");
 
   /** A request may fail anyway. These would count real time, so they are set under other names. */
   static final Set<String> TIMEOUTS =
@@ -35,9 +39,7 @@ final class Clocks {
 
   /** Whether a timestamp would take this text for the machine's time, as in 'today 08:00'. */
   static boolean isRelative(String text) {
-    String[] words = text.strip().toLowerCase(Locale.ROOT).split(" ", 2);
-    return TEXTS.contains(words[0])
-        && (words.length == 1 || Character.isDigit(words[1].strip().charAt(0)));
+    return RELATIVE.matcher(text).matches();
   }
 
   /** The only changes that are made to a job's SQL. */
@@ -61,7 +63,7 @@ final class Clocks {
     return changed.toString();
   }
 
-  static String setting(long beganMillis, long nowMillis) {
-    return "SET tidemark.began = " + beganMillis + "; SET tidemark.now = " + nowMillis;
+  static String setting(long beganMicros, long nowMicros) {
+    return "SET tidemark.began = " + beganMicros + "; SET tidemark.now = " + nowMicros;
   }
 }

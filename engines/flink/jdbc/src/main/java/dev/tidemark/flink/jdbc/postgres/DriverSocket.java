@@ -47,7 +47,7 @@ final class DriverSocket extends Socket {
     if (!unread.hasRemaining()) {
       List<Message> request = Message.split(written.toByteArray());
       written.reset();
-      if (request.isEmpty()) {
+      if (request.isEmpty() && (session == null || !session.isClosed())) {
         throw new SocketTimeoutException("Read timed out");
       }
       try {

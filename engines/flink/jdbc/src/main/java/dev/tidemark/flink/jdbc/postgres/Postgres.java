@@ -116,7 +116,10 @@ public final class Postgres {
   private Backend connect(String database, Map<String, String> settings, long nowMillis) {
     Backend backend = server.connect(database, settings);
     backend.command(
-        "SET seed = " + chance.nextDouble() + "; " + Clocks.setting(nowMillis, nowMillis));
+        "SET seed = "
+            + chance.nextDouble()
+            + "; "
+            + Clocks.setting(1_000 * nowMillis, 1_000 * nowMillis));
     return backend;
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.sim.spi.StoreCall;
 import dev.tidemark.sim.spi.TaskHost;
 import java.io.IOException;
 import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,13 @@ import org.jspecify.annotations.Nullable;
 final class Session {
   private record Call(StoreCall kind, String subject) {}
 
+  /** What a server that is stopped in order says before it hangs up. Half of the breaks have it. */
+  private static final Message SHUTDOWN =
+      new Message(
+          'E',
+          "SFATAL\0VFATAL\0C57P01\0Mterminating connection due to administrator command\0\0"
+              .getBytes(StandardCharsets.UTF_8));
+
   final Postgres database;
   final TaskHost host;
   final Map<String, String> settings;
@@ -36,7 +44,7 @@ final class Session {
 
   private final RunningTask task;
   private final Request.Reader reader;
-  private long beganMillis;
+  private long beganMicros;
   private boolean closed;
 
   /** Set while a request of a dead task may still arrive. */
@@ -69,6 +77,9 @@ final class Session {
       }
     } catch (StoreException e) {
       close();
+      if (host.epochNowMillis() % 2 == 0) {
+        return List.of(SHUTDOWN);
+      }
       throw new IOException(e.getMessage(), e);
     } catch (Killed death) {
       killed = death;
@@ -129,10 +140,10 @@ final class Session {
     if (closed) {
       return List.of();
     }
-    long nowMillis = host.epochNowMillis();
-    beganMillis = transaction == null ? nowMillis : beganMillis;
+    long nowMicros = database.store.clock.nextMicros(host);
+    beganMicros = transaction == null ? nowMicros : beganMicros;
     if (database.readsClock && !failed) {
-      backend.command(Clocks.setting(beganMillis, nowMillis));
+      backend.command(Clocks.setting(beganMicros, nowMicros));
     }
     AtomicReference<@Nullable Integer> awaited = new AtomicReference<>();
     List<Message> replies =
@@ -150,6 +161,10 @@ final class Session {
       end();
     }
     return shown;
+  }
+
+  boolean isClosed() {
+    return closed;
   }
 
   /** As the driver closes it. */

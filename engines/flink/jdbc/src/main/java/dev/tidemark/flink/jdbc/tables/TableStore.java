@@ -19,6 +19,8 @@ import org.jspecify.annotations.Nullable;
  * writer's history and shows it at the commit. A null transaction commits at once.
  */
 public final class TableStore {
+  public final ServerClock clock = new ServerClock();
+
   /** The statement that creates each output's table. */
   public final Map<String, String> definitions;
 

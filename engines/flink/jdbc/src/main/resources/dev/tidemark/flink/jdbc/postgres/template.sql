@@ -28,15 +28,15 @@ DELETE FROM pg_collation WHERE collprovider = 'c' AND collname NOT IN ('C', 'POS
 
 -- The simulator sets both times before a statement, and seeds random() for each connection.
 CREATE FUNCTION tidemark.clock(setting text, places int) RETURNS timestamptz STABLE
-  RETURN timestamptz 'epoch' + round(current_setting(setting)::numeric, places - 3) * interval '1 millisecond';
-CREATE FUNCTION pg_catalog.now() RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.began', 3);
+  RETURN timestamptz 'epoch' + round(current_setting(setting)::numeric, places - 6) * interval '1 microsecond';
+CREATE FUNCTION pg_catalog.now() RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.began', 6);
 CREATE FUNCTION pg_catalog.transaction_timestamp() RETURNS timestamptz STABLE RETURN now();
-CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.now', 3);
+CREATE FUNCTION pg_catalog.statement_timestamp() RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.now', 6);
 CREATE FUNCTION pg_catalog.clock_timestamp() RETURNS timestamptz VOLATILE RETURN statement_timestamp();
-CREATE FUNCTION tidemark.current_timestamp(places int = 3) RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.began', places);
-CREATE FUNCTION tidemark.localtimestamp(places int = 3) RETURNS timestamp STABLE RETURN tidemark.current_timestamp(places)::timestamp;
-CREATE FUNCTION tidemark.current_time(places int = 3) RETURNS timetz STABLE RETURN tidemark.current_timestamp(places)::timetz;
-CREATE FUNCTION tidemark.localtime(places int = 3) RETURNS time STABLE RETURN tidemark.current_timestamp(places)::time;
+CREATE FUNCTION tidemark.current_timestamp(places int = 6) RETURNS timestamptz STABLE RETURN tidemark.clock('tidemark.began', places);
+CREATE FUNCTION tidemark.localtimestamp(places int = 6) RETURNS timestamp STABLE RETURN tidemark.current_timestamp(places)::timestamp;
+CREATE FUNCTION tidemark.current_time(places int = 6) RETURNS timetz STABLE RETURN tidemark.current_timestamp(places)::timetz;
+CREATE FUNCTION tidemark.localtime(places int = 6) RETURNS time STABLE RETURN tidemark.current_timestamp(places)::time;
 CREATE FUNCTION tidemark.current_date() RETURNS date STABLE RETURN now()::date;
 CREATE FUNCTION pg_catalog.gen_random_uuid() RETURNS uuid VOLATILE
   RETURN overlay(overlay(md5(random() || ' ' || random()) PLACING '4' FROM 13) PLACING '8' FROM 17)::uuid;

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.jdbc.mysql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.flink.jdbc.TestXid;
 import dev.tidemark.flink.jdbc.mysql.RandomSql.Step;
@@ -98,6 +99,35 @@ class MysqlFidelityTest {
                 .toList())
         .contains(RandomSql.FUNCTIONS)
         .contains("IF(", "CASE", "CONCAT", "FROM_UNIXTIME", "NOW(3)", "IGNORE", "AS new", "DELETE");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(1, 9, 9, 'z', 9)",
+        "(9, 2, 9, 'z', 9)",
+        "(9, 9, 3, 'a', 9)",
+        "(9, 9, 9, 'z', 4)",
+        "(9, 999, 9, 'z', 9)"
+      })
+  void anErrorHasTheDriversClass_andADuplicateNamesItsKey(String row) throws Exception {
+    String table =
+        "CREATE TABLE t (id int PRIMARY KEY, a tinyint UNIQUE, b int, c varchar(9), d int, UNIQUE KEY `uk_both` (b, c), CONSTRAINT one_d UNIQUE (d))";
+    XAConnection client = server.connect("");
+    Connection real = client.getConnection();
+    send(real, "DROP TABLE IF EXISTS t", table);
+    List<String> seen = new ArrayList<>();
+    for (Connection each : List.of(real, new TestDatabase(table).session(Map.of()).connection())) {
+      var first = each.prepareStatement("INSERT INTO t VALUES (1, 2, 3, 'a', 4)");
+      first.executeUpdate();
+      first.close();
+      var second = each.prepareStatement("INSERT INTO t VALUES " + row);
+      seen.add(
+          (catchThrowable(first::executeUpdate) + "; " + catchThrowable(second::executeUpdate))
+              .replace(" at row 1", ""));
+    }
+    client.close();
+    assertThat(seen.get(1)).isEqualTo(seen.get(0));
   }
 
   private static String settingsOf(int seed) {

@@ -3,6 +3,7 @@ package dev.tidemark.flink.jdbc.mysql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.mysql.cj.jdbc.exceptions.CommunicationsException;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -24,6 +25,24 @@ class MysqlTest {
 
   private static String run(Connection connection, String sql, Object... parameters) {
     return Replies.to(new RandomSql.Step(sql, List.of(List.of(parameters))), connection);
+  }
+
+  @Test
+  void aBrokenConnectionThrowsTheDriversOwnClass() {
+    assertThat((Throwable) Errors.broken("any")).isInstanceOf(CommunicationsException.class);
+  }
+
+  @Test
+  void aBooleanMayBeSpeltAsMysqlPrintsIt() throws SQLException {
+    run(connect("a boolean, b tinyint(1), c tinyint"), "INSERT INTO t VALUES (1, 1, 1)");
+    assertThat(database.world.rows()).containsExactly("{\"a\":true,\"b\":true,\"c\":1}");
+  }
+
+  @Test
+  void noTwoStatementsShareAMicrosecond() throws SQLException {
+    Connection mysql = connect("id int, paid datetime(6) UNIQUE");
+    run(mysql, "INSERT INTO t VALUES (1, NOW(6))");
+    assertThat(run(mysql, "INSERT INTO t VALUES (2, NOW(6))")).isEqualTo("1");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static dev.tidemark.flink.jdbc.postgres.TestDatabase.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.api.StoreException;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -69,6 +70,32 @@ class ReplayTest {
   }
 
   @Test
+  void noTwoTransactionsShareATime() throws SQLException {
+    TestDatabase database = TestDatabase.withColumns("id int, at timestamptz DEFAULT now() UNIQUE");
+    Connection connection = database.connect();
+    run(connection, "INSERT INTO t VALUES (1)");
+    run(connection, "INSERT INTO t VALUES (2)");
+    assertThat(database.world.rows()).hasSize(2);
+  }
+
+  @Test
+  void aConnectionBreaksInSilenceOrAsAServerIsStopped() throws SQLException {
+    TestDatabase database = TestDatabase.withColumns("id int");
+    for (String state : new String[] {"57P01", "08006"}) {
+      Connection connection = database.connect();
+      database.world.nextCall =
+          request -> {
+            throw new StoreException(StoreException.Reason.REFUSED, "away");
+          };
+      assertThatThrownBy(() -> run(connection, "INSERT INTO t VALUES (1)"))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo(state));
+      assertThat(connection.isClosed()).isTrue();
+      database.world.epochMillis++;
+    }
+  }
+
+  @Test
   void theRestIsRefusedByName() throws SQLException {
     TestDatabase database = TestDatabase.withColumns("v text");
     String[][] cases = {
@@ -79,6 +106,8 @@ class ReplayTest {
       {"INSERT INTO t VALUES (pg_sleep(1))", "function pg_sleep"},
       {"INSERT INTO t SELECT pid FROM pg_stat_activity", "function pg_stat_get_activity"},
       {"INSERT INTO t VALUES ('Now'::timestamp)", "'Now'"},
+      {"INSERT INTO t VALUES ('now()'::timestamp)", "'now()'"},
+      {"INSERT INTO t VALUES ('08:00 today'::timestamp)", "'08:00 today'"},
       {"INSERT INTO t VALUES (?::timestamp)", "parameter 'today 08:00'"},
       {"UPDATE t SET v = xmin", "xmin"},
       {"SELECT * FROM public.t", "a query of an output's table"},

@@ -20,6 +20,8 @@ import org.apache.kafka.clients.HostResolver;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.errors.TopicExistsException;
+import org.apache.kafka.common.internals.KafkaFutureImpl;
 
 /**
  * Takes the place of Kafka's admin client, for a main method that lists, describes or creates
@@ -65,8 +67,14 @@ public abstract class KafkaAdminClient extends AdminClient {
   public CreateTopicsResult createTopics(Collection<NewTopic> wanted, CreateTopicsOptions options) {
     Map<String, KafkaFuture<Object>> created = new LinkedHashMap<>();
     for (NewTopic topic : wanted) {
-      topics.create(topic.name());
-      created.put(topic.name(), completedFuture(null));
+      KafkaFutureImpl<Object> outcome = new KafkaFutureImpl<>();
+      if (topics.create(topic.name())) {
+        outcome.complete(null);
+      } else {
+        outcome.completeExceptionally(
+            new TopicExistsException("Topic '" + topic.name() + "' already exists."));
+      }
+      created.put(topic.name(), outcome);
     }
     return make(CreateTopicsResult.class, created);
   }

@@ -7,6 +7,7 @@ import dev.tidemark.flink.kafka.broker.Broker;
 import dev.tidemark.flink.kafka.broker.BrokerException;
 import dev.tidemark.flink.kafka.broker.BrokerLimits;
 import dev.tidemark.flink.kafka.broker.Connection;
+import dev.tidemark.flink.kafka.broker.FutureStamps;
 import dev.tidemark.flink.kafka.broker.OutgoingRecord;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.time.Duration;
@@ -57,6 +58,7 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   private final SentRecord.Origin origin;
   private final ProducerSettings settings;
   private final BrokerLimits limits;
+  private final FutureStamps stamps;
   private final Set<String> topics = new HashSet<>();
 
   /** Neither the producer nor the broker refuses a record up to this size. */
@@ -96,7 +98,9 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
 
     Object id = config.get("transactional.id");
     this.settings = new ProducerSettings(config);
+    settings.validate();
     this.connection = new Connection(broker, task.host(), settings.patience());
+    connection.leadsTo(kafka.sinks().clusterOf(config));
     this.ofTheJob = !SinkBinding.isOfSink(config);
     if (!ofTheJob) {
       connection.servesSink();
@@ -104,12 +108,10 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     this.partitions = new PartitionChooser(settings, broker);
     this.path = new RecordPath<>(config, keys, values, partitions);
     this.limits = broker.limits();
+    this.stamps = kafka.sinks().stamps();
     this.safeRecordBytes = Math.min(settings.maxRecordBytes(), limits.messageBytes());
     this.acknowledged = settings.isAcknowledged();
     this.origin = new SentRecord.Origin(task, path, this::flushPlain, ofTheJob, expired::add);
-    if (id != null) {
-      settings.requireIdempotence();
-    }
     this.transactionManager =
         id == null
             ? null
@@ -200,6 +202,7 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   }
 
   private void send(OutgoingRecord record, SentRecord sent) {
+    stamps.add(record, task.host());
     if (record.bytes() > safeRecordBytes) {
       admitLarge(record.bytes());
     }

@@ -1,5 +1,6 @@
 package org.apache.kafka.clients.producer;
 
+import dev.tidemark.flink.kafka.ClientSettings;
 import dev.tidemark.flink.kafka.broker.Patience;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -86,15 +87,30 @@ record ProducerSettings(Map<String, Object> config) {
     return !text("acks", "all").equals("0");
   }
 
-  /** Kafka makes no transactional producer that could not be idempotent. */
-  void requireIdempotence() {
+  /** Throws as the constructor of Kafka's producer does. */
+  void validate() {
+    Map<?, ?> parsed = ClientSettings.parse(ProducerConfig.class, config);
+    if (parsed.get("linger.ms") instanceof Number linger
+        && parsed.get("request.timeout.ms") instanceof Number request
+        && number("delivery.timeout.ms", Long.MAX_VALUE)
+            < Math.min(Integer.MAX_VALUE, linger.longValue() + request.longValue())) {
+      throw new ConfigException(
+          "delivery.timeout.ms should be equal to or larger than linger.ms + request.timeout.ms");
+    }
+    if (config.get("transactional.id") != null
+        || Boolean.parseBoolean(text("enable.idempotence", ""))) {
+      requireIdempotence();
+    }
+  }
+
+  private void requireIdempotence() {
     String acks = text("acks", "all");
     if (!(acks.equalsIgnoreCase("all") || acks.equals("-1"))
         || !Boolean.parseBoolean(text("enable.idempotence", "true"))
         || number("retries", Integer.MAX_VALUE) == 0
         || number("max.in.flight.requests.per.connection", MOST_IN_FLIGHT) > MOST_IN_FLIGHT) {
       throw new ConfigException(
-          "A producer with a transactional.id needs enable.idempotence=true, acks=all, retries above"
+          "An idempotent or transactional producer needs enable.idempotence=true, acks=all, retries above"
               + " 0, and max.in.flight.requests.per.connection of at most 5.");
     }
   }

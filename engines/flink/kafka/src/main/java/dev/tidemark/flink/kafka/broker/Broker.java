@@ -93,9 +93,9 @@ public final class Broker {
   public Map<String, ProducerEpoch> ongoing(Collection<String> topics) {
     Map<String, ProducerEpoch> ongoing = new TreeMap<>();
     ids.forEach(
-        (name, id) -> {
+        (inStore, id) -> {
           if (id.isOngoing() && topics.stream().anyMatch(id.topics()::contains)) {
-            ongoing.put(name, id.current());
+            ongoing.put(id.name, id.current());
           }
         });
     return ongoing;
@@ -112,8 +112,10 @@ public final class Broker {
     return output;
   }
 
-  TransactionalId id(String name) {
-    return ids.computeIfAbsent(name, first -> new TransactionalId(name, ids.size()));
+  TransactionalId id(int cluster, String name) {
+    return ids.computeIfAbsent(
+        cluster == 0 ? name : name + " on cluster " + (cluster + 1),
+        inStore -> new TransactionalId(name, inStore, ids.size()));
   }
 
   /** A number that rises with every start of the job, though a new job counts attempts from 0. */

@@ -38,6 +38,7 @@ public final class Connection {
   private final long start;
   private final Patience patience;
   private @Nullable Batch inFlight;
+  private int cluster;
   private boolean ofSink;
   private boolean bothKnowVersion2;
   private boolean usesVersion2;
@@ -55,6 +56,11 @@ public final class Connection {
     this.start = broker.start(host.jobId(), host.attempt());
   }
 
+  /** Says which of the job's clusters it is. Each has transactional ids of its own. */
+  public void leadsTo(int number) {
+    cluster = number;
+  }
+
   /** Says that the producer is that of a connector's sink. */
   public void servesSink() {
     ofSink = true;
@@ -69,7 +75,7 @@ public final class Connection {
   public ProducerEpoch init(String id, long timeoutMillis) {
     broker.limits().admitTimeout(timeoutMillis);
     usesVersion2 = bothKnowVersion2;
-    TransactionalId state = broker.id(id);
+    TransactionalId state = broker.id(cluster, id);
     StoreCall kind = state.isOngoing() ? StoreCall.ABORT : StoreCall.QUERY;
     return request(
         kind,
@@ -82,13 +88,13 @@ public final class Connection {
   public void send(String id, ProducerEpoch producer, OutgoingRecord record) {
     requireBroker();
     if (sendingAs == null || !sendingAs.isNamed(id)) {
-      sendingAs = broker.id(id);
+      sendingAs = broker.id(cluster, id);
     }
     write(record, sendingAs.writer(store, producer, record.topic(), host.transactionClockMillis()));
   }
 
   public void flush(String id, ProducerEpoch producer) {
-    TransactionalId state = broker.id(id);
+    TransactionalId state = broker.id(cluster, id);
     run(
         StoreCall.PREPARE,
         state.storeTransaction(),
@@ -101,9 +107,12 @@ public final class Connection {
    * to its next end if it has not yet heard from the broker, which no job can count on.
    */
   public ProducerEpoch end(String id, ProducerEpoch producer, boolean commit) {
-    TransactionalId state = broker.id(id);
+    TransactionalId state = broker.id(cluster, id);
     if (commit && state.isOngoing() && broker.rivalTakes(id)) {
       state.abortAndFence(store);
+    }
+    if (commit && !state.equals(sendingAs)) {
+      state.loseUnflushed(store);
     }
     // The request may land after this call has returned.
     boolean version2 = usesVersion2;

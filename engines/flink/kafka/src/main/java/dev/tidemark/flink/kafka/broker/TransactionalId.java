@@ -31,7 +31,8 @@ final class TransactionalId {
     ABORTED
   }
 
-  private final String name;
+  final String name;
+  private final String nameInStore;
   private final Set<String> topics = new HashSet<>();
   private @Nullable String lastTopic;
   private ProducerEpoch current;
@@ -47,9 +48,10 @@ final class TransactionalId {
   private String storeTransaction;
   private BackingStore.@Nullable RecordWriter writer;
 
-  TransactionalId(String name, long producerId) {
+  TransactionalId(String name, String nameInStore, long producerId) {
     this.name = name;
-    this.storeTransaction = name;
+    this.nameInStore = nameInStore;
+    this.storeTransaction = nameInStore;
     this.current = new ProducerEpoch(producerId, (short) -1);
   }
 
@@ -103,7 +105,7 @@ final class TransactionalId {
       lastTopic = topic;
     }
     if (writer == null) {
-      storeTransaction = begun++ == 0 ? name : name + "#" + begun;
+      storeTransaction = begun++ == 0 ? nameInStore : nameInStore + "#" + begun;
       writer = store.begin(storeTransaction);
       deadlineMillis = nowMillis + timeoutMillis;
       state = State.ONGOING;
@@ -117,6 +119,15 @@ final class TransactionalId {
     admit(store, producer, nowMillis);
     if (isOngoing()) {
       fenceIfExpired(store, () -> store.prepare(storeTransaction));
+    }
+  }
+
+  /** Another producer has resumed the transaction. What its sender never flushed is not in it. */
+  void loseUnflushed(BackingStore store) {
+    if (isOngoing() && store.state(storeTransaction) == Store.State.OPEN) {
+      store.abort(storeTransaction);
+      storeTransaction += " without its unflushed records";
+      writer = store.begin(storeTransaction);
     }
   }
 

@@ -39,6 +39,24 @@ class ConnectionTest {
   }
 
   @Test
+  void aSuccessorCommitsOnlyWhatWasFlushed() {
+    ProducerEpoch epoch = first.init("id", 1_000);
+    first.send("id", epoch, FakeWorld.record("out", "a"));
+    new Connection(broker, world.host("job", 4), Patience.DEFAULT).end("id", epoch, true);
+    assertThat(world.committed).isEmpty();
+  }
+
+  @Test
+  void anIdOnAnotherClusterFencesNobody() {
+    Connection other = new Connection(broker, world.host("job", 3), Patience.DEFAULT);
+    other.leadsTo(1);
+    ProducerEpoch epoch = write(first, "a");
+    other.end("id", write(other, "b"), true);
+    first.end("id", epoch, true);
+    assertThat(world.committed).containsExactly("b", "a");
+  }
+
+  @Test
   void aCommitThatIsRefusedAndThenUnansweredIsRepeatedAndAppliedOnce() {
     ProducerEpoch epoch = write(first, "a");
     world.nextFailures.addAll(List.of(Reason.REFUSED, Reason.TIMED_OUT));
