@@ -68,8 +68,8 @@ class MidUpgradeTest {
               List.of(),
               RunOptions.of(1, BAD_SEED, 0)));
       assertThat(client.status(older.run()).outcome())
-          .as("as an older leader would show it")
-          .isEqualTo(RunStatus.Result.PASS);
+          .as("a failure does not wait for the upgrade")
+          .isEqualTo(RunStatus.Result.FAIL);
       assertThatThrownBy(() -> submit(hasty, "newer", NEWER_HARNESS))
           .hasMessageContaining("The upgrade to cluster version 0.7 waits for");
       assertThatThrownBy(() -> submit(client, "later", "0.100.0+1"))

@@ -72,7 +72,7 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
     }
     return known.alarms().stream()
         .findFirst()
-        .map(other -> alarm.formatted(other.seed()) + " in run " + other.run());
+        .map(other -> alarm.formatted(other.seed()) + " in run " + other.run().id());
   }
 
   /** What the counts of its trials do not show. */

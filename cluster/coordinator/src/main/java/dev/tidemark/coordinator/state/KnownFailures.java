@@ -19,16 +19,11 @@ final class KnownFailures {
   record Failure(Obstacles.FailedRun run, String trial) {}
 
   /** A seed that gave two results, and a run that has it. */
-  record Alarm(String run, long seed) {}
+  record Alarm(Plan run, long seed) {}
 
   /** One of each for every run that has any. */
   record Known(List<Failure> failures, List<Alarm> alarms) {
     static final Known NOTHING = new Known(List.of(), List.of());
-
-    /** Each is a change to a run's answer that was saved in another row. */
-    int revisions() {
-      return (failures.isEmpty() ? 0 : 1) + (alarms.isEmpty() ? 0 : 1);
-    }
   }
 
   private final Rows rows;
@@ -71,6 +66,8 @@ final class KnownFailures {
                     new Failure(
                         new Obstacles.FailedRun(id, false),
                         "seed " + seed + " of the same commit")));
-    run.tally.alarms.seeds.stream().limit(1).forEach(seed -> known.alarms.add(new Alarm(id, seed)));
+    run.tally.alarms.seeds.stream()
+        .limit(1)
+        .forEach(seed -> known.alarms.add(new Alarm(run.plan, seed)));
   }
 }

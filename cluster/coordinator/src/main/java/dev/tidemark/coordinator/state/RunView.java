@@ -152,12 +152,22 @@ final class RunView {
         .orElse(null);
   }
 
-  /** Until the upgrade ends, a leader of 0.7 may answer next, and must show no lower one. */
+  /**
+   * Another run's failure or alarm is a change that was saved in another row. Until the upgrade
+   * ends, it counts only where it does under a leader of 0.7, so that no revision falls.
+   */
   private long revision() {
-    if (Versions.load(rows).isAtLeast(new ClusterVersion(0, 8))) {
-      return run.revision + gate.known().revisions();
-    }
-    return run.revision + (run.everySeedPassed() && !gate.known().failures().isEmpty() ? 1 : 0);
+    boolean upgraded = Versions.load(rows).isAtLeast(new ClusterVersion(0, 8));
+    boolean endedUnfailed = !run.hasFailure() || run.firstFailureAtMillis > run.endedAtMillis;
+    boolean failed =
+        !gate.known().failures().isEmpty()
+            && (run.everySeedPassed() || (upgraded && endedUnfailed));
+    boolean alarmed = upgraded && gate.known().alarms().stream().anyMatch(this::isOfAnotherTrial);
+    return run.revision + (failed ? 1 : 0) + (alarmed ? 1 : 0);
+  }
+
+  private boolean isOfAnotherTrial(KnownFailures.Alarm alarm) {
+    return !alarm.run().commit().equals(plan.commit()) || plan.seeds().indexOf(alarm.seed()) < 0;
   }
 
   private RunStatus.Alarm alarm(long seed) {
