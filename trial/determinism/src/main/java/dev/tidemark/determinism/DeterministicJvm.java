@@ -44,6 +44,8 @@ public final class DeterministicJvm {
     flags.add("-XX:hashCode=3");
     // Compiled code would otherwise drop a hot exception's message, at a different throw each time.
     flags.add("-XX:-OmitStackTraceInFastThrow");
+    // Or Java 17 words a reflective call's errors otherwise from its 16th call in the JVM's life.
+    flags.add("-Dsun.reflect.noInflation=true");
     flags.add("-Dfile.encoding=UTF-8");
     OPENED_PACKAGES.forEach(name -> flags.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     if (Runtime.version().feature() >= 23) {

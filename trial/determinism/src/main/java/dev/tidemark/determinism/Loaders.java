@@ -34,8 +34,8 @@ public final class Loaders {
 
   /**
    * A long-lived loader for an engine's own classes. Their clocks, random numbers and hashes are
-   * controlled during a trial, but their static fields are never reset: the engine vouches that
-   * these carry nothing from one trial into the next one's result.
+   * controlled during a trial, but only its libraries' static fields are reset: the engine vouches
+   * that the others carry nothing from one trial into the next one's result.
    */
   public static URLClassLoader trusted(List<Path> jars, ClassLoader parent) {
     return new TrustedLoader(jars, parent);

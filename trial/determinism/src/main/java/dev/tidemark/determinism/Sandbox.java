@@ -16,6 +16,7 @@ import dev.tidemark.determinism.runtime.DefaultCharset;
 import dev.tidemark.determinism.runtime.ParallelStreams;
 import dev.tidemark.determinism.runtime.Pools;
 import dev.tidemark.determinism.runtime.References;
+import dev.tidemark.determinism.runtime.StackDepth;
 import dev.tidemark.determinism.runtime.World;
 import dev.tidemark.determinism.runtime.WrittenFiles;
 import java.nio.file.Path;
@@ -37,7 +38,9 @@ import org.jspecify.annotations.Nullable;
  * JVM; other callers wait their turn.
  */
 public final class Sandbox implements AutoCloseable {
-  private static final long STACK_BYTES = 4L << 20;
+  /** Holds all the frames that {@link StackDepth} allows, even if none is compiled. */
+  private static final long STACK_BYTES = 6L << 20;
+
   private static final Object ONE_TRIAL = new Object();
 
   static {
@@ -134,7 +137,16 @@ public final class Sandbox implements AutoCloseable {
   /** Runs what libraries have scheduled for now. Call it on the trial's thread, after each step. */
   public static void afterStep() {
     AskedHashes.nextStep();
+    StackDepth.nextStep();
     Pools.runDueTimers();
+  }
+
+  /**
+   * Call it between main and the first tasks. Main's clock is decades from theirs, and Commons Lang
+   * caches parsers that have taken their century from it.
+   */
+  public static void afterMain() {
+    runExempt(() -> Statics.forget(".time.FastDateFormat"));
   }
 
   /** Says whose code runs from now on. Call it on the trial's thread. */
@@ -230,6 +242,7 @@ public final class Sandbox implements AutoCloseable {
 
   private <T> T controlled(World trial, Supplier<T> work) {
     Control.begin(trial);
+    StackDepth.nextStep();
     try {
       return work.get();
     } finally {

@@ -102,4 +102,9 @@ final class SandboxServices implements Services {
     double plain = PlainDecimals.parse(text);
     return Double.isNaN(plain) ? Double.parseDouble(text) : plain;
   }
+
+  @Override
+  public boolean isDeeperThan(int frames) {
+    return StackWalker.getInstance().walk(all -> all.skip(frames).findFirst().isPresent());
+  }
 }

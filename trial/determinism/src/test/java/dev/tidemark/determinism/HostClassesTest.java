@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a job gets from the engine's long-lived classes. */
 class HostClassesTest {
@@ -60,6 +61,74 @@ class HostClassesTest {
                         false));
                 assertThat(call(sandbox, "org.apache.time.Dates.hour")).isEqualTo(hour);
               });
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "org.apache.commons.x",
+        "org.apache.flink.shaded.guava33",
+        "org.apache.flink.shaded.jackson2"
+      })
+  void aLibraryOfTheHostIsAsNewInEachTrial_howeverItIsReached(String library) throws IOException {
+    Path engine =
+        Compiled.jar(
+            folder,
+            library + ".Facts",
+            "public static final StringBuilder SEEN = new StringBuilder(java.util.Locale.getDefault().getLanguage());",
+            "org.apache.flink.Format",
+            "public static Object read() { return %s.Facts.SEEN.append('!'); }".formatted(library),
+            "com.example.Job",
+            """
+            public static Object direct() { return LIBRARY.Facts.SEEN.append('!'); }
+            public static Object reflected() throws Exception {
+              return ((StringBuilder) LIBRARY.Facts.class.getField("SEEN").get(null)).append('!');
+            }
+            """
+                .replace("LIBRARY", library));
+
+    try (URLClassLoader host = Loaders.trusted(List.of(engine), Probes.jdkOnly());
+        Sandbox sandbox =
+            Sandbox.open(List.of(engine), host).askingParentFirstFor(List.of("java.", "org."))) {
+      for (String way :
+          List.of(
+              "com.example.Job.direct",
+              "com.example.Job.reflected",
+              "org.apache.flink.Format.read")) {
+        for (Locale locale : List.of(Locale.GERMANY, Locale.FRANCE)) {
+          sandbox.use(
+              new MachineSetup(
+                  TimeZone.getTimeZone("UTC"), locale, StandardCharsets.UTF_8, Map.of(), false));
+          assertThat(call(sandbox, way)).as(way).isEqualTo(locale.getLanguage() + "!");
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void tasksGetNoDateParserThatMainHasCached(boolean inTheJobsJar) throws IOException {
+    String format = "org.apache.commons.lang3.time.FastDateFormat";
+    List<Path> jar =
+        List.of(
+            Compiled.jar(
+                folder,
+                format,
+                "static int cached; public static Object use() { return ++cached; }"));
+
+    try (URLClassLoader host = Loaders.trusted(inTheJobsJar ? List.of() : jar, Probes.jdkOnly());
+        Sandbox sandbox = Sandbox.open(jar, host)) {
+      String inTask =
+          sandbox.runTrial(
+              7,
+              () -> 0,
+              loader -> {
+                Probes.call(loader, format + ".use");
+                Sandbox.afterMain();
+                return Probes.call(loader, format + ".use");
+              });
+      assertThat(inTask).isEqualTo("1");
     }
   }
 

@@ -237,6 +237,7 @@ final class Execution {
     if (setup.plan.has(Plan.Twist.WIDER)) {
       simulation.startWider();
     }
+    Sandbox.afterMain();
     simulation.countSleeps(Clocks::sleptMillis);
     simulation.afterEachStep(
         () -> {

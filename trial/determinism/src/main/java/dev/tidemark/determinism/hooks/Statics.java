@@ -2,6 +2,7 @@ package dev.tidemark.determinism.hooks;
 
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
+import dev.tidemark.determinism.runtime.ResettingLoader;
 import dev.tidemark.determinism.runtime.Troubles;
 import java.io.IOException;
 import java.lang.invoke.MethodHandle;
@@ -62,6 +63,13 @@ public final class Statics {
       };
 
   private static final List<Initialiser> initialised = new ArrayList<>();
+
+  /**
+   * Those of the engine's libraries. What the engine has cached decides whether and when they run,
+   * so they draw nothing from the trial.
+   */
+  private static final List<Initialiser> ofEngine = new ArrayList<>();
+
   private static final Set<Class<?>> failed = new HashSet<>();
   private static final AtomicInteger generation = new AtomicInteger();
 
@@ -73,14 +81,27 @@ public final class Statics {
 
   /** Called by a class's guard when the class is used and is not initialised. */
   public static void initialise(Class<?> type) {
-    Initialiser initialiser = enrol(type);
+    if (type.getClassLoader() instanceof PipelineLoader) {
+      run(enrol(type, initialised));
+      listener.accept(type);
+      return;
+    }
+
+    Control.enterRepeatedInitialiser(type.getName());
+    try {
+      run(enrol(type, ofEngine));
+    } finally {
+      Control.resume();
+    }
+  }
+
+  private static void run(Initialiser initialiser) {
     try {
       initialiser.run().invokeExact();
     } catch (Throwable thrown) {
       fail(initialiser);
       throw thrown instanceof Error error ? error : new ExceptionInInitializerError(thrown);
     }
-    listener.accept(type);
   }
 
   /** Sets who is told of each class whose initialiser has run. */
@@ -88,14 +109,14 @@ public final class Statics {
     listener = next;
   }
 
-  private static synchronized Initialiser enrol(Class<?> type) {
+  private static synchronized Initialiser enrol(Class<?> type, List<Initialiser> among) {
     if (!failed.isEmpty() && failed.contains(type)) {
       throw new NoClassDefFoundError("Could not initialize class " + type.getName());
     }
     Control.suspend();
     try {
       Initialiser initialiser = INITIALISERS.get(type);
-      initialised.add(initialiser);
+      among.add(initialiser);
       return initialiser;
     } finally {
       Control.resume();
@@ -110,6 +131,16 @@ public final class Statics {
   /** Leaves every class as a new JVM would have it. */
   public static synchronized void reset() {
     resetTo(0);
+    undo(ofEngine, 0);
+  }
+
+  /** Undoes the initialisers of the classes whose names end so. */
+  public static synchronized void forget(String nameEnding) {
+    for (List<Initialiser> begun : List.of(initialised, ofEngine)) {
+      begun.stream()
+          .filter(each -> each.type().getName().endsWith(nameEnding))
+          .forEach(Statics::clear);
+    }
   }
 
   /** A point to which {@link #resetTo} can return. */
@@ -117,10 +148,14 @@ public final class Statics {
     return initialised.size();
   }
 
-  /** Undoes the initialisers that have begun since the mark. */
+  /** Undoes the pipeline's initialisers that have begun since the mark. */
   public static synchronized void resetTo(int mark) {
-    while (initialised.size() > mark) {
-      Initialiser last = initialised.remove(initialised.size() - 1);
+    undo(initialised, mark);
+  }
+
+  private static void undo(List<Initialiser> begun, int mark) {
+    while (begun.size() > mark) {
+      Initialiser last = begun.remove(begun.size() - 1);
       clear(last);
       if (!failed.isEmpty()) {
         failed.remove(last.type());
@@ -181,7 +216,7 @@ public final class Statics {
         beforeAccess(field.getDeclaringClass());
       }
     } else if (fieldOrClass instanceof Class<?> type
-        && type.getClassLoader() instanceof PipelineLoader loader) {
+        && type.getClassLoader() instanceof ResettingLoader loader) {
       loader.initialise(type);
     }
   }

@@ -1,14 +1,12 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.hooks.Statics;
+import dev.tidemark.determinism.rewrite.EngineLibraries;
 import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.rewrite.PostgresDriverVisitor;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.MethodType;
 import java.net.URL;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -19,7 +17,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -40,9 +37,9 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   /** The prefixes of the names for which the parent's class goes before the pipeline's own. */
   final List<String> parentFirst;
 
-  private final Plans plans = new Plans(this::pipelineClassFile);
+  private final Plans plans = new Plans(this::resettableClassFile);
   private final Map<String, byte[]> companions = new HashMap<>();
-  private final Map<Class<?>, Optional<MethodHandle>> guards = new HashMap<>();
+  private final Guards guards = new Guards(this, plans);
   private byte @Nullable [] defining;
 
   Layer(ClassLoader parent, List<String> parentFirst) {
@@ -179,6 +176,22 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     return type.getName().replace('.', '/');
   }
 
+  private byte @Nullable [] resettableClassFile(String internalName) {
+    byte[] own = pipelineClassFile(internalName);
+    return own == null && EngineLibraries.has(internalName) ? ofEngine(internalName) : own;
+  }
+
+  private byte @Nullable [] ofEngine(String internalName) {
+    try {
+      ClassLoader owner = getParent().loadClass(internalName.replace('/', '.')).getClassLoader();
+      return owner instanceof TrustedLoader engine
+          ? engine.resettableClassFile(internalName)
+          : null;
+    } catch (ClassNotFoundException e) {
+      return null;
+    }
+  }
+
   private byte @Nullable [] pipelineClassFile(String internalName) {
     ClassPath.Item item = findClassFile(internalName + ".class");
     String name = internalName.replace('/', '.');
@@ -212,30 +225,6 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
 
   @Override
   public final void initialise(Class<?> type) {
-    Optional<MethodHandle> guard = locked(() -> guardOf(type));
-    try {
-      if (guard.isPresent()) {
-        guard.get().invokeExact();
-      }
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new ExceptionInInitializerError(e);
-    }
-  }
-
-  private Optional<MethodHandle> guardOf(Class<?> type) {
-    return guards.computeIfAbsent(
-        type, key -> plans.guardOf(internalName(key)).map(this::findGuard));
-  }
-
-  private MethodHandle findGuard(Map.Entry<String, String> guard) {
-    try {
-      Class<?> holder = loadClass(guard.getKey());
-      return MethodHandles.privateLookupIn(holder, MethodHandles.lookup())
-          .findStatic(holder, guard.getValue(), MethodType.methodType(void.class));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("Cannot initialise " + guard.getKey(), e);
-    }
+    locked(() -> guards.of(type)).ifPresent(Guards::pass);
   }
 }

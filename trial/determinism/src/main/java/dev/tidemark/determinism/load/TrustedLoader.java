@@ -1,9 +1,13 @@
 package dev.tidemark.determinism.load;
 
+import dev.tidemark.determinism.rewrite.EngineLibraries;
+import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
+import dev.tidemark.determinism.runtime.ResettingLoader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandle;
 import java.net.MalformedURLException;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -11,11 +15,18 @@ import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.List;
+import java.util.Optional;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 
-/** An engine's own classes: their calls are controlled, and their static fields are never reset. */
-public final class TrustedLoader extends URLClassLoader {
+/**
+ * An engine's own classes: their calls are controlled, and only those of its {@link EngineLibraries
+ * libraries} are reset.
+ */
+public final class TrustedLoader extends URLClassLoader implements ResettingLoader {
   private final ClassPath classPath;
+  private final Plans plans = new Plans(this::resettableClassFile);
+  private final Guards guards = new Guards(this, plans);
 
   public TrustedLoader(List<Path> jars, ClassLoader parent) {
     super(jars.stream().map(TrustedLoader::url).toArray(URL[]::new), parent);
@@ -44,9 +55,25 @@ public final class TrustedLoader extends URLClassLoader {
     if (manifest != null) {
       definePackage(packageName, manifest, location);
     }
-    byte[] classFile = Hooks.rewriting(name, () -> Rewriter.trusted(item.read()));
+    byte[] classFile = Hooks.rewriting(name, () -> Rewriter.trusted(item.read(), plans));
     return defineClass(
         name, classFile, 0, classFile.length, new CodeSource(location, (CodeSigner[]) null));
+  }
+
+  synchronized byte @Nullable [] resettableClassFile(String internalName) {
+    ClassPath.Item item =
+        EngineLibraries.has(internalName) ? classPath.find(internalName + ".class") : null;
+    byte[] classFile = item == null ? null : item.read();
+    return classFile != null && EngineLibraries.mayBeReset(classFile) ? classFile : null;
+  }
+
+  @Override
+  public void initialise(Class<?> type) {
+    guardOf(type).ifPresent(Guards::pass);
+  }
+
+  private synchronized Optional<MethodHandle> guardOf(Class<?> type) {
+    return Resources.unobserved(() -> guards.of(type));
   }
 
   private static URL url(Path path) {

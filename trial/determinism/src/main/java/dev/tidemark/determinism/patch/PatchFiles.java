@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.time.LocalDateTime;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -39,7 +40,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
   private static final String ROOT = "dev/tidemark/determinism/";
   private static final String RUNTIME_CLASSES =
       "Annotations Troubles Action Background Clocks Control Dice Gate Hashes IdentityTable IdentityTable$Entry Orders SuppliedFiles"
-          + " Orders$BySignature Pins PipelineLoader Referee References World"
+          + " Orders$BySignature Pins PipelineLoader ResettingLoader StackDepth Referee References World"
           + " Definitions Names Reflected Services Services$Table AskedHashes Pools Pools$Forked DefaultCharset"
           + " WrittenFiles WrittenFiles$Disk ClientFiles ParallelStreams Java17 CollectionHashes";
   private static final String GENERATOR_CLASSES =
@@ -62,6 +63,16 @@ public record PatchFiles(Path baseJar, Path agentJar) {
       return files;
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot write the JDK patch to " + cacheDir + ": " + e, e);
+    }
+  }
+
+  /** Differs from an earlier answer if the jar that a running JVM reads is damaged or replaced. */
+  public List<Object> identity() {
+    try {
+      Object file = Files.readAttributes(baseJar, BasicFileAttributes.class).fileKey();
+      return List.of(String.valueOf(file), isSound(baseJar));
+    } catch (IOException gone) {
+      return List.of();
     }
   }
 

@@ -5,11 +5,15 @@ import static dev.tidemark.determinism.patch.Code.is;
 import static dev.tidemark.determinism.patch.Code.local;
 import static dev.tidemark.determinism.patch.Code.self;
 
+import dev.tidemark.determinism.runtime.StackDepth;
 import dev.tidemark.determinism.runtime.Troubles;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Where the JDK first hears of a machine's failure, and where it keeps an error that it caught. */
+/**
+ * Where the JDK first hears of a machine's failure, where it recurses, and where it keeps an error
+ * that it caught.
+ */
 final class TroublePatch {
   private static final String CAUSE = "Ljava/lang/Throwable;";
   private static final String CONCURRENT = "java/util/concurrent/";
@@ -26,6 +30,11 @@ final class TroublePatch {
             is(Opcodes.RETURN))
         .forEach(at -> at.before(Code.of(self(), local(3), call(Troubles.class, "made"))));
 
+    countCalls(jdk, "java/util/regex/Pattern$Loop", "match\\(");
+    countCalls(jdk, "java/util/regex/Pattern$LazyLoop", "match\\(");
+    countCalls(jdk, "java/io/ObjectOutputStream", "writeObject0");
+    countCalls(jdk, "java/io/ObjectInputStream", "readObject0");
+
     watch(jdk, CONCURRENT + "CompletableFuture", "encodeThrowable", 0);
     watch(jdk, CONCURRENT + "FutureTask", "setException", 1);
     watch(jdk, CONCURRENT + "ForkJoinTask", "trySetThrown", 1);
@@ -37,6 +46,12 @@ final class TroublePatch {
   private static void watch(JdkClasses jdk, String owner, String methods, int slot) {
     for (MethodNode method : jdk.methods(owner, methods)) {
       method.instructions.insert(Code.of(local(slot), call(Troubles.class, "caught")));
+    }
+  }
+
+  private static void countCalls(JdkClasses jdk, String owner, String methods) {
+    for (MethodNode method : jdk.methods(owner, methods)) {
+      method.instructions.insert(call(StackDepth.class, "called"));
     }
   }
 }

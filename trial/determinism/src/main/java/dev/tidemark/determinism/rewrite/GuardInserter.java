@@ -15,7 +15,7 @@ final class GuardInserter extends MethodVisitor {
   private final Plans plans;
   private final String className;
   private final @Nullable Shape guardedOnEntry;
-  private final boolean generated;
+  private final Origin origin;
 
   GuardInserter(
       MethodVisitor next,
@@ -23,12 +23,15 @@ final class GuardInserter extends MethodVisitor {
       String className,
       @Nullable Shape guardedOnEntry,
       boolean hasFrames,
-      boolean generated) {
-    super(Opcodes.ASM9, hasFrames ? new HandlerWatcher(next, "Gate") : next);
+      Origin origin) {
+    // An engine may catch such an error and go on, as a format that skips bad records does.
+    super(
+        Opcodes.ASM9,
+        hasFrames ? new HandlerWatcher(next, origin == Origin.ENGINE ? "Troubles" : "Gate") : next);
     this.plans = plans;
     this.className = className;
     this.guardedOnEntry = guardedOnEntry;
-    this.generated = generated;
+    this.origin = origin;
   }
 
   static void guard(MethodVisitor code, String through, Shape target) {
@@ -47,7 +50,8 @@ final class GuardInserter extends MethodVisitor {
   @Override
   public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
     boolean reads = opcode == Opcodes.GETSTATIC;
-    if (reads && name.equals("in") && owner.equals("java/lang/System")) {
+    boolean generated = origin == Origin.GENERATED;
+    if (origin != Origin.ENGINE && reads && name.equals("in") && owner.equals("java/lang/System")) {
       super.visitMethodInsn(
           Opcodes.INVOKESTATIC, HOOKS + "Machine", name, "()" + descriptor, false);
       return;
@@ -71,7 +75,8 @@ final class GuardInserter extends MethodVisitor {
   @Override
   public void visitMethodInsn(
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
-    if (name.equals("forName")
+    if (origin != Origin.ENGINE
+        && name.equals("forName")
         && owner.equals("java/lang/Class")
         && descriptor.startsWith("(Ljava/lang/String;)")) {
       super.visitLdcInsn(Type.getObjectType(className));

@@ -5,7 +5,6 @@ import static dev.tidemark.determinism.rewrite.Redirects.RUNTIME;
 import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
@@ -30,18 +29,6 @@ final class HandlerWatcher extends MethodVisitor {
   HandlerWatcher(MethodVisitor next, String listener) {
     super(Opcodes.ASM9, next);
     this.listener = listener;
-  }
-
-  /** An engine may catch such an error and go on, as a format that skips bad records does. */
-  static ClassVisitor ofTrusted(ClassVisitor next) {
-    return new ClassVisitor(Opcodes.ASM9, next) {
-      @Override
-      public MethodVisitor visitMethod(
-          int access, String name, String descriptor, String signature, String[] exceptions) {
-        return new HandlerWatcher(
-            super.visitMethod(access, name, descriptor, signature, exceptions), "Troubles");
-      }
-    };
   }
 
   @Override

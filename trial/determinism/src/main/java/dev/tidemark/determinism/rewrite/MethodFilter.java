@@ -1,7 +1,6 @@
 package dev.tidemark.determinism.rewrite;
 
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 
@@ -21,26 +20,26 @@ final class MethodFilter {
   private final byte[] bytes;
   private final ClassReader reader;
   private final Redirects redirects;
-  private final @Nullable Plans plans;
+  private final Plans plans;
   private final char[] buffer;
   private final BitSet redirected = new BitSet();
-  private final boolean announcesWrites;
+
+  /** All such code counts its calls, and announces its writes. */
+  private final boolean isJobsOwn;
+
   private boolean hasRedirectedHandle;
 
-  /** With plans, also selects what {@link GuardInserter} changes inside a method. */
-  private MethodFilter(
-      byte[] bytes, ClassReader reader, Redirects redirects, @Nullable Plans plans) {
+  private MethodFilter(byte[] bytes, ClassReader reader, Redirects redirects, Plans plans) {
     this.bytes = bytes;
     this.reader = reader;
     this.redirects = redirects;
     this.plans = plans;
-    announcesWrites = plans != null && WriteAnnouncer.appliesTo(reader.getClassName());
+    isJobsOwn = redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(reader.getClassName());
     this.buffer = new char[reader.getMaxStringLength()];
   }
 
   /** The methods, by their position in the class file. The initialiser is always among them. */
-  static BitSet select(
-      byte[] bytes, ClassReader reader, Redirects redirects, @Nullable Plans plans) {
+  static BitSet select(byte[] bytes, ClassReader reader, Redirects redirects, Plans plans) {
     MethodFilter filter = new MethodFilter(bytes, reader, redirects, plans);
     filter.readConstantPool();
     return filter.readMethods();
@@ -53,7 +52,7 @@ final class MethodFilter {
         String name = member(item, 0);
         redirected.set(
             item,
-            (plans != null && name.equals("forName"))
+            name.equals("forName")
                 || (name.endsWith("Switch") && owner(item).equals(CallRewriter.SWITCHES))
                 || (redirects.mayChange(name)
                     && redirects.of(owner(item), name, member(item, 2)) != null));
@@ -79,7 +78,10 @@ final class MethodFilter {
         offset += 8;
         for (int i = 0; i < attributes; i++) {
           if (reader.readUTF8(offset, buffer).equals("Code")
-              && (name.equals("<clinit>") || isRecordsHash(name) || mayChange(offset + 6))) {
+              && (isJobsOwn
+                  || name.equals("<clinit>")
+                  || isRecordsHash(name)
+                  || mayChange(offset + 6))) {
             selected.set(member);
           }
           offset += 6 + reader.readInt(offset + 2);
@@ -95,8 +97,8 @@ final class MethodFilter {
 
   private boolean mayChange(int codeAttribute) {
     int end = codeAttribute + 8 + reader.readInt(codeAttribute + 4);
-    boolean callsMayChange = plans != null || !redirected.isEmpty();
-    for (int at = codeAttribute + 8; callsMayChange && at < end - 2; at++) {
+
+    for (int at = codeAttribute + 8; at < end - 2; at++) {
       int opcode = bytes[at] & 0xFF;
       if (opcode >= Opcodes.GETSTATIC
           && opcode <= Opcodes.INVOKEDYNAMIC
@@ -117,14 +119,11 @@ final class MethodFilter {
     if (opcode == Opcodes.INVOKEDYNAMIC) {
       return hasRedirectedHandle;
     }
-    if (announcesWrites && (opcode == Opcodes.PUTFIELD || opcode == Opcodes.PUTSTATIC)) {
-      return true;
-    }
+
     if (opcode > Opcodes.PUTSTATIC) {
       return redirected.get(item);
     }
-    return plans != null
-        && tag(item) == FIELD_TAG
+    return tag(item) == FIELD_TAG
         && (member(item, 0).equals("in") || plans.resetOwner(owner(item), member(item, 0)) != null);
   }
 

@@ -147,7 +147,7 @@ public final class Plans {
     return answer;
   }
 
-  private @Nullable Shape shape(String name) {
+  @Nullable Shape shape(String name) {
     if (name.startsWith("java/")) {
       return null;
     }

@@ -272,7 +272,6 @@ final class Redirects {
         save);
     put(flink + "api/java/ExecutionEnvironment", "setDefaultLocalParallelism", save);
     put("com/esotericsoftware/minlog/Log", "set setLogger NONE ERROR WARN INFO DEBUG TRACE", save);
-    put("org/apache/commons/lang3/builder/ToStringBuilder", "setDefaultStyle", save);
 
     Ask forGood = new Ask(Action.CHANGE_JVM);
     put("java/io/ObjectInputFilter$Config", "setSerialFilter setSerialFilterFactory", forGood);

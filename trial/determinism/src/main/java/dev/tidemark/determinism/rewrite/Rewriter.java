@@ -24,25 +24,25 @@ public final class Rewriter {
 
   private Rewriter() {}
 
-  /** For a long-lived class, whose static fields are left alone. */
-  public static byte[] trusted(byte[] compiled) {
+  /** For a long-lived class, whose static fields are left alone unless the plans reset them. */
+  public static byte[] trusted(byte[] compiled, Plans plans) {
     byte[] classFile = NativeLoaders.withUniqueNames(compiled);
     ClassReader reader = new ClassReader(classFile);
     if (Control.isPatched() && reader.getClassName().equals(KeyGroupsVisitor.CLASS)) {
       return KeyGroupsVisitor.rewrite(reader);
     }
-    // A job that does not bring these libraries uses Flink's copy.
+    String name = reader.getClassName();
     Redirects redirects =
-        reader.getClassName().startsWith("org/apache/commons/")
-            ? Redirects.PIPELINE
-            : Redirects.TRUSTED;
-    BitSet selected = MethodFilter.select(classFile, reader, redirects, null);
-    if (selected.isEmpty()) {
+        EngineLibraries.seesTheJobsMachine(name) ? Redirects.PIPELINE : Redirects.TRUSTED;
+    BitSet selected = MethodFilter.select(classFile, reader, redirects, plans);
+    if (selected.isEmpty() && plans.nearestReset(name) == null) {
       return classFile;
     }
+
     ClassWriter writer = new ClassWriter(reader, 0);
-    ClassVisitor calls = HandlerWatcher.ofTrusted(new CallsVisitor(writer, reader, redirects));
-    reader.accept(new Selective(calls, writer, selected, (access, name) -> false), 0);
+    ClassVisitor calls = new CallsVisitor(writer, reader, redirects);
+    StaticsVisitor statics = new StaticsVisitor(calls, calls, name, plans, Origin.ENGINE);
+    reader.accept(new Selective(statics, writer, selected, statics::changesWhateverItsCode), 0);
     return writer.toByteArray();
   }
 
@@ -50,7 +50,7 @@ public final class Rewriter {
     byte[] classFile = NewerClasses.loadable(compiled);
     ClassReader reader = new ClassReader(classFile);
     if (Plans.isLogging(reader.getClassName().replace('/', '.'))) {
-      return new Result(trusted(classFile), NONE, false);
+      return new Result(trusted(classFile, plans), NONE, false);
     }
     Shape shape = plans.remember(reader.getClassName(), classFile);
     if (Control.isPatched() && plans.isCollection(shape.name())) {
@@ -67,9 +67,9 @@ public final class Rewriter {
         new StaticsVisitor(
             new CallsVisitor(writer, reader, Redirects.PIPELINE),
             new CallsVisitor(companion, reader, Redirects.PIPELINE),
-            shape,
+            shape.name(),
             plans,
-            false);
+            Origin.JARS);
     reader.accept(new Selective(statics, writer, selected, statics::changesWhateverItsCode), 0);
     boolean hasCompanion = shape.isInterface() && plans.isReset(shape);
     return new Result(
@@ -89,7 +89,8 @@ public final class Rewriter {
     }
     ClassWriter writer = new ClassWriter(reader, 0);
     ClassVisitor calls = new CallsVisitor(writer, reader, Redirects.PIPELINE, false);
-    StaticsVisitor statics = new StaticsVisitor(calls, calls, shape, plans, true);
+    StaticsVisitor statics =
+        new StaticsVisitor(calls, calls, shape.name(), plans, Origin.GENERATED);
     reader.accept(new Selective(statics, writer, selected, statics::changesWhateverItsCode), 0);
     return writer.toByteArray();
   }

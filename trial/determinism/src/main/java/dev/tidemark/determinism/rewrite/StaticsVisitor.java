@@ -7,33 +7,34 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
 /**
- * Makes a pipeline's class resettable. A class that is reset keeps no real initialiser, so its
- * first trial takes the same path as every later one. An interface's state moves to its companion
- * class.
+ * Makes a class resettable. A class that is reset keeps no real initialiser, so its first trial
+ * takes the same path as every later one. An interface's state moves to its companion class.
  */
 final class StaticsVisitor extends ClassVisitor {
-  private final Shape shape;
+  private final String className;
+
+  /** Null unless the class is reset. */
+  private final @Nullable Shape shape;
+
   private final Plans plans;
-  private final boolean generated;
-  private final boolean isReset;
+  private final Origin origin;
   private final ClassVisitor companion;
   private @Nullable StateHolder holder;
   private boolean hasFrames;
   private boolean takesStaticMethods;
 
-  /** A class that is {@code generated} as the pipeline runs dies with it, and needs no reset. */
   StaticsVisitor(
-      ClassVisitor next, ClassVisitor companion, Shape shape, Plans plans, boolean generated) {
+      ClassVisitor next, ClassVisitor companion, String className, Plans plans, Origin origin) {
     super(Opcodes.ASM9, next);
     this.companion = companion;
-    this.shape = shape;
+    this.className = className;
     this.plans = plans;
-    this.generated = generated;
-    this.isReset = !generated && plans.isReset(shape);
+    this.origin = origin;
+    shape = origin != Origin.GENERATED && plans.isReset(className) ? plans.shape(className) : null;
   }
 
   private boolean hasCompanion() {
-    return isReset && shape.isInterface();
+    return shape != null && shape.isInterface();
   }
 
   @Override
@@ -44,20 +45,22 @@ final class StaticsVisitor extends ClassVisitor {
     hasFrames = (version & 0xFFFF) >= Opcodes.V1_6;
     takesStaticMethods = (version & 0xFFFF) >= Opcodes.V1_8;
     super.visit(raised, access, name, signature, parent, interfaces);
+    if (shape == null) {
+      return;
+    }
+
     if (hasCompanion()) {
       int flags = Opcodes.ACC_PUBLIC | Opcodes.ACC_SUPER | Opcodes.ACC_SYNTHETIC;
       companion.visit(raised, flags, shape.holder(), null, "java/lang/Object", null);
     }
-    if (isReset) {
-      holder = new StateHolder(hasCompanion() ? companion : cv, shape, plans, hasFrames);
-    }
+    holder = new StateHolder(hasCompanion() ? companion : cv, shape, plans, hasFrames);
   }
 
   @Override
   public FieldVisitor visitField(
       int access, String name, String descriptor, String signature, Object value) {
     int kept = access;
-    if (isReset && (access & Opcodes.ACC_STATIC) != 0 && shape.hasState(name)) {
+    if (shape != null && (access & Opcodes.ACC_STATIC) != 0 && shape.hasState(name)) {
       if (hasCompanion()) {
         companion.visitField(StateHolder.SHOWN, name, descriptor, null, null).visitEnd();
       } else {
@@ -73,9 +76,11 @@ final class StaticsVisitor extends ClassVisitor {
 
   private @Nullable Shape guardOnEntry(int access, String name) {
     if ((access & Opcodes.ACC_STATIC) != 0) {
-      return generated || name.equals("<clinit>") ? null : plans.nearestReset(shape.name());
+      return origin == Origin.GENERATED || name.equals("<clinit>")
+          ? null
+          : plans.nearestReset(className);
     }
-    return isReset && name.equals("<init>") ? shape : null;
+    return name.equals("<init>") ? shape : null;
   }
 
   @Override
@@ -84,11 +89,15 @@ final class StaticsVisitor extends ClassVisitor {
     if (name.equals("<clinit>") && holder != null) {
       MethodVisitor code =
           hasCompanion() && takesStaticMethods ? holder.beginRunIn(cv) : holder.beginRun();
-      return new GuardInserter(code, plans, shape.name(), shape, hasFrames, false);
+      return new GuardInserter(code, plans, className, shape, hasFrames, origin);
     }
     boolean isStatic = (access & Opcodes.ACC_STATIC) != 0;
     MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-    if (name.equals("finalize") && descriptor.equals("()V") && hasCode(access) && !isStatic) {
+    if (origin != Origin.ENGINE
+        && name.equals("finalize")
+        && descriptor.equals("()V")
+        && hasCode(access)
+        && !isStatic) {
       // The collector would run it on another thread, at a time of its own choosing.
       next.visitCode();
       next.visitInsn(Opcodes.RETURN);
@@ -98,9 +107,10 @@ final class StaticsVisitor extends ClassVisitor {
     }
 
     MethodVisitor guarded =
-        new GuardInserter(
-            next, plans, shape.name(), guardOnEntry(access, name), hasFrames, generated);
-    return generated ? guarded : WriteAnnouncer.around(guarded, shape.name(), name);
+        new GuardInserter(next, plans, className, guardOnEntry(access, name), hasFrames, origin);
+    return origin == Origin.JARS && WriteAnnouncer.appliesTo(className)
+        ? new CallCounter(WriteAnnouncer.around(guarded, name))
+        : guarded;
   }
 
   private static boolean hasCode(int access) {

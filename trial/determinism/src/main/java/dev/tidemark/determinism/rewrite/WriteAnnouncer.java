@@ -15,8 +15,8 @@ final class WriteAnnouncer extends MethodVisitor {
   }
 
   /** An initialiser writes to what no task has yet, and may not hand on its object. */
-  static MethodVisitor around(MethodVisitor next, String className, String method) {
-    return method.startsWith("<") || !appliesTo(className) ? next : new WriteAnnouncer(next);
+  static MethodVisitor around(MethodVisitor next, String method) {
+    return method.startsWith("<") ? next : new WriteAnnouncer(next);
   }
 
   static boolean appliesTo(String internalName) {

@@ -78,7 +78,9 @@ public final class Control {
 
   /** Whether the trial's thread is doing work whose results may outlive the trial. */
   public static boolean isBeyondTrial() {
-    return Thread.currentThread() == owner && trial() == null;
+    World world = world();
+    return Thread.currentThread() == owner
+        && (world == null || !(world.isTrial() || world.isRepeated));
   }
 
   /** The trial's referee, even while control is suspended. */
@@ -107,6 +109,15 @@ public final class Control {
     if (Thread.currentThread() == owner) {
       push(null);
       current = World.constant(className.hashCode());
+    }
+  }
+
+  /** The same for a class that is reset, which may therefore keep the trial's zone and locale. */
+  public static void enterRepeatedInitialiser(String className) {
+    enterInitialiser(className);
+    World world = world();
+    if (world != null) {
+      world.isRepeated = true;
     }
   }
 

@@ -15,7 +15,7 @@ public final class DefaultCharset {
 
   /** Work that outlives a trial keeps the JVM's own. */
   public static boolean applies() {
-    return chosen != null && Control.trial() != null;
+    return chosen != null && Control.isControlled() && !Control.isBeyondTrial();
   }
 
   public static @Nullable Charset chosen() {

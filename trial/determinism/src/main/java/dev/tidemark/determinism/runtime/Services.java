@@ -39,4 +39,7 @@ public interface Services {
    * on, which generated prices have, and that is a third of the time to read a JSON record.
    */
   double parseDouble(String text);
+
+  /** Whether the calling thread has more than so many frames. */
+  boolean isDeeperThan(int frames);
 }

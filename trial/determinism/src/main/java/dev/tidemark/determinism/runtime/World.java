@@ -35,6 +35,9 @@ public final class World {
 
   @Nullable Background background;
 
+  /** Whether an initialiser that runs in it runs again in each trial. */
+  boolean isRepeated;
+
   private long salt;
   private long sleptNanos;
   private long skewMillis;

@@ -55,7 +55,7 @@ class NativeLoadersTest {
     byte[] classFile;
     try (InputStream in =
         type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      classFile = Rewriter.trusted(in.readAllBytes());
+      classFile = Rewriter.trusted(in.readAllBytes(), new Plans(any -> null));
     }
     var loader =
         new ClassLoader(type.getClassLoader()) {

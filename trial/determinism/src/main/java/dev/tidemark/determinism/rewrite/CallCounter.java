@@ -1,0 +1,34 @@
+package dev.tidemark.determinism.rewrite;
+
+import static dev.tidemark.determinism.rewrite.Redirects.RUNTIME;
+
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+
+/** Tells {@code StackDepth} of each call of a method. */
+final class CallCounter extends MethodVisitor {
+  private final Label start = new Label();
+  private boolean hasLine;
+
+  CallCounter(MethodVisitor next) {
+    super(Opcodes.ASM9, next);
+  }
+
+  @Override
+  public void visitCode() {
+    super.visitCode();
+    super.visitLabel(start);
+    super.visitMethodInsn(Opcodes.INVOKESTATIC, RUNTIME + "StackDepth", "called", "()V", false);
+  }
+
+  /** The added call belongs to the method's first line, in the stack of an overflow. */
+  @Override
+  public void visitLineNumber(int line, Label label) {
+    if (!hasLine) {
+      hasLine = true;
+      super.visitLineNumber(line, start);
+    }
+    super.visitLineNumber(line, label);
+  }
+}

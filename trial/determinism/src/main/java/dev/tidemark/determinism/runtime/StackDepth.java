@@ -1,0 +1,43 @@
+package dev.tidemark.determinism.runtime;
+
+/**
+ * Ends a deep recursion by its count of frames. A compiled frame is several times smaller than an
+ * interpreted one, so a limit in bytes would depend on how warm the runner is.
+ */
+public final class StackDepth {
+  /** More than a task manager's stack of 1 MiB holds, before its code is compiled. */
+  private static final int MOST_FRAMES = 20_000;
+
+  /** Counting frames costs as much as a few thousand calls. */
+  private static final int CALLS_PER_COUNT = 4_096;
+
+  private static int calls;
+
+  private StackDepth() {}
+
+  /** So that no step's calls move the moments at which a later one is counted. */
+  public static void nextStep() {
+    calls = 0;
+  }
+
+  /** Begins each method of the job's own, and those in which the JDK recurses on a job's data. */
+  public static void called() {
+    if (Control.trial() != null && ++calls >= CALLS_PER_COUNT) {
+      count();
+    }
+  }
+
+  private static void count() {
+    calls = 0;
+    Control.suspend();
+    try {
+      if (Control.services().isDeeperThan(MOST_FRAMES)) {
+        StackOverflowError overflow = new StackOverflowError();
+        Troubles.caught(overflow);
+        throw overflow;
+      }
+    } finally {
+      Control.resume();
+    }
+  }
+}

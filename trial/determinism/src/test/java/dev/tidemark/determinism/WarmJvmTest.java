@@ -1,0 +1,80 @@
+package dev.tidemark.determinism;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.determinism.runtime.Troubles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the JVM has compiled, or how often it has made a call, changes no answer. */
+class WarmJvmTest {
+  private static final String JOB =
+      """
+      static long length(int links) { return links == 0 ? 0 : 1 + length(links - 1); }
+      static Object hiding(java.util.function.Supplier<Object> work) {
+        Object result = "hidden";
+        try { result = work.get(); } finally { return result; }
+      }
+      public static Object shallow() { return hiding(() -> length(15_000)); }
+      public static Object deep() { return hiding(() -> length(30_000)); }
+      public static Object regex() { return hiding(() -> "ab".repeat(3_000).matches("(a|b)*")); }
+      public static Object reflected() throws Exception {
+        try {
+          return Job.class.getDeclaredMethod("length", int.class).invoke(null, "text");
+        } catch (IllegalArgumentException e) {
+          return e.getMessage();
+        }
+      }
+      """;
+
+  /** Prints the different answers that each method gives in many trials. */
+  public static void main(String[] arguments) {
+    try (Sandbox sandbox = Sandbox.open(List.of(Path.of(arguments[0])), Probes.jdkOnly())) {
+      for (String method : List.of("shallow", "deep", "regex", "reflected")) {
+        Set<String> answers = new TreeSet<>();
+        for (int trial = 0; trial < 40; trial++) {
+          Troubles.forgetExhaustion();
+          String answer =
+              sandbox.runTrial(
+                  1, () -> 0, loader -> Probes.call(loader, "com.example.Job." + method));
+          answers.add(Troubles.exhaustion() == null ? answer : "overflow");
+        }
+        System.out.println(
+            method.equals("reflected") ? answers.size() + " wording" : answers.toString());
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Xint", "-Xbatch"})
+  void everyTrialGivesTheSame(String mode, @TempDir Path folder) throws Exception {
+    Path job = Compiled.jar(folder, "com.example.Job", JOB);
+
+    assertThat(ChildJvm.run(folder, List.of(mode), WarmJvmTest.class, job.toString()))
+        .containsExactly("[15000]", "[overflow]", "[overflow]", "1 wording");
+  }
+
+  @Test
+  void aLibrarysOwnRecursionIsNotCounted(@TempDir Path folder) throws Exception {
+    String code =
+        """
+        static long length(int links) { return links == 0 ? 0 : 1 + length(links - 1); }
+        public static Object deep() { return length(30_000); }
+        """;
+    Path library = Compiled.jar(folder, "com.google.Chain", code);
+
+    try (Sandbox sandbox = Sandbox.open(List.of(library), Probes.jdkOnly())) {
+      String answer =
+          sandbox.runTrial(1, () -> 0, loader -> Probes.call(loader, "com.google.Chain.deep"));
+      assertThat(answer)
+          .as("expected to fail: library-recursion-is-not-counted")
+          .isEqualTo("30000");
+    }
+  }
+}
