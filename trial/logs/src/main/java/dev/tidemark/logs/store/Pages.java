@@ -5,6 +5,8 @@ import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.determinism.runtime.Troubles;
+import dev.tidemark.taps.BlockSums;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -16,13 +18,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Room that only grows, and starts as zeros. Its first pages are in the heap. The others are mapped
- * from a scratch file, so the kernel decides how many of them stay in memory.
+ * from a scratch file, so the kernel decides how many of them stay in memory. Those are checked at
+ * each use.
  */
 public final class Pages implements AutoCloseable {
   private static final int PAGE_BITS = 20;
   private static final int PAGE_BYTES = 1 << PAGE_BITS;
   private static final int HEAP_PAGES = 8;
+  private static final int BLOCK_BYTES = 512;
 
+  private final BlockSums sums = new BlockSums(BLOCK_BYTES);
   private final List<ByteBuffer> pages = new ArrayList<>();
   private @Nullable FileChannel file;
   private long end;
@@ -63,12 +68,15 @@ public final class Pages implements AutoCloseable {
   /** One of the longs that start at an address. */
   long get(long address, long index) {
     long at = address + index * Long.BYTES;
+    check(at, Long.BYTES);
     return pageOf(at).getLong(within(at));
   }
 
   void set(long address, long index, long value) {
     long at = address + index * Long.BYTES;
+    check(at, Long.BYTES);
     pageOf(at).putLong(within(at), value);
+    seal(at, Long.BYTES);
   }
 
   /** Returns the address for {@link #bytes}. */
@@ -78,7 +86,9 @@ public final class Pages implements AutoCloseable {
     for (int done = 0, count; done < bytes.length; done += count) {
       long at = address + Long.BYTES + done;
       count = Math.min(bytes.length - done, PAGE_BYTES - within(at));
+      check(at, count);
       pageOf(at).put(within(at), bytes, done, count);
+      seal(at, count);
     }
     return address;
   }
@@ -88,12 +98,34 @@ public final class Pages implements AutoCloseable {
     for (int done = 0, count; done < bytes.length; done += count) {
       long at = address + Long.BYTES + done;
       count = Math.min(bytes.length - done, PAGE_BYTES - within(at));
+      check(at, count);
       pageOf(at).get(within(at), bytes, done, count);
     }
     return bytes;
   }
 
-  private ByteBuffer pageOf(long address) {
+  private void check(long address, int bytes) {
+    try {
+      for (long at = firstMappedBlock(address); at < address + bytes; at += BLOCK_BYTES) {
+        sums.check(at / BLOCK_BYTES, pageOf(at).slice(within(at), BLOCK_BYTES));
+      }
+    } catch (IOException damage) {
+      Troubles.note(damage);
+      throw new UncheckedIOException(damage);
+    }
+  }
+
+  private void seal(long address, int bytes) {
+    for (long at = firstMappedBlock(address); at < address + bytes; at += BLOCK_BYTES) {
+      sums.seal(at / BLOCK_BYTES, pageOf(at).slice(within(at), BLOCK_BYTES));
+    }
+  }
+
+  private static long firstMappedBlock(long address) {
+    return Math.max(address & -BLOCK_BYTES, (long) HEAP_PAGES << PAGE_BITS);
+  }
+
+  ByteBuffer pageOf(long address) {
     return pages.get((int) (address >>> PAGE_BITS));
   }
 
