@@ -18,6 +18,6 @@ Taking one boot id for one witness would leave `cluster up` with none. Comparing
 
 **Cost.** With one sound worker and one whose runners always die, a job that throws on every seed is now inconclusive, where it failed. Nothing tells that from a sick worker and a hanging job.
 
-**Not mended.** A wrong *finding*, as from bad memory, is saved on one worker's word. Its recheck raises a determinism alarm, which the simulation checks.
+A wrong *finding*, as from bad memory, was still saved on one worker's word [until 0.8.0](confirming-findings.md).
 
 **Tests.** `HistoryTest`, `SickWorkersTest`.

@@ -14,7 +14,7 @@ spec:
       behavior:
         scaleUp:
           policies: [{type: Pods, value: 1250, periodSeconds: 15}]
-        # A warm worker is worth keeping for the next commit.
+        # A worker that has the jars is worth keeping for the next commit.
         scaleDown: {stabilizationWindowSeconds: 600}
   triggers:
     - type: prometheus

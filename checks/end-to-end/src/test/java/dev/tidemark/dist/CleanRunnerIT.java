@@ -2,6 +2,7 @@ package dev.tidemark.dist;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
@@ -9,8 +10,13 @@ import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Machine;
 import dev.tidemark.worker.supervision.RunnerMemory;
 import dev.tidemark.worker.supervision.Slot;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,15 +33,13 @@ class CleanRunnerIT {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCleanTrialGetsANewJvmAndTheWarmOneWaitsIfThereIsRoom(boolean room) throws Exception {
-    RunnerMemory memory =
-        RunnerMemory.between(512, 512, new Machine(4, 8_192), () -> room ? 4_096 : 900);
-    Subject other = reference(10);
     Subject own = reference(20);
-    try (Slot slot = new Slot(new Launcher(folder, folder, memory, 60))) {
-      slot.run(other, 1);
+    try (Slot slot = slot(room)) {
+      slot.open(own);
       long warm = slot.prestart();
-      slot.isolate(other);
-      assertThat(slot.prestart()).as("it has loaded nothing else").isEqualTo(warm);
+      slot.isolate(own);
+      assertThat(slot.prestart()).as("it has run no trial").isEqualTo(warm);
+      slot.run(own, 2);
       Verdict shared = slot.run(own, 1);
       assertThat(slot.lastWasShared()).isTrue();
 
@@ -43,12 +47,45 @@ class CleanRunnerIT {
       long clean = slot.prestart();
       assertThat(slot.run(own, 1)).isEqualTo(shared);
       assertThat(slot.lastWasShared()).isFalse();
-      slot.rejoin();
 
+      slot.rejoin();
       assertThat(slot.prestart()).isEqualTo(room ? warm : clean);
       assertThat(ProcessHandle.of(room ? clean : warm).filter(ProcessHandle::isAlive)).isEmpty();
-      slot.run(own, 1);
-      assertThat(slot.lastWasShared()).isEqualTo(room);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noRunnerServesTwoSubjects_andTheLastOneWaitsIfThereIsRoom(boolean room) throws Exception {
+    Map<Long, Integer> keysByRunner = new HashMap<>();
+    try (Slot slot = slot(room)) {
+      for (int keys : List.of(10, 10, 20, 10, 30, 20)) {
+        slot.run(reference(keys), 1);
+        assertThat(keysByRunner.computeIfAbsent(slot.prestart(), any -> keys)).isEqualTo(keys);
+      }
+    }
+
+    assertThat(keysByRunner).hasSize(room ? 4 : 5);
+    assertThat(keysByRunner.keySet())
+        .noneMatch(pid -> ProcessHandle.of(pid).filter(ProcessHandle::isAlive).isPresent());
+  }
+
+  @Test
+  void aRunnerWhosePatchIsDamagedUnderItIsReplaced() throws Exception {
+    try (Slot slot = slot(true)) {
+      Verdict sound = slot.run(reference(10), 1);
+      long harmed = slot.prestart();
+      Path patch = PatchFiles.in(folder).baseJar();
+      Files.write(patch, new byte[(int) Files.size(patch)], StandardOpenOption.WRITE);
+
+      assertThat(slot.run(reference(10), 1)).isEqualTo(sound);
+      assertThat(slot.prestart()).isNotEqualTo(harmed);
+    }
+  }
+
+  private Slot slot(boolean room) {
+    RunnerMemory memory =
+        RunnerMemory.between(512, 512, new Machine(4, 8_192), () -> room ? 4_096 : 900);
+    return new Slot(new Launcher(folder, folder, memory, 60));
   }
 }

@@ -33,6 +33,16 @@ class GrowingHeapIT {
   }
 
   @Test
+  void aLackOfHeapThatTheJobHidesCountsAllTheSame() throws Exception {
+    Verdict small = run("secret-binge", RunnerMemory.fixed(64));
+
+    assertThat(small.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+    assertThat(small.ending()).isEqualTo(Ending.Kind.EXHAUSTED);
+    assertThat(run("secret-binge", RunnerMemory.between(64, 1024)).outcome())
+        .isEqualTo(Outcome.PASS);
+  }
+
+  @Test
   void aTrialThatNoHeapHoldsIsInconclusive() throws Exception {
     Verdict verdict = run("heap", RunnerMemory.between(64, 256));
 

@@ -74,13 +74,13 @@ class RunawayIT {
             .run(
                 "run",
                 Unruly.arguments(tidemark.folder, "leak"),
-                List.of("--runners=1", "--seed=1", "--trials=3", "--explain", "--json"))
+                List.of("--runners=1", "--seed=1", "--trials=2", "--explain", "--json"))
             .expect(1)
             .json();
 
-    assertThat(run.get("failed").asInt()).isEqualTo(3);
-    assertThat(run.get("rechecksDone").asInt()).isLessThan(3);
-    assertThat(run.get("alarms").findValuesAsText("seed")).containsOnly("1", "2", "3");
+    assertThat(run.get("failed").asInt()).isEqualTo(2);
+    assertThat(run.get("rechecksDone").asInt()).isLessThan(2);
+    assertThat(run.get("alarms").findValuesAsText("seed")).containsOnly("1", "2");
   }
 
   private Tidemark.Result run(String vice, String trials) throws Exception {

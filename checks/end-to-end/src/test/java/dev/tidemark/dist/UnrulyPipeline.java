@@ -92,6 +92,9 @@ public final class UnrulyPipeline implements Pipeline {
       case "wait" -> waitForEver();
       case "heap" -> hoard();
       case "binge" -> spins = spins > 0 ? spins : new long[10_000_000].length;
+      case "secret-binge" -> {
+        return records != VICE_AT_RECORD || bingeInSecret();
+      }
       case "feast" -> spins = spins > 0 ? spins : new long[128 << 20].length;
       case "no-thread" -> throw new OutOfMemoryError("unable to create native thread");
       case "stack" -> spins = recurse(0);
@@ -142,6 +145,17 @@ public final class UnrulyPipeline implements Pipeline {
     List<long[]> hoard = new ArrayList<>();
     while (hoard.size() < Integer.MAX_VALUE) {
       hoard.add(new long[1024]);
+    }
+  }
+
+  /** Returns whether there was room. No handler sees the error. */
+  @SuppressWarnings({"finally", "Finally"})
+  private static boolean bingeInSecret() {
+    boolean fits = false;
+    try {
+      fits = new long[10_000_000].length > 0;
+    } finally {
+      return fits;
     }
   }
 

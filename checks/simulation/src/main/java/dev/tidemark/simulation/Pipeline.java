@@ -32,6 +32,10 @@ record Pipeline(String spec, Nature nature) {
     ERRATIC
   }
 
+  boolean mayFail() {
+    return nature == Nature.FAILS || nature == Nature.THROWS || nature == Nature.ERRATIC;
+  }
+
   Nature at(long seed) {
     return Math.floorMod(seed + spec.hashCode(), 5) == 0 ? nature : Nature.CORRECT;
   }

@@ -59,7 +59,6 @@ final class Promises {
   /** By commit, when a failure of it was first acknowledged. */
   private final Map<String, Long> failedAtMillis = new HashMap<>();
 
-  private final Set<Pipeline> miscomputed = new HashSet<>();
   private History.@Nullable Breach breach;
 
   Promises(Cluster cluster) {
@@ -99,11 +98,6 @@ final class Promises {
     }
   }
 
-  void miscomputed(Pipeline pipeline) {
-    cluster.count("wrong findings");
-    miscomputed.add(pipeline);
-  }
-
   void acknowledged(Report report, Receipt receipt) {
     for (int i = 0; i < report.results().size(); i++) {
       Verdict verdict = report.results().get(i).verdict();
@@ -118,7 +112,8 @@ final class Promises {
           verdict);
       if (fate == Receipt.Fate.UNCONFIRMED) {
         require(
-            !isConclusive(verdict) || verdict.ending() == Ending.Kind.CRASH_LOOP,
+            !isConclusive(verdict)
+                || trial.executed.stream().anyMatch(each -> each.outcome() == Outcome.FAIL),
             Promise.SAVED_IS_DURABLE,
             "A conclusion was dropped",
             verdict);
@@ -128,6 +123,11 @@ final class Promises {
           fate != Receipt.Fate.SAVED || !trial.calledSaved,
           Promise.ONE_VERDICT_PER_SEED,
           "A seed was saved twice",
+          verdict);
+      require(
+          verdict.outcome() != Outcome.FAIL || pipeline.mayFail(),
+          Promise.NO_FALSE_PASS,
+          "A machine's finding was saved against a right job",
           verdict);
       trial.calledSaved |= fate == Receipt.Fate.SAVED;
       if (fate != Receipt.Fate.BESIDE) {
@@ -260,12 +260,8 @@ final class Promises {
           "A run passes without its rechecks",
           run.run());
     } else if (run.state() == RunStatus.State.COMPLETE) {
-      boolean cause =
-          pipeline.nature() == Pipeline.Nature.FAILS
-              || pipeline.nature() == Pipeline.Nature.ERRATIC
-              || pipeline.nature() == Pipeline.Nature.THROWS
-              || (miscomputed.contains(pipeline) && (run.alarmCount() > 0 || run.failed() == 0))
-              || hasInconclusiveSeed(run);
+      boolean cause = pipeline.mayFail() || hasInconclusiveSeed(run);
+
       require(
           cause,
           Promise.NO_FALSE_PASS,
@@ -282,6 +278,7 @@ final class Promises {
   void abandonedInCalm(RunStatus run) {
     require(
         hasInconclusiveSeed(run)
+            || pipelineOf(run.commitId()).nature() == Pipeline.Nature.ERRATIC
             || (pipelineOf(run.commitId()).nature() == Pipeline.Nature.THROWS
                 && cluster.lacksASecondWitness()),
         Promise.RUNS_END,

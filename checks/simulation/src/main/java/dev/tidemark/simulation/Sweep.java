@@ -16,7 +16,7 @@ public final class Sweep {
   public static void main(String[] arguments) {
     if (arguments.length < 1
         || arguments.length > 2
-        || !Stream.of(arguments).allMatch(each -> each.matches("\\d{1,9}"))) {
+        || !Stream.of(arguments).allMatch(each -> each.matches("\\d{1,10}"))) {
       System.err.println("Usage: sweep FIRST_SEED HISTORIES, or sweep SEED to see one");
       System.exit(3);
     }

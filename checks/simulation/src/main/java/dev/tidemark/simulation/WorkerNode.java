@@ -15,9 +15,7 @@ import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import java.io.IOException;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +141,7 @@ final class WorkerNode {
     private final HeldTrials held;
     private final Executions executions;
     private int process = cluster.newRunner();
-    private Set<Subject> loaded = new HashSet<>();
+    private boolean used = true;
     private @Nullable Runnable unpark;
     private boolean lastWasShared;
     private int lastProcess;
@@ -155,7 +153,6 @@ final class WorkerNode {
       this.loop = loop;
       this.held = held;
       executions = new Executions(this, held, () -> spentMillis);
-      loaded.add(new Subject("what it warmed up on", List.of()));
     }
 
     void takeNext() {
@@ -186,8 +183,8 @@ final class WorkerNode {
     @Override
     public Verdict run(Subject subject, long seed) throws IOException {
       spentMillis += takesMillis;
-      loaded.add(subject);
-      lastWasShared = loaded.size() > 1;
+      lastWasShared = used;
+      used = true;
       lastProcess = process;
       if (killed || (defect == Defect.FULL_DISK && events.chance(0.8))) {
         retire();
@@ -211,7 +208,7 @@ final class WorkerNode {
         return pipeline.thrown(right.seed(), host.name);
       }
       if (defect == Defect.MISCOMPUTES && right.outcome() == Outcome.PASS && events.chance(0.2)) {
-        cluster.promises.miscomputed(pipeline);
+        cluster.count("wrong findings");
         return pipeline.concluded(right.seed(), true, events.random.nextLong());
       }
       return right;
@@ -245,18 +242,18 @@ final class WorkerNode {
     @Override
     public void retire() {
       process = cluster.newRunner();
-      loaded = new HashSet<>();
+      used = false;
     }
 
     @Override
     public void isolate(Subject subject) {
       int warmProcess = process;
-      Set<Subject> warm = loaded;
+      boolean wasUsed = used;
       retire();
       unpark =
           () -> {
             process = warmProcess;
-            loaded = warm;
+            used = wasUsed;
           };
     }
 

@@ -66,9 +66,14 @@ class PlantedMistakesTest {
         Promise.NO_FALSE_PASS, "coordinator/schedule/Fleet", "> FEWEST_AFTER_GOODBYES", "> 0"),
     BELIEVING_ONE_WORKERS_EXCEPTION(
         Promise.NO_FALSE_PASS,
-        "coordinator/schedule/ThrownFailures",
+        "coordinator/schedule/WithheldFailures",
         "inNewRunner || onAnotherMachine",
         "true"),
+    BELIEVING_ONE_WORKERS_FINDING(
+        Promise.NO_FALSE_PASS,
+        "coordinator/schedule/WithheldFailures",
+        "result.provisional()",
+        "false"),
     LEAVING_BEFORE_THE_LAST_RECEIPT(Promise.NO_BUG, "worker/Departure", " && !held.hasNews()", ""),
     READING_WITHOUT_A_BARRIER_WHILE_BELIEVING_TO_LEAD(
         Promise.PROGRESS_NEVER_FALLS,

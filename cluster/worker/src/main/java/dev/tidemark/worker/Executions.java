@@ -6,9 +6,11 @@ import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import dev.tidemark.worker.supervision.MemoryTakenException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +26,7 @@ public final class Executions {
 
   private static final int REST_MILLIS = 1_000;
 
-  private static final String CLEAN = "The recheck ran in a JVM that had loaded no other commit. ";
+  private static final String CLEAN = "The recheck ran in a JVM that had run no other trial. ";
 
   private final TrialSlot slot;
   private final HeldTrials held;
@@ -76,8 +78,10 @@ public final class Executions {
   }
 
   private Report.Result execute(HeldTrials.Task task) throws IOException, InterruptedException {
-    Report.Result result = task.trial().clean() ? runClean(task) : runHere(task);
-    if (!disagrees(task.trial().recheck(), result.verdict())) {
+    Lease.Recheck recheck = task.trial().recheck();
+    boolean clean = task.trial().clean() || (recheck != null && recheck.wantsNewRunner());
+    Report.Result result = clean ? runClean(task) : runHere(task);
+    if (!disagrees(recheck, result.verdict())) {
       return result;
     }
     // The search is slow. Meanwhile a copy of this recheck could agree, and the run would pass.
@@ -99,21 +103,38 @@ public final class Executions {
 
   private Report.Result runHere(HeldTrials.Task task) throws IOException, InterruptedException {
     TrialId id = task.trial().id();
-    Lease.Recheck recheck = task.trial().recheck();
-    if (HeldTrials.avoids(task.trial(), slot) || (recheck != null && recheck.wantsNewRunner())) {
-      slot.retire();
-    }
+
     if (!id.commit().equals(openCommit)) {
-      held.describe(new Report.Loaded(id.commit(), slot.open(task.subject())));
+      held.describe(new Report.Loaded(id.commit(), open(task.subject())));
       openCommit = id.commit();
       LOG.debug("Opened {}", openCommit);
+    }
+    if (HeldTrials.avoids(task.trial(), slot)) {
+      slot.retire();
     }
     long startMillis = clockMillis.getAsLong();
     Verdict verdict = slot.run(task.subject(), id.seed());
     long wallMillis = clockMillis.getAsLong() - startMillis;
     LOG.debug("Ran seed {} of {} in {} ms", id.seed(), id.commit(), wallMillis);
     return new Report.Result(
-        id.commit(), verdict, slot.lastProcess(), wallMillis, null, false, slot.lastWasShared());
+        id.commit(),
+        verdict,
+        slot.lastProcess(),
+        wallMillis,
+        null,
+        false,
+        slot.lastWasShared(),
+        true);
+  }
+
+  /** A refusal ends the run, so one runner's word is not enough. */
+  private List<String> open(Subject subject) throws IOException, InterruptedException {
+    try {
+      return slot.open(subject);
+    } catch (BadInputException unconfirmed) {
+      slot.retire();
+      return slot.open(subject);
+    }
   }
 
   private static boolean disagrees(Lease.@Nullable Recheck saved, Verdict verdict) {

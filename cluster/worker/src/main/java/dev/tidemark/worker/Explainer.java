@@ -159,7 +159,8 @@ final class Explainer {
                         wallMillis,
                         null,
                         false,
-                        slot.lastWasShared())));
+                        slot.lastWasShared(),
+                        false)));
     return Explanation.account(lab, spec, saved, PATIENCE, s -> {});
   }
 

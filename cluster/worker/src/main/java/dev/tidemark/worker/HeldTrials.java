@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -196,9 +197,14 @@ public final class HeldTrials {
     return chosen;
   }
 
-  /** The backlog is topped up before it is empty, so the recheck would never come to be last. */
+  /**
+   * The backlog is topped up before it is empty, so the recheck would never come to be last. A
+   * failure waits for its witness, so nothing overtakes that.
+   */
   private boolean mayOvertake(Lease.Trial trial, Lease.Trial recheck) {
-    return trial.id().commit().equals(recheck.id().commit()) && ++overtakings <= MOST_OVERTAKINGS;
+    return !Objects.requireNonNull(recheck.recheck()).wantsNewRunner()
+        && trial.id().commit().equals(recheck.id().commit())
+        && ++overtakings <= MOST_OVERTAKINGS;
   }
 
   static boolean avoids(Lease.Trial trial, TrialSlot slot) {

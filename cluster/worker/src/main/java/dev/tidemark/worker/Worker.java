@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -81,11 +80,15 @@ public final class Worker implements AutoCloseable {
     }
   }
 
-  /** Starts working. The worker closes the slots in the end, but not the client. */
+  /**
+   * Starts working. The worker closes the slots in the end, but not the client.
+   *
+   * @param prefetches whether it fetches the commits that passed last while it is idle
+   */
   public static Worker start(
-      String id, ClusterClient client, List<Slot> slots, Subjects subjects, WarmUps warmUps) {
+      String id, ClusterClient client, List<Slot> slots, Subjects subjects, boolean prefetches) {
     Worker worker = new Worker(id, client, slots, subjects);
-    if (warmUps.followsCluster()) {
+    if (prefetches) {
       worker.leaderLoops.afterFirstLease(worker.answered::countDown);
     } else {
       worker.answered.countDown();
@@ -100,11 +103,11 @@ public final class Worker implements AutoCloseable {
           disk.tick();
           Thread.sleep(DiskWatch.TICK_MILLIS);
         });
-    if (warmUps.followsCluster()) {
-      worker.loop("warm-ups", () -> worker.learnWarmUps(client, warmUps));
+    if (prefetches) {
+      worker.loop("prefetch", () -> worker.fetchRecentCommits(client));
     }
     for (int i = 0; i < slots.size(); i++) {
-      SlotLoop slot = new SlotLoop(slots.get(i), worker.held, worker.explainer, warmUps);
+      SlotLoop slot = new SlotLoop(slots.get(i), worker.held, worker.explainer);
       worker.loop(
           "slot-" + (i + 1),
           () -> {
@@ -115,7 +118,7 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
-  /** Work that is queued is leased by then, and no runner should begin to warm up in its way. */
+  /** Work that is queued is leased by then, and a runner starts with the flags for that. */
   private void awaitFirstAnswer() throws InterruptedException {
     if (!answered.await(FIRST_ANSWER_MILLIS, TimeUnit.MILLISECONDS)) {
       answered.countDown();
@@ -128,18 +131,14 @@ public final class Worker implements AutoCloseable {
     held.awaitIdle();
   }
 
-  /** Their jars also hold most of the chunks of the commits to come. */
-  private void learnWarmUps(ClusterClient client, WarmUps warmUps) throws InterruptedException {
+  /** Their jars hold most of the chunks of the commits to come. */
+  private void fetchRecentCommits(ClusterClient client) throws InterruptedException {
     awaitIdle();
     try {
-      List<String> commits = client.recentCommits().passed();
-
-      held.expect(commits).forEach(leaderLoops::fetch);
-      warmUps.passedLately(
-          commits.stream().map(held::subject).filter(Objects::nonNull).map(WarmUp::on).toList());
+      held.expect(client.recentCommits().passed()).forEach(leaderLoops::fetch);
     } catch (RuntimeException failure) {
-      // The other loops report an outage, and the examples will do meanwhile.
-      LoggerFactory.getLogger(Worker.class).debug("No commits to warm up on", failure);
+      // The other loops report an outage.
+      LoggerFactory.getLogger(Worker.class).debug("No commits to prefetch", failure);
       Thread.sleep(RECENT_COMMITS_RETRY_MILLIS);
       return;
     }

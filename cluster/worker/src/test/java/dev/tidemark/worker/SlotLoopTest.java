@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
-import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Lifespan;
 import dev.tidemark.worker.supervision.RunnerMemory;
@@ -22,19 +21,17 @@ import org.junit.jupiter.api.io.TempDir;
 class SlotLoopTest {
   @Test
   @SuppressWarnings("NullAway") // The explainer is never offered an inquest, so it needs no client.
-  void whileATrialWaitsForItsJarsTheRunnerStartsForItAndDoesNotWarmUp(@TempDir Path folder)
-      throws Exception {
+  void whileATrialWaitsForItsJarsTheRunnerStartsForIt(@TempDir Path folder) throws Exception {
     var worker = new WorkerInfo("blank", "harness", 1);
     var held = new HeldTrials(worker);
     held.add(
         new Lease(List.of(new Lease.Trial(new TrialId("commit", 1), null)), List.of(), List.of()));
-    var warmUps =
-        WarmUps.only(List.of(new WarmUp(new Subject("Trying this gives it up", List.of()), 1)));
+
     var launcher =
         new Launcher(
             folder.resolve("scratch"), folder.resolve("cache"), RunnerMemory.fixed(128), 60);
     try (Slot slot = new Slot(launcher.withLifespan(Lifespan.LASTING))) {
-      var loop = new SlotLoop(slot, held, new Explainer(worker, null, held, commit -> {}), warmUps);
+      var loop = new SlotLoop(slot, held, new Explainer(worker, null, held, commit -> {}));
       Thread thread =
           new Thread(
               new FutureTask<>(
@@ -50,7 +47,6 @@ class SlotLoopTest {
       thread.interrupt();
       thread.join();
 
-      assertThat(warmUps.after(0)).isPresent();
       assertThat(commandLineOf(slot.prestart())).contains("-XX:Tier4InvocationThreshold");
     }
   }

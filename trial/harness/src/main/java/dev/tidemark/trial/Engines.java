@@ -60,6 +60,10 @@ final class Engines {
       }
       return provider;
     } catch (IOException | ReflectiveOperationException e) {
+      // With no such folder, it is the caller who has named no release.
+      if (Files.isDirectory(hosts)) {
+        throw new MachineFailure("Flink could not be loaded from " + hosts, e);
+      }
       throw new BadInputException("Flink could not be loaded from " + hosts + ": " + e, e);
     }
   }

@@ -17,7 +17,10 @@ final class MachineWatch {
 
   /** If not, nothing that is found from now on counts against the pipeline. */
   boolean isSound() {
-    return failure() == null && Troubles.exhaustion() == null && Invariant.breach() == null;
+    return failure() == null
+        && Troubles.exhaustion() == null
+        && Invariant.breach() == null
+        && !HeapMark.isSet();
   }
 
   void throwIfFailed() {
@@ -29,7 +32,9 @@ final class MachineWatch {
 
   /** How the trial ends, if it has run out of heap or stack. */
   Optional<Ending> exhaustion() {
-    return Optional.ofNullable(Troubles.exhaustion()).map(Breakdowns::endingBy);
+    return Optional.ofNullable(Troubles.exhaustion())
+        .or(() -> HeapMark.isSet() ? Optional.of(HeapMark.error()) : Optional.empty())
+        .map(Breakdowns::endingBy);
   }
 
   Optional<Ending> breach() {

@@ -9,8 +9,6 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.verdict.BadInputException;
-import dev.tidemark.worker.WarmUp;
-import dev.tidemark.worker.WarmUps;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
@@ -79,9 +77,9 @@ public final class EmbeddedCluster {
           Subject copy = Subject.of(subject.specJson(), copies(subject.jars()));
           load(slots, copy, subject);
           Threads.await(config);
-          WarmUps warmUps = WarmUps.only(plan.warmUp() ? List.of(new WarmUp(copy, 1)) : List.of());
+
           ClusterClient workerClient = connect(ClusterSetup.WORKER);
-          return scratch.own(Worker.start("local", workerClient, slots, commit -> copy, warmUps));
+          return scratch.own(Worker.start("local", workerClient, slots, commit -> copy, false));
         });
   }
 

@@ -5,10 +5,8 @@ import dev.tidemark.worker.supervision.Lifespan;
 /**
  * The runners of a local run. They start cold and end with it, so for a short run the cost of
  * starting and compiling outweighs that of the trials.
- *
- * @param warmUp whether a trial is small enough to try one while the coordinator starts
  */
-public record RunnerPlan(int runners, Lifespan lifespan, boolean warmUp) {
+public record RunnerPlan(int runners, Lifespan lifespan) {
   /** About as much work as it costs to start a runner. */
   private static final long EVENTS_WORTH_A_RUNNER = 200_000;
 
@@ -31,7 +29,7 @@ public record RunnerPlan(int runners, Lifespan lifespan, boolean warmUp) {
     } else {
       lifespan = trialsEach < TRIALS_WORTH_OPTIMISING_ALL ? Lifespan.ONE_RUN : Lifespan.LASTING;
     }
-    return new RunnerPlan(runners, lifespan, eventsPerTrial <= EVENTS_WORTH_A_RUNNER / 4);
+    return new RunnerPlan(runners, lifespan);
   }
 
   /**
@@ -41,7 +39,6 @@ public record RunnerPlan(int runners, Lifespan lifespan, boolean warmUp) {
   static RunnerPlan guess(int mostRunners, int cores) {
     return new RunnerPlan(
         Math.max(0, Math.min(Math.min(mostRunners, GUESSED_RUNNERS), cores - COMMAND_CORES)),
-        Lifespan.BRIEF,
-        false);
+        Lifespan.BRIEF);
   }
 }

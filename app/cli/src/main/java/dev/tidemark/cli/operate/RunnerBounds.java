@@ -3,7 +3,6 @@ package dev.tidemark.cli.operate;
 import dev.tidemark.cli.support.Bounds;
 import dev.tidemark.cli.support.Installation;
 import dev.tidemark.coordinator.setup.ClusterSetup;
-import dev.tidemark.worker.WarmUps;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.supervision.Confinement;
 import dev.tidemark.worker.supervision.Isolation;
@@ -28,22 +27,14 @@ final class RunnerBounds {
    * @param runners of all the workers on this machine
    */
   static Confinement of(
-      WorkerOptions options,
-      Launcher launcher,
-      int runners,
-      Path credentials,
-      Path jars,
-      WarmUps warmUps)
+      WorkerOptions options, Launcher launcher, int runners, Path credentials, Path jars)
       throws IOException, InterruptedException {
     long scratch =
         options.scratchMebibytes == null
             ? Confinement.shareOfDisk(jars, runners)
             : Bounds.require("--scratch", options.scratchMebibytes, 1, Integer.MAX_VALUE);
     List<Path> shown = new ArrayList<>(List.of(Installation.home(), launcher.cache(), jars));
-    warmUps.given().stream()
-        .flatMap(warmUp -> warmUp.subject().jars().stream().map(Path::of))
-        .filter(jar -> !jar.startsWith(Installation.home()))
-        .forEach(shown::add);
+
     launcher.jvmOptions().stream().flatMap(RunnerBounds::filesNamedIn).forEach(shown::add);
     Isolation isolation = new Isolation(shown, secretsAround(credentials));
     Optional<String> obstacle =

@@ -77,9 +77,7 @@ final class UpCommand implements Callable<Integer> {
     Bounds.require("--coordinators", Objects.requireNonNullElse(coordinators, 1), 1, 9);
     Bounds.require("--workers", Objects.requireNonNullElse(workers, 0), 0, 256);
     options.runners.limits();
-    if (!options.warmUpSpecs.isEmpty()) {
-      options.warmUps();
-    }
+
     List<String> given = options.arguments();
     try (FileChannel lock = NodeOptions.lock(folder, "'cluster up'")) {
       FolderCluster cluster = new FolderCluster(folder, false);

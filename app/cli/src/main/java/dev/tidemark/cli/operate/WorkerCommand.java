@@ -3,6 +3,7 @@ package dev.tidemark.cli.operate;
 import dev.tidemark.cli.support.Bounds;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
+import dev.tidemark.cli.support.Installation;
 import dev.tidemark.cli.support.Logging;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
@@ -12,11 +13,10 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.report.text.Figures;
+import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.worker.ClusterSubjects;
-import dev.tidemark.worker.WarmUp;
-import dev.tidemark.worker.WarmUps;
 import dev.tidemark.worker.Worker;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Lifespan;
@@ -102,8 +102,7 @@ public final class WorkerCommand implements Callable<Integer> {
             .runners
             .launcher(node.data.resolve("scratch"), Math.max(1, workersOnMachine), runners)
             .withLifespan(Lifespan.LASTING);
-    ExecutorService meanwhile = Threads.pool("prepare", 2);
-    Future<WarmUps> loading = meanwhile.submit(options::warmUps);
+    ExecutorService meanwhile = Threads.pool("prepare", 1);
     // A runner's start meets the same trouble, and reports it.
     Future<?> unused = meanwhile.submit(launcher::patchFlags);
     meanwhile.shutdown();
@@ -111,7 +110,7 @@ public final class WorkerCommand implements Callable<Integer> {
         ClusterClient client = ClusterClient.streaming(file, PATIENCE);
         JarCache jars = JarCache.forWorker(node.data, client, id, peerPort)) {
       Folders.delete(launcher.scratch());
-      WarmUps warmUps = Threads.await(loading);
+
       Launcher confined =
           launcher.within(
               RunnerBounds.of(
@@ -119,12 +118,11 @@ public final class WorkerCommand implements Callable<Integer> {
                   launcher,
                   runners * Math.max(1, workersOnMachine),
                   cluster,
-                  jars.jarFolder(),
-                  warmUps));
+                  jars.jarFolder()));
       ClusterSubjects subjects = new ClusterSubjects(client, jars);
       List<Slot> slots =
           Stream.generate(() -> new Slot(confined, subjects)).limit(runners).toList();
-      Worker worker = Worker.start(id, client, slots, subjects, warmUps);
+      Worker worker = Worker.start(id, client, slots, subjects, !options.noWarmUp);
       Console.onExit(() -> worker.leave(Duration.ofSeconds(noticeSeconds)));
       LoggerFactory.getLogger(Worker.class)
           .info(
@@ -133,15 +131,17 @@ public final class WorkerCommand implements Callable<Integer> {
               Figures.count(runners, "runner"),
               Harness.version());
       worker.awaitIdle();
-      warmUps.given().stream().limit(1).forEach(warmUp -> rehearse(jars, warmUp));
+      if (!options.noWarmUp) {
+        rehearse(jars);
+      }
       new CountDownLatch(1).await();
       return ExitCode.PASS;
     }
   }
 
-  private static void rehearse(JarCache jars, WarmUp warmUp) {
+  private static void rehearse(JarCache jars) {
     try {
-      jars.rehearse(Path.of(warmUp.subject().jars().get(0)));
+      jars.rehearse(SpecFile.load(Installation.example("reference"), List.of()).jars().get(0));
     } catch (IOException | RuntimeException failure) {
       LoggerFactory.getLogger(Worker.class)
           .warn("Fetching jars could not be warmed up: {}", failure.toString());

@@ -1,20 +1,15 @@
 package dev.tidemark.bench.trial;
 
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
-import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
-import dev.tidemark.worker.WarmUp;
-import dev.tidemark.worker.runner.Subject;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 
 /**
  * What a core pays for its share of a commit, beyond the warm cost of those trials. Each commit
- * loads the pipeline's own classes afresh, as a new jar would, and runs the same seeds. The
- * property {@code warm-ups} has it begin with so many of the trials that a new worker warms up on.
+ * loads the pipeline's own classes afresh, as a new jar would, and runs the same seeds.
  */
 public final class TimedCommits {
   private TimedCommits() {}
@@ -26,14 +21,7 @@ public final class TimedCommits {
     int commits = Integer.parseInt(arguments[1]);
     int trials = Integer.parseInt(arguments[2]);
     double mark = 0;
-    int warmUps = Integer.getInteger("warm-ups", 0);
-    if (warmUps > 0) {
-      Spec small = SpecJson.read(WarmUp.on(Subject.of(loaded)).subject().specJson());
-      try (Harness harness = Harness.open(small, loaded.jars())) {
-        new TimedTrials().run(harness, 0, warmUps);
-      }
-      mark = report("warming up", mark);
-    }
+
     for (int commit = 1; commit <= commits; commit++) {
       long startNanos = System.nanoTime();
       try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {

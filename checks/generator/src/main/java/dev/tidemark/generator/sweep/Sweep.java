@@ -72,7 +72,7 @@ public final class Sweep {
   private static <J, R> List<R> drain(Queue<J> waiting, Launcher launcher, Work<J, R> each)
       throws IOException, InterruptedException {
     List<R> results = new ArrayList<>();
-    try (Slot slot = new Slot(launcher)) {
+    try (Slot slot = Slot.forVariants(launcher)) {
       for (J job = waiting.poll(); job != null; job = waiting.poll()) {
         results.addAll(each.on(slot, job));
       }

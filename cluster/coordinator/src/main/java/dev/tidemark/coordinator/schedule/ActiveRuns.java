@@ -257,7 +257,7 @@ final class ActiveRuns {
                   q ->
                       q.unsaved(trial.seed())
                           && !q.quorum.doubts(agent, trial.seed())
-                          && !q.thrown.awaitsWitness(agent, trial.seed()))) {
+                          && !q.withheld.awaitsWitness(agent, trial.seed()))) {
         take(agent, new Lease.Trial(trial, null), nowMillis);
       }
     }

@@ -3,23 +3,29 @@ package dev.tidemark.coordinator.schedule;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.verdict.Outcome;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sees to it that a run's warm runners are compared with a <i>clean</i> one: a JVM that has loaded
- * no other commit. Warm runners have much the same history, so they agree even if another commit
- * has left something behind that changes a verdict.
+ * Sees to it that a run's warm runners are compared with a <i>clean</i> one: a JVM that has run no
+ * other trial. Warm runners have much the same history, so they agree even if an earlier trial has
+ * left something behind that changes a verdict.
  *
- * <p>The run's first seed gets such an execution, and so does its first failure. A cold JVM is
- * slow, so the first seed goes out at the start, to two workers at once.
+ * <p>The run's first seed gets such an execution, and so do its first failure and some rechecks
+ * that are spread over it. A cold JVM is slow, so the first seed goes out at the start, to two
+ * workers at once.
  */
 final class CleanRechecks {
   /** What starting a JVM and loading a job may add to a trial. */
   static final long COLD_MILLIS = 10_000;
+
+  /** So many parts of a run's rechecks each begin with a clean one. */
+  private static final int PARTS = 4;
 
   private record Execution(long seed, int process) {}
 
@@ -27,12 +33,21 @@ final class CleanRechecks {
   final Optional<Long> sample;
 
   private final Supplier<Optional<Long>> firstFailure;
+  private final Set<Long> spread = new HashSet<>();
   private final Set<Execution> clean = new HashSet<>();
   private boolean sampleWentOut;
 
   CleanRechecks(Plan plan, Supplier<Optional<Long>> firstFailure) {
     this.firstFailure = firstFailure;
     sample = Optional.of(plan.seeds().at(0)).filter(plan::samples);
+    long[] sampled =
+        IntStream.range(0, plan.seeds().size())
+            .mapToLong(plan.seeds()::at)
+            .filter(plan::samples)
+            .toArray();
+    for (int part = 0; part < PARTS && sampled.length > 0; part++) {
+      spread.add(sampled[part * sampled.length / PARTS]);
+    }
   }
 
   boolean isSample(long seed) {
@@ -48,7 +63,8 @@ final class CleanRechecks {
 
   void ran(Report.Result result) {
     long seed = result.verdict().seed();
-    if (!result.sharedRunner() && isSample(seed)) {
+    if (!result.sharedRunner()
+        && (spread.contains(seed) || result.verdict().outcome() == Outcome.FAIL)) {
       clean.add(new Execution(seed, result.process()));
     }
   }
@@ -58,7 +74,7 @@ final class CleanRechecks {
    * saved one ran, and so asks for another.
    */
   boolean isOwed(long seed, @Nullable Saved saved) {
-    return (isSample(seed) || firstFailure.get().equals(Optional.of(seed)))
+    return (spread.contains(seed) || firstFailure.get().equals(Optional.of(seed)))
         && (saved == null || !clean.contains(new Execution(seed, saved.process())));
   }
 }

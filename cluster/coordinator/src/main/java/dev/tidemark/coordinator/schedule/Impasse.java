@@ -24,7 +24,7 @@ final class Impasse {
   private final Fleet fleet;
   private final Roster roster;
   private final InconclusiveQuorum quorum;
-  private final ThrownFailures thrown;
+  private final WithheldFailures withheld;
   private final RollCall rollCall;
   private @Nullable String lastTrouble;
   private long movingAtMillis;
@@ -37,13 +37,13 @@ final class Impasse {
       Fleet fleet,
       Roster roster,
       InconclusiveQuorum quorum,
-      ThrownFailures thrown,
+      WithheldFailures withheld,
       long nowMillis) {
     this.plan = plan;
     this.fleet = fleet;
     this.roster = roster;
     this.quorum = quorum;
-    this.thrown = thrown;
+    this.withheld = withheld;
     rollCall = new RollCall(fleet, STUCK_MILLIS);
     movingAtMillis = nowMillis;
     lookedAtMillis = nowMillis;
@@ -101,7 +101,7 @@ final class Impasse {
   }
 
   private Optional<String> trouble() {
-    return thrown.obstacle().or(() -> Optional.ofNullable(lastTrouble));
+    return withheld.obstacle().or(() -> Optional.ofNullable(lastTrouble));
   }
 
   private Optional<String> troubleOrChurn() {
@@ -109,13 +109,14 @@ final class Impasse {
   }
 
   private Stream<Long> openSeeds() {
-    return Stream.concat(quorum.openSeeds(), thrown.openSeeds());
+    return Stream.concat(quorum.openSeeds(), withheld.openSeeds());
   }
 
   private boolean canAddNothing(WorkerState agent, long seed, long nowMillis) {
     return quorum.doubts(agent, seed)
         || !quorum.mayTry(agent, seed, nowMillis)
-        || (thrown.awaitsWitness(agent, seed) && !quorum.mayConfirmItself(agent, seed, nowMillis));
+        || (withheld.awaitsWitness(agent, seed)
+            && !quorum.mayConfirmItself(agent, seed, nowMillis));
   }
 
   private boolean isStuck(WorkerState agent, boolean drained, long nowMillis) {

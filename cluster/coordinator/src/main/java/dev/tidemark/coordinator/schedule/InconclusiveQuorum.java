@@ -35,26 +35,29 @@ final class InconclusiveQuorum {
 
   private final Fleet fleet;
   private final Roster roster;
-  private final ThrownFailures thrown;
+  private final WithheldFailures withheld;
   private final Map<Long, Witnesses> witnesses = new HashMap<>();
   private final Set<String> confirmedCauses = new HashSet<>();
   private final Map<String, Integer> openDoubts = new HashMap<>();
   private long firstDoubtAtMillis = Long.MAX_VALUE;
   private String lastReason = "";
 
-  InconclusiveQuorum(Fleet fleet, Roster roster, ThrownFailures thrown) {
+  InconclusiveQuorum(Fleet fleet, Roster roster, WithheldFailures withheld) {
     this.fleet = fleet;
     this.roster = roster;
-    this.thrown = thrown;
+    this.withheld = withheld;
   }
 
   /** A worker with little but doubts to show gets no fresh seeds until they are settled. */
   boolean trustsWithFreshSeeds(WorkerState agent) {
     int open = openDoubts.getOrDefault(agent.id, 0);
+    if (withheld.hasEnoughFindingsFrom(agent)) {
+      return false;
+    }
     return roster.proven(agent)
         ? open < OPEN_PER_SLOT * agent.info.slots()
             || (open < MOST_OPEN && !roster.mostlyFails(agent))
-        : open < agent.info.slots() && !thrown.hasEnoughFrom(agent);
+        : open < agent.info.slots() && !withheld.hasEnoughFrom(agent);
   }
 
   Stream<Long> openSeeds() {
@@ -89,13 +92,13 @@ final class InconclusiveQuorum {
   }
 
   /**
-   * Whether the worker's own second runner can confirm its exception: no peer saw the seed end
-   * otherwise.
+   * Whether the worker's own second runner can confirm its result. For an exception, no peer may
+   * have seen the seed end otherwise.
    */
   boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
     Witnesses seen = witnesses.get(seed);
-    return (seen == null || !seen.hasPeerOf(agent))
-        && thrown.mayConfirmItself(agent, seed, nowMillis);
+    return (seen == null || !seen.hasPeerOf(agent) || withheld.isContested(seed))
+        && withheld.mayConfirmItself(agent, seed, nowMillis);
   }
 
   /** A worker tries a seed a second time only if nobody else is left to. */
@@ -185,7 +188,7 @@ final class InconclusiveQuorum {
     Witnesses seen = witnesses.get(seed);
     if (seen != null) {
       countDoubts(seen, -1);
-      for (WorkerState thrower : thrown.contradict(seed, seen::ranToEndOnOtherThan)) {
+      for (WorkerState thrower : withheld.contradict(seed, seen::ranToEndOnOtherThan)) {
         seen.add(thrower, roster.proven(thrower), Ending.Kind.CRASH_LOOP, "");
       }
       countDoubts(seen, 1);

@@ -50,7 +50,7 @@ final class RunQueue {
   final Impasse impasse;
   final Hopelessness hopelessness;
   final RecentDoubts doubts;
-  final ThrownFailures thrown;
+  final WithheldFailures withheld;
   final HarnessWait harnessWait;
   final Pace pace = new Pace();
   final Arrears arrears = new Arrears();
@@ -109,10 +109,10 @@ final class RunQueue {
     this.line = line;
     queuedAtMillis = nowMillis;
     plan = run.plan();
-    thrown = new ThrownFailures(plan.harness(), fleet);
+    withheld = new WithheldFailures(plan.harness(), fleet);
     roster = new Roster(plan, fleet);
-    quorum = new InconclusiveQuorum(fleet, roster, thrown);
-    impasse = new Impasse(plan, fleet, roster, quorum, thrown, nowMillis);
+    quorum = new InconclusiveQuorum(fleet, roster, withheld);
+    impasse = new Impasse(plan, fleet, roster, quorum, withheld, nowMillis);
     hopelessness = new Hopelessness(plan.commit(), fleet, roster, quorum);
     doubts = new RecentDoubts(quorum);
     harnessWait = new HarnessWait(plan.harness(), fleet, nowMillis);
@@ -207,7 +207,7 @@ final class RunQueue {
     saved.set(index);
     fresh.remove(index);
     if (row != null) {
-      thrown.saved(row.verdict());
+      withheld.saved(row.verdict());
     }
     if (row != null && run.awaitsRecheck(row)) {
       rechecks.put(seed, row);
@@ -218,7 +218,7 @@ final class RunQueue {
       handed.remove(seed);
       lagging.remove(seed);
       quorum.close(seed);
-      thrown.close(seed);
+      withheld.close(seed);
     }
   }
 
@@ -269,6 +269,9 @@ final class RunQueue {
 
   /** Whether the execution of the seed that goes out now is to be a clean one. */
   boolean takesClean(long seed) {
+    if (withheld.isContested(seed)) {
+      return true;
+    }
     return rechecks.containsKey(seed)
         ? awaitsClean(seed)
         : unsaved(seed) && earlyRechecks.wanted(seed) && clean.beginsWith(seed);
@@ -400,17 +403,15 @@ final class RunQueue {
     if (agent.holds.containsKey(id(seed))) {
       return false;
     }
-    if (thrown.awaitsWitness(agent, seed)) {
-      return thrown.isNextToRetry(agent, seed)
-          && quorum.mayConfirmItself(agent, seed, nowMillis)
-          && quorum.isLeftTo(agent, seed, other -> thrown.awaitsWitness(other, seed), nowMillis);
+    if (withheld.awaitsWitness(agent, seed)) {
+      return withheld.isNextToRetry(agent, seed, each -> isItsOwnWitness(agent, each, nowMillis));
     }
     Saved first = rechecks.get(seed);
     if (first != null && first.worker() == agent.id.hashCode()) {
       return quorum.isLeftTo(
           agent,
           seed,
-          other -> other.id.hashCode() == first.worker() || thrown.awaitsWitness(other, seed),
+          other -> other.id.hashCode() == first.worker() || withheld.awaitsWitness(other, seed),
           nowMillis);
     }
     if (first != null && roster.mostlyFails(agent)) {
@@ -420,15 +421,20 @@ final class RunQueue {
           other ->
               other.id.hashCode() == first.worker()
                   || roster.mostlyFails(other)
-                  || thrown.awaitsWitness(other, seed),
+                  || withheld.awaitsWitness(other, seed),
           nowMillis);
     }
     return quorum.mayTry(agent, seed, nowMillis);
   }
 
+  private boolean isItsOwnWitness(WorkerState agent, long seed, long nowMillis) {
+    return quorum.mayConfirmItself(agent, seed, nowMillis)
+        && quorum.isLeftTo(agent, seed, other -> withheld.awaitsWitness(other, seed), nowMillis);
+  }
+
   private Lease.Trial trial(WorkerState agent, long seed) {
-    if (thrown.awaitsWitness(agent, seed)) {
-      return new Lease.Trial(id(seed), new Lease.Recheck(thrown.retry(agent, seed), null, null));
+    if (withheld.awaitsWitness(agent, seed)) {
+      return new Lease.Trial(id(seed), new Lease.Recheck(withheld.retry(agent, seed), null, null));
     }
     Saved first = rechecks.get(seed);
     return new Lease.Trial(

@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -196,7 +197,7 @@ public final class Scheduler {
       boolean isNews = false;
       for (RunQueue queue : active.of(problem.commit())) {
         isNews |= queue.roster.problem(agent, problem, nowMillis);
-        queue.thrown.fellShort(agent);
+        queue.withheld.fellShort(agent);
         queue.impasse.handedBack(agent, problem.message(), nowMillis);
       }
       if (isNews
@@ -218,7 +219,7 @@ public final class Scheduler {
     }
     active.letGo(agent, trial);
     agent.results++;
-    noteException(agent, result, nowMillis);
+    noteExecution(agent, result, nowMillis);
     if (lacksWitness(result)) {
       return Ruling.WITHHELD;
     }
@@ -228,21 +229,21 @@ public final class Scheduler {
     boolean confirmed = false;
     boolean locating = false;
     Set<String> wrong = new HashSet<>();
-    Set<String> threwAlone = new HashSet<>();
+    Set<String> outvoted = new HashSet<>();
     for (RunQueue queue : active.of(trial.commit())) {
       if (queue.plan.seeds().indexOf(seed) >= 0) {
         queue.timed(
             agent, seed, result.wallMillis(), hold != null && hold.clean(), clock.epochMillis());
-        queue.clean.ran(result);
+
         locating |= result.sharedRunner() && queue.awaitsClean(seed);
         if (conclusive || ranToEnd) {
           queue.loops.concluded(seed);
         } else {
-          queue.thrown.fellShort(agent);
+          queue.withheld.fellShort(agent);
         }
         if (conclusive) {
           wrong.addAll(queue.quorum.concluded(agent, seed));
-          threwAlone.addAll(queue.thrown.concluded(agent, result.verdict()));
+          outvoted.addAll(queue.withheld.concluded(agent, result.verdict()));
           locating |= !recheck && hold != null && queue.earlyRechecks.disagrees(result.verdict());
         } else if (result.verdict().ending() == Ending.Kind.DIVERGED) {
           // It is two executions already, and a third that passed would hide the alarm.
@@ -257,7 +258,7 @@ public final class Scheduler {
             confirmed = true;
             wrong.addAll(queue.quorum.fellShort(seed));
             if (ranToEnd) {
-              threwAlone.addAll(queue.thrown.concluded(agent, result.verdict()));
+              outvoted.addAll(queue.withheld.concluded(agent, result.verdict()));
             }
           } else {
             queue.impasse.unconfirmed(agent, result.verdict(), nowMillis);
@@ -268,40 +269,44 @@ public final class Scheduler {
     if (conclusive || ranToEnd) {
       agent.concluded(result.wallMillis());
     }
-    wrong.removeAll(threwAlone);
+    wrong.removeAll(outvoted);
     strikeAll(wrong, "Its trials are inconclusive, but other workers conclude them", nowMillis);
-    if (!threwAlone.isEmpty()) {
+    if (!outvoted.isEmpty()) {
       LOG.warn(
-          "Seed {} of {} threw on {}, but not so on {}",
+          "Seed {} of {} ended otherwise on {} than on {}",
           seed,
           trial.commit(),
-          threwAlone,
+          outvoted,
           agent.id);
-      strikeAll(threwAlone, "Its trials throw exceptions that other workers do not see", nowMillis);
+      strikeAll(outvoted, "Other workers contradict its results", nowMillis);
     }
     return new Ruling(confirmed, recheck, locating);
   }
 
-  private void noteException(WorkerState agent, Report.Result result, long nowMillis) {
+  private void noteExecution(WorkerState agent, Report.Result result, long nowMillis) {
     long seed = result.verdict().seed();
-    Optional<String> exception = ThrownFailures.exceptionOf(result.verdict());
     for (RunQueue queue : active.of(result.commit())) {
-      if (exception.isPresent() && queue.needs(seed)) {
+      queue.clean.ran(result);
+      if (queue.needs(seed) && queue.withheld.seen(agent, result, nowMillis)) {
         queue.roster.heard(agent);
-        queue.thrown.seen(agent, result.verdict(), exception.get(), result.process());
         queue.quorum.weighExceptions(seed);
         queue.impasse.threw(agent, nowMillis);
+        if (queue.withheld.isContested(seed) && result.verdict().ending().ranToEnd()) {
+          queue.roster.concluded(agent);
+          queue.loops.concluded(seed);
+        }
       }
     }
   }
 
   private boolean lacksWitness(Report.Result result) {
-    return ThrownFailures.exceptionOf(result.verdict())
-        .filter(
-            exception ->
-                active.of(result.commit()).stream()
-                    .noneMatch(queue -> queue.thrown.isConfirmed(exception)))
-        .isPresent();
+    Optional<String> claim = WithheldFailures.claimOf(result);
+    Stream<WithheldFailures> runs =
+        active.of(result.commit()).stream().map(queue -> queue.withheld);
+    return claim.isPresent()
+        ? runs.noneMatch(run -> run.isConfirmed(claim.get()))
+        : result.verdict().outcome() == Outcome.PASS
+            && runs.anyMatch(run -> run.isContested(result.verdict().seed()));
   }
 
   private void strikeAll(Set<String> ids, String why, long nowMillis) {

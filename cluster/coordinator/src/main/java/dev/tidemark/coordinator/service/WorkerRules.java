@@ -86,7 +86,8 @@ final class WorkerRules {
         Math.max(0, result.wallMillis()),
         cut(result.difference()),
         result.locating(),
-        result.sharedRunner());
+        result.sharedRunner(),
+        result.provisional());
   }
 
   private static Verdict check(Verdict verdict) {

@@ -51,13 +51,23 @@ class CleanRecheckTest {
   }
 
   @Test
-  void aFailureThatTheLeakCausesRaisesAnAlarm() {
+  void aFailureThatTheLeakCausesIsNotSaved() {
     for (Model worker : fleet.add(4, 2, 100)) {
       worker.verdict = seed -> seed == 37 ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
       worker.cleanVerdict = Stubs::pass;
     }
 
-    assertThat(fleet.finish(fleet.submit("a", 200)).alarmCount()).isOne();
+    assertThat(fleet.finish(fleet.submit("a", 200)).passed()).isEqualTo(200);
+  }
+
+  @Test
+  void aLeakThatSparesTheRunsStartIsCaughtLater() {
+    for (Model worker : fleet.add(4, 2, 100)) {
+      worker.cleanVerdict =
+          seed -> seed < 400 ? Stubs.pass(seed) : Stubs.fail(seed, FindingKind.LOST);
+    }
+
+    assertThat(fleet.finish(fleet.submit("a", 1_000)).outcome()).isEqualTo(RunStatus.Result.FAIL);
   }
 
   @ParameterizedTest
@@ -79,14 +89,15 @@ class CleanRecheckTest {
   }
 
   @Test
-  void aColdJvmLengthensNoTailAndIsStartedOnce() {
+  void fourColdJvmsAreStarted_theLastSoonAfterHalfTheRun() {
     for (Model worker : fleet.add(100, 4, 500)) {
       worker.cleanVerdict = Stubs::pass;
       worker.coldMillis = 6_000;
     }
 
     assertThat(fleet.finish(fleet.submit("a", 5_000)).outcome()).isEqualTo(RunStatus.Result.PASS);
-    assertThat(fleet.nowMillis).isLessThan(6_250 + 1_500);
-    assertThat(fleet.workers.stream().mapToInt(worker -> worker.cleanExecutions).sum()).isOne();
+    assertThat(fleet.nowMillis).isLessThan(6_250 * 9 / 16 + 6_000 + 1_500);
+    assertThat(fleet.workers.stream().mapToInt(worker -> worker.cleanExecutions).sum())
+        .isEqualTo(4);
   }
 }

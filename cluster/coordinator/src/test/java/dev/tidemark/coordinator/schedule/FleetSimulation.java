@@ -230,7 +230,8 @@ final class FleetSimulation implements AutoCloseable {
             worker.tookMillis.remove(trial),
             null,
             false,
-            worker.cleanVerdict != null && !trial.clean());
+            worker.cleanVerdict != null && !trial.clean(),
+            true);
     Scheduler.Ruling ruling =
         scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())).get(0);
     if (!ruling.withheld()) {

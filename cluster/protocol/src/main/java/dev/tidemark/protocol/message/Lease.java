@@ -19,7 +19,7 @@ public record Lease(List<Trial> trials, List<TrialId> drop, List<String> prefetc
   /**
    * One trial to run.
    *
-   * @param clean it must run in a JVM that has loaded no other commit
+   * @param clean it must run in a JVM that has run no other trial
    */
   public record Trial(TrialId id, @Nullable Recheck recheck, boolean clean) {
     @JsonCreator

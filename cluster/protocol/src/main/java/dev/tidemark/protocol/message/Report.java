@@ -17,7 +17,8 @@ public record Report(
    * @param difference for a recheck that disagreed, the first differing trace event if it is known
    * @param locating the worker still looks for that event, and will send the result again. It is
    *     saved beside the verdict at once, but does not end the recheck
-   * @param sharedRunner the runner had loaded another commit, or warmed up on one
+   * @param sharedRunner the runner had run another trial
+   * @param provisional the worker can run the seed again, so a finding waits for a second witness
    */
   public record Result(
       String commit,
@@ -26,15 +27,17 @@ public record Report(
       long wallMillis,
       @Nullable String difference,
       boolean locating,
-      boolean sharedRunner) {
-    /** A worker's last word on an execution, in a runner that has loaded nothing else. */
+      boolean sharedRunner,
+      boolean provisional) {
+    /** A worker's last word on an execution, in a runner that has run nothing else. */
     public Result(
         String commit, Verdict verdict, int process, long wallMillis, @Nullable String difference) {
-      this(commit, verdict, process, wallMillis, difference, false, false);
+      this(commit, verdict, process, wallMillis, difference, false, false, false);
     }
 
     public Result located(@Nullable String where, boolean stillLocating) {
-      return new Result(commit, verdict, process, wallMillis, where, stillLocating, sharedRunner);
+      return new Result(
+          commit, verdict, process, wallMillis, where, stillLocating, sharedRunner, provisional);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.worker.runner;
 
+import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.trial.Progress;
 import java.lang.management.ManagementFactory;
 import java.util.Arrays;
@@ -54,7 +55,8 @@ final class Observation {
       harnessNanos = 0;
     }
     // One sample stands for the whole pulse. A limit is dozens of them.
-    if (isHarnessAtWork(thread.getStackTrace())) {
+    StackTraceElement[] stack = thread.getStackTrace();
+    if (isHarnessAtWork(stack)) {
       harnessNanos += cpuNanos - lastCpuNanos;
     } else {
       jobNanos += cpuNanos - lastCpuNanos;
@@ -64,7 +66,16 @@ final class Observation {
         steps,
         jobNanos / 1_000_000,
         harnessNanos / 1_000_000,
-        thread.getState() != Thread.State.RUNNABLE);
+        thread.getState() != Thread.State.RUNNABLE && !isOnMachine(stack));
+  }
+
+  /** Whether Tidemark has left the trial's world, as it does to start a database. */
+  static boolean isOnMachine(StackTraceElement[] stack) {
+    return Arrays.stream(stack)
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(Sandbox.class.getName())
+                    && frame.getMethodName().equals("exempt"));
   }
 
   /**

@@ -12,7 +12,7 @@ import java.util.Map;
  * closed, so that a runner does not grow with the number of commits that it has seen.
  */
 final class OpenHarnesses {
-  /** Enough for a large run, a small one that overtakes it, and the rechecks of a third. */
+  /** Only a slot for the variants of one job gives its runner more than one. */
   private static final int CAPACITY = 3;
 
   private final Map<Subject, Harness> byLastUse = new LinkedHashMap<>(8, 0.75f, true);

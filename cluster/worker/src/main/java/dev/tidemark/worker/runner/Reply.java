@@ -38,7 +38,7 @@ public sealed interface Reply {
    * @param stalledCpuMillis the CPU time that the working thread has used in the job's code since
    *     steps last rose
    * @param harnessCpuMillis what it has used in the harness's own work since then
-   * @param waiting whether that thread waits for a lock, a notification or a timer
+   * @param waiting whether the job waits for a lock, a notification or a timer
    */
   record Pulse(long steps, long stalledCpuMillis, long harnessCpuMillis, boolean waiting)
       implements Reply {}

@@ -5,9 +5,11 @@ import dev.tidemark.determinism.runtime.Troubles;
 import dev.tidemark.explain.evidence.Inspector;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.HeapMark;
 import dev.tidemark.trial.MachineFailure;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.Ending;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -79,6 +81,10 @@ public final class RunnerMain {
       current = observation;
       try {
         Reply reply = answer(request, progress);
+        // A trial says so in its verdict, unless the heap ran out between its executions.
+        if (HeapMark.isSet() && !lackedHeap(reply)) {
+          throw HeapMark.error();
+        }
         current = null;
         send(unlessMachineFailed(reply));
       } catch (RuntimeException | Error escaped) {
@@ -122,6 +128,11 @@ public final class RunnerMain {
     } catch (UncheckedIOException | MachineFailure failure) {
       return new Reply.DiskFailed(failure.getMessage() + ": " + failure.getCause());
     }
+  }
+
+  private static boolean lackedHeap(Reply reply) {
+    return reply instanceof Reply.Judged judged
+        && judged.verdict().ending() == Ending.Kind.EXHAUSTED;
   }
 
   /** A class whose initialiser met the failure stays broken, so no later answer counts either. */

@@ -1,7 +1,9 @@
 package dev.tidemark.worker.supervision;
 
 import dev.tidemark.determinism.DeterministicJvm;
+import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.trial.HeapMark;
 import dev.tidemark.worker.runner.RunnerMain;
 import java.io.File;
 import java.io.IOException;
@@ -112,6 +114,7 @@ public record Launcher(
   Runner start(int heapMebibytes) throws IOException {
     Heap heap = lean ? Heap.lean(heapMebibytes) : memory.heap(heapMebibytes, lifespan);
     List<String> command = command(heap);
+    PatchFiles patch = PatchFiles.in(cache);
     Path folder = Files.createTempDirectory(Files.createDirectories(scratch), "runner-");
     Isolation isolation = confinement.isolation();
     // The second property only tells a reader of the process list where its files are.
@@ -129,7 +132,7 @@ public record Launcher(
     // The C library would keep an arena for each thread that ever ran, and every trial is a thread.
     builder.environment().put("MALLOC_ARENA_MAX", "2");
     try {
-      return new Runner(builder.start(), folder, this, heap);
+      return new Runner(builder.start(), folder, this, heap, patch);
     } catch (IOException failure) {
       Folders.delete(folder);
       throw failure;
@@ -170,6 +173,7 @@ public record Launcher(
   private List<String> command(Heap heap) {
     List<String> command = new ArrayList<>(List.of(JAVA_HOME.resolve("bin/java").toString()));
     command.addAll(patchFlags());
+    command.addAll(HeapMark.FLAGS);
     command.addAll(tuning(heap, lifespan));
     String home = System.getProperty("tidemark.home");
     if (home != null) {

@@ -3,6 +3,7 @@ package dev.tidemark.worker.supervision;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.worker.runner.Lines;
@@ -45,6 +46,8 @@ public final class Runner implements AutoCloseable {
   private final Limits limits;
   private final ScratchMeter meter;
   private final List<Object> surroundings;
+  private final PatchFiles patch;
+  private final List<Object> patchIdentity;
   private final Lines<Reply, Request> lines;
   private final OutputTail output;
   private final Thread outputCopier;
@@ -57,13 +60,15 @@ public final class Runner implements AutoCloseable {
   private volatile long steps;
   private volatile boolean closed;
 
-  Runner(Process process, Path folder, Launcher launcher, Heap heap) {
+  Runner(Process process, Path folder, Launcher launcher, Heap heap, PatchFiles patch) {
     this.process = process;
     this.folder = folder;
     this.launcher = launcher;
     this.heap = heap;
     meter = new ScratchMeter(folder, process.pid(), launcher.confinement().scratchMebibytes());
     surroundings = launcher.confinement().identity();
+    this.patch = patch;
+    patchIdentity = patch.identity();
     limits = new Limits(heap.mebibytes(), launcher.stallSeconds());
     lines = new Lines<>(process.getInputStream(), Reply.class, process.getOutputStream());
     output =
@@ -87,7 +92,11 @@ public final class Runner implements AutoCloseable {
     }
     pulses.clear();
     send(request);
-    return awaitAnswer();
+    Reply reply = awaitAnswer();
+    if (!patch.identity().equals(patchIdentity)) {
+      throw new StalePatchException();
+    }
+    return reply;
   }
 
   /** Any thread may call this. It does nothing unless a trial of that seed is under way. */

@@ -22,8 +22,9 @@ import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A place where one trial runs at a time, in a succession of runners. It keeps its runner for as
- * long as it can, since compiled code is worth more than a trial costs.
+ * A place where one trial runs at a time, in a succession of runners. A runner serves one subject,
+ * so that nothing which one job leaves in a JVM can reach another. It is kept for as long as
+ * possible, since compiled code is worth more than a trial costs.
  *
  * <p>A trial that wrecks its runner is blamed only if it was the first in that runner. Otherwise it
  * gets a second try in a new one, so it never pays for what another left behind. One that lacks
@@ -34,23 +35,26 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** A runner this close to its resident limit is replaced between trials, not during one. */
   private static final double RETIREMENT_SHARE = 0.9;
 
-  /** A warm runner that waits while a clean one has its place. */
-  private record Parked(Runner runner, int process) {}
+  private static final int MOST_STALE_PATCHES = 2;
+
+  /** A warm runner that waits while a clean one, or another subject's, has its place. */
+  private record Parked(Runner runner, int process, Subject subject) {}
 
   private final Filling filling;
   private final Launcher launcher;
   private final RunnerMemory memory;
+  private final boolean mixesSubjects;
   private volatile @Nullable Runner runner;
   private volatile boolean closed;
   private @Nullable Subject lastSubject;
   private boolean used;
   private boolean awaited;
 
-  /** Whether the runner has loaded more than one commit. */
+  /** Whether the runner has loaded more than one subject. */
   private boolean shared;
 
   private boolean lastWasShared;
-  private @Nullable Parked parked;
+  private volatile @Nullable Parked parked;
   private boolean othersMayBeCause;
   private boolean lastWasLean;
   private volatile int process = ThreadLocalRandom.current().nextInt();
@@ -61,9 +65,19 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   }
 
   public Slot(Launcher launcher, JarFiller filler) {
+    this(launcher, filler, false);
+  }
+
+  private Slot(Launcher launcher, JarFiller filler, boolean mixesSubjects) {
+    this.mixesSubjects = mixesSubjects;
     filling = new Filling(filler);
     this.launcher = launcher;
     memory = launcher.memory();
+  }
+
+  /** For the many mutants of a job, whose verdicts are not saved. They share a runner. */
+  public static Slot forVariants(Launcher launcher) {
+    return new Slot(launcher, JarFiller.NONE, true);
   }
 
   public Launcher launcher() {
@@ -172,7 +186,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     return lastProcess;
   }
 
-  /** Whether the runner that gave the last answer had loaded another commit too. */
+  /** Whether the runner that gave the last answer had run anything before. */
   public boolean lastWasShared() {
     return lastWasShared;
   }
@@ -194,32 +208,54 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     shared = false;
   }
 
-  /**
-   * Until {@link #rejoin}, requests go to a runner that has loaded no other commit. The warm one
-   * waits meanwhile, if the machine has room for both.
-   */
+  /** Until {@link #rejoin}, requests go to a runner that has run no trial. */
   public synchronized void isolate(Subject subject) {
-    Runner current = runner;
-    if (current == null || !hasLoadedOtherThan(subject)) {
-      return;
+    if (used || hasLoadedOtherThan(subject)) {
+      park();
     }
-    if (memory.reserveSpare()) {
-      parked = new Parked(current, process);
+  }
+
+  public synchronized void rejoin() {
+    Parked warm = unparkIfOf(lastSubject);
+    if (warm != null) {
+      retire();
+      resume(warm);
+    }
+  }
+
+  /** Leaves the slot with a runner that has loaded no other subject, or with none. */
+  private synchronized void turnTo(Subject subject) {
+    if (!mixesSubjects && hasLoadedOtherThan(subject)) {
+      Parked warm = unparkIfOf(subject);
+      park();
+      if (warm != null) {
+        resume(warm);
+      }
+    }
+  }
+
+  /** The runner waits for its subject's next trial, if the machine has room for one more. */
+  private void park() {
+    endParked();
+    Runner current = runner;
+    if (current != null && lastSubject != null && !closed && memory.reserveSpare()) {
+      parked = new Parked(current, process, lastSubject);
       vacate();
     } else {
       retire();
     }
   }
 
-  public synchronized void rejoin() {
-    Parked warm = unpark();
-    if (warm != null) {
-      retire();
-      runner = warm.runner;
-      process = warm.process;
-      used = true;
-      shared = true;
-    }
+  private void resume(Parked warm) {
+    runner = warm.runner;
+    process = warm.process;
+    lastSubject = warm.subject;
+    used = true;
+  }
+
+  private @Nullable Parked unparkIfOf(@Nullable Subject subject) {
+    Parked warm = parked;
+    return warm != null && warm.subject.equals(subject) ? unpark() : null;
   }
 
   private synchronized @Nullable Parked unpark() {
@@ -245,6 +281,10 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** Ends the current trial from another thread, which makes its caller throw. */
   @Override
   public void interrupt() {
+    Parked warm = parked;
+    if (warm != null) {
+      warm.runner.kill();
+    }
     Runner current = runner;
     if (current != null) {
       current.kill();
@@ -254,12 +294,16 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   @Override
   public long residentMebibytes() {
     Runner current = runner;
-    return current == null ? 0 : current.residentMebibytes();
+    Parked warm = parked;
+    return (current == null ? 0 : current.residentMebibytes())
+        + (warm == null ? 0 : warm.runner.residentMebibytes());
   }
 
   private Reply ask(Subject subject, Request request) throws IOException, InterruptedException {
     int heapMebibytes = memory.usualHeapMebibytes();
     Launcher starter = launcher;
+    int stalePatches = 0;
+    turnTo(subject);
     while (true) {
       try {
         Reply reply = askWith(starter, heapMebibytes, subject, request);
@@ -284,6 +328,10 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
           }
           return reply;
         }
+      } catch (StalePatchException stale) {
+        if (++stalePatches > MOST_STALE_PATCHES) {
+          throw stale;
+        }
       } catch (CrowdedException crowded) {
         endParked();
         starter = launcher.withLeanHeaps();
@@ -302,8 +350,8 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
         filling.prepare(subject);
       }
       shared = hasLoadedOtherThan(subject);
-      lastWasShared = shared;
       othersMayBeCause = used || shared;
+      lastWasShared = othersMayBeCause;
       used = othersMayBeCause || !(request instanceof Request.Open);
       lastSubject = subject;
       lastProcess = process;

@@ -2,6 +2,9 @@ package dev.tidemark.worker.runner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.determinism.Sandbox;
+import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 
 class ObservationTest {
@@ -29,5 +32,17 @@ class ObservationTest {
 
   private static StackTraceElement frame(String loader, String module, String type) {
     return new StackTraceElement(loader, module, null, type, "run", null, -1);
+  }
+
+  @Test
+  void aWaitIsTidemarksOwnOnlyOutsideTheTrialsWorld() {
+    Supplier<StackTraceElement[]> stack = () -> Thread.currentThread().getStackTrace();
+    try (Sandbox sandbox = Sandbox.open(List.of(), ClassLoader.getPlatformClassLoader())) {
+      assertThat(Observation.isOnMachine(sandbox.runTrial(1, () -> 0, any -> stack.get())))
+          .isFalse();
+      assertThat(
+              Observation.isOnMachine(sandbox.runTrial(1, () -> 0, any -> Sandbox.exempt(stack))))
+          .isTrue();
+    }
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.protocol.message.Report;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Outcome;
@@ -17,20 +18,23 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run's failures that rest on a thrown exception. A sick machine throws too, so such a result
- * is withheld until a second worker has seen the same exception, or a new runner has if no other
- * worker can try and none is away. Once for each exception is enough.
+ * One run's failures that wait for a second witness, since a sick machine fails right jobs too.
+ * Once for each <i>claim</i>, which is an exception or a kind of finding, is enough.
+ *
+ * <p>An exception is withheld until a second worker has seen it, or a new runner has if no other
+ * worker can try and none is away. A finding needs the {@link Testimony} of one seed.
  */
-final class ThrownFailures {
+final class WithheldFailures {
   /** A worker's withheld result. */
-  private record Word(String exception, int process) {}
+  private record Word(String claim, int process) {}
 
   private final String harness;
   private final Fleet fleet;
   private final Set<String> confirmed = new HashSet<>();
   private final Map<String, Map<String, WorkerState>> workersByException = new HashMap<>();
-  private final Map<String, Set<Long>> seedsByException = new HashMap<>();
+  private final Map<String, Set<Long>> seedsByClaim = new HashMap<>();
   private final Map<Long, Map<String, Word>> wordsBySeed = new HashMap<>();
+  private final Map<Long, Testimony> testimonies = new HashMap<>();
   private final Map<Long, String> askedForNewRunner = new HashMap<>();
 
   /** Workers whose exception another did not meet on the same seed. They confirm nothing. */
@@ -41,13 +45,13 @@ final class ThrownFailures {
 
   private String lastWord = "";
 
-  ThrownFailures(String harness, Fleet fleet) {
+  WithheldFailures(String harness, Fleet fleet) {
     this.harness = harness;
     this.fleet = fleet;
   }
 
   /** The classes of the exception that ended the job, and the place that threw it. */
-  static Optional<String> exceptionOf(Verdict verdict) {
+  private static Optional<String> exceptionOf(Verdict verdict) {
     if (verdict.outcome() != Outcome.FAIL
         || (verdict.ending() != Ending.Kind.CRASH_LOOP
             && verdict.ending() != Ending.Kind.NOT_RESTARTED)) {
@@ -72,29 +76,88 @@ final class ThrownFailures {
         .orElse("");
   }
 
-  boolean isConfirmed(String exception) {
-    return confirmed.contains(exception);
+  private static Optional<String> findingOf(Verdict verdict) {
+    return verdict.findings().stream()
+        .findFirst()
+        .filter(any -> verdict.outcome() == Outcome.FAIL)
+        .map(first -> first.kind().name());
+  }
+
+  /** What the result holds against the job, if that takes a witness. */
+  static Optional<String> claimOf(Report.Result result) {
+    // A trial that diverged is two executions already, and a third that did not would hide the
+    // alarm.
+    boolean waits = result.provisional() && result.verdict().ending() != Ending.Kind.DIVERGED;
+    return exceptionOf(result.verdict()).or(() -> findingOf(result.verdict()).filter(any -> waits));
+  }
+
+  boolean isConfirmed(String claim) {
+    return confirmed.contains(claim);
+  }
+
+  /** Whether a worker has found a failure in the seed, and it has no result to believe yet. */
+  boolean isContested(long seed) {
+    Testimony testimony = testimonies.get(seed);
+    return testimony != null && !testimony.isSeconded() && !confirmed.contains(testimony.claim);
   }
 
   void saved(Verdict verdict) {
-    exceptionOf(verdict).ifPresent(confirmed::add);
+    exceptionOf(verdict).or(() -> findingOf(verdict)).ifPresent(confirmed::add);
   }
 
-  /** Takes a worker's word that a needed seed ends so. */
-  void seen(WorkerState agent, Verdict verdict, String exception, int process) {
+  /** Takes a worker's word on a needed seed, and returns whether it bears on a claim. */
+  boolean seen(WorkerState agent, Report.Result result, long nowMillis) {
+    Verdict verdict = result.verdict();
+    long seed = verdict.seed();
+    Optional<String> exception = exceptionOf(verdict);
+    if (exception.isPresent()) {
+      threw(agent, verdict, exception.get(), result.process());
+      return true;
+    }
+
+    claimOf(result)
+        .filter(claim -> !confirmed.contains(claim) && !isContested(seed))
+        .ifPresent(claim -> testimonies.put(seed, new Testimony(claim, nowMillis)));
+    boolean bears = verdict.outcome() != Outcome.INCONCLUSIVE && isContested(seed);
+    if (bears) {
+      testify(agent, result, Objects.requireNonNull(testimonies.get(seed)));
+    }
+    return bears;
+  }
+
+  private void testify(WorkerState agent, Report.Result result, Testimony testimony) {
+    long seed = result.verdict().seed();
+    keep(agent, seed, new Word(testimony.claim, result.process()));
+    testimony.add(agent, result, agent.id.equals(askedForNewRunner.get(seed)));
+    if (testimony.isSeconded()) {
+      saved(result.verdict());
+    }
+    lastWord =
+        testimony.isDivided()
+            ? "Seed %d fails on %s, and its executions disagree. A machine is sick, or the job does not replay"
+                .formatted(seed, String.join(", ", testimony.outvoted(Outcome.PASS)))
+            : "Seed %d fails on worker %s, and no worker that could confirm that is here"
+                .formatted(seed, agent.id);
+  }
+
+  /** Returns the worker's former word on the seed. */
+  private @Nullable Word keep(WorkerState agent, long seed, Word word) {
+    Word before = wordsBySeed.computeIfAbsent(seed, any -> new HashMap<>()).put(agent.id, word);
+    if (before != null && !before.claim.equals(word.claim)) {
+      seedsOf(before).remove(seed);
+      askedForNewRunner.remove(seed, agent.id);
+    }
+    seedsOf(word).add(seed);
+    return before;
+  }
+
+  private void threw(WorkerState agent, Verdict verdict, String exception, int process) {
     long seed = verdict.seed();
     lastWord =
         "Seed %d throws on worker %s, and no worker that could confirm that is here: %s"
             .formatted(
                 seed, agent.id, String.valueOf(verdict.reason()).lines().findFirst().orElse(""));
-    Word before =
-        wordsBySeed
-            .computeIfAbsent(seed, any -> new HashMap<>())
-            .put(agent.id, new Word(exception, process));
-    if (before != null) {
-      seedsOf(before).remove(seed);
-    }
-    seedsByException.computeIfAbsent(exception, any -> new LinkedHashSet<>()).add(seed);
+    Word before = keep(agent, seed, new Word(exception, process));
     Map<String, WorkerState> workers =
         workersByException.computeIfAbsent(exception, any -> new HashMap<>());
     workers.put(agent.id, agent);
@@ -106,7 +169,7 @@ final class ThrownFailures {
     boolean inNewRunner =
         before != null
             && before.process != process
-            && before.exception.equals(exception)
+            && before.claim.equals(exception)
             && agent.id.equals(askedForNewRunner.get(seed));
     if (inNewRunner || onAnotherMachine) {
       confirmed.add(exception);
@@ -116,10 +179,15 @@ final class ThrownFailures {
   /** Takes a result that is believed, and returns the other workers whose word it contradicts. */
   List<String> concluded(WorkerState agent, Verdict verdict) {
     Optional<String> actual = exceptionOf(verdict);
+    Testimony testimony = testimonies.get(verdict.seed());
     List<String> wrong =
         wordsBySeed.getOrDefault(verdict.seed(), Map.of()).entrySet().stream()
             .filter(word -> !word.getKey().equals(agent.id))
-            .filter(word -> !actual.equals(Optional.of(word.getValue().exception)))
+            .filter(
+                word ->
+                    testimony != null && word.getValue().claim.equals(testimony.claim)
+                        ? testimony.outvoted(verdict.outcome()).contains(word.getKey())
+                        : !actual.equals(Optional.of(word.getValue().claim)))
             .map(Map.Entry::getKey)
             .toList();
     contradicted.addAll(wrong);
@@ -143,6 +211,7 @@ final class ThrownFailures {
     Map<String, Word> words = wordsBySeed.remove(seed);
     if (words != null) {
       askedForNewRunner.remove(seed);
+      testimonies.remove(seed);
       words.values().forEach(word -> seedsOf(word).remove(seed));
     }
   }
@@ -154,7 +223,7 @@ final class ThrownFailures {
 
   /** The seeds that lack a second witness. */
   Stream<Long> openSeeds() {
-    return seedsByException.entrySet().stream()
+    return seedsByClaim.entrySet().stream()
         .filter(each -> !confirmed.contains(each.getKey()))
         .flatMap(each -> each.getValue().stream());
   }
@@ -169,10 +238,18 @@ final class ThrownFailures {
    */
   boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
     Word word = openWord(agent, seed);
-    return word != null
-        && !isDisputed(seed, word)
-        && !contradicted.contains(agent.id)
-        && fleet.allHeardSince(agent.joinedAtMillis)
+    if (word == null || contradicted.contains(agent.id)) {
+      return false;
+    }
+    Testimony testimony = testimonies.get(seed);
+    return testimony != null && word.claim.equals(testimony.claim)
+        ? testimony.mayTryAgain(agent)
+            && (testimony.hasWaitedEnough(nowMillis) || awaitsNobody(agent, nowMillis))
+        : !isDisputed(seed, word) && awaitsNobody(agent, nowMillis);
+  }
+
+  private boolean awaitsNobody(WorkerState agent, long nowMillis) {
+    return fleet.allHeardSince(agent.joinedAtMillis)
         && fleet.everyMachineHas(harness)
         && fleet.all().stream().noneMatch(agent::isOtherLifeOf)
         && fleet.all().stream()
@@ -182,14 +259,28 @@ final class ThrownFailures {
 
   /** Whether more of its results would only wait with those that it has given. */
   boolean hasEnoughFrom(WorkerState agent) {
-    int slots = agent.info.slots();
-    return openSeeds().filter(seed -> awaitsWitness(agent, seed)).limit(slots).count() == slots;
+    return fillItsSlots(agent, openSeeds());
   }
 
-  /** A new runner is dear, so of the seeds with one exception only the oldest gets one. */
-  boolean isNextToRetry(WorkerState agent, long seed) {
+  /** The same, of findings alone. */
+  boolean hasEnoughFindingsFrom(WorkerState agent) {
+    return !testimonies.isEmpty() && fillItsSlots(agent, openSeeds().filter(this::isContested));
+  }
+
+  private boolean fillItsSlots(WorkerState agent, Stream<Long> seeds) {
+    int slots = agent.info.slots();
+    return seeds.filter(seed -> awaitsWitness(agent, seed)).limit(slots).count() == slots;
+  }
+
+  /**
+   * A new runner is dear, so of the seeds with one claim only the oldest that may have one gets
+   * one.
+   */
+  boolean isNextToRetry(WorkerState agent, long seed, Predicate<Long> mayRetry) {
     Word word = openWord(agent, seed);
-    return word != null && seedsOf(word).stream().findFirst().orElse(seed) == seed;
+    return word != null
+        && mayRetry.test(seed)
+        && seedsOf(word).stream().filter(mayRetry).findFirst().orElse(seed) == seed;
   }
 
   /** Whether a worker that nobody has contradicted saw the seed throw something else. */
@@ -198,7 +289,7 @@ final class ThrownFailures {
         .anyMatch(
             other ->
                 !contradicted.contains(other.getKey())
-                    && !other.getValue().exception.equals(word.exception));
+                    && !other.getValue().claim.equals(word.claim));
   }
 
   /** Notes that the worker is to run the seed in a new runner, and returns its former one. */
@@ -208,11 +299,11 @@ final class ThrownFailures {
   }
 
   private Set<Long> seedsOf(Word word) {
-    return seedsByException.computeIfAbsent(word.exception, any -> new LinkedHashSet<>());
+    return seedsByClaim.computeIfAbsent(word.claim, any -> new LinkedHashSet<>());
   }
 
   private @Nullable Word openWord(WorkerState agent, long seed) {
     Word word = wordsBySeed.getOrDefault(seed, Map.of()).get(agent.id);
-    return word == null || confirmed.contains(word.exception) ? null : word;
+    return word == null || confirmed.contains(word.claim) ? null : word;
   }
 }

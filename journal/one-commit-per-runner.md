@@ -1,0 +1,18 @@
+# A runner serves one commit
+
+**Problem.** For three releases running, one pipeline changed another's saved verdict through a warm runner. Each time we added the place to a list of resets, and the next tester found another.
+
+| Option | Why not, or why |
+|---|---|
+| A longer list | The JDK and Flink have thousands of static fields. Nothing shows when the list is complete |
+| New loaders for Flink with each commit | It loses Flink's compiled code, which is most of the warmth, and still shares the JDK |
+| Warm up on our own examples, then serve one commit | An example is a job too. A replay has not run it, so it could differ |
+| **A new JVM for each commit** | Chosen. `Slot.turnTo` is the whole rule |
+
+So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, and fetches the jars of recent commits.
+
+**Taking turns.** A small run that overtakes a large one would cost the large one its compiled code. So a slot parks one runner while memory is free. Three commits that alternate on one slot start a JVM at each turn.
+
+**The exception.** `strength`, `bugs`, `soak` and the generator's sweep try hundreds of variants, for a few trials each, and save nothing. They share runners, through `Slot.forVariants`.
+
+**Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bug-flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
