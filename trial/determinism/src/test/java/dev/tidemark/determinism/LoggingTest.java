@@ -37,6 +37,35 @@ class LoggingTest {
     }
   }
 
+  @Test
+  void whatAnAppenderDrawsOrWaitsForLeavesNoMarkOnTheJob() throws IOException {
+    Path jar =
+        Compiled.jar(
+            folder,
+            JOB,
+            """
+            public static Object run() throws Exception {
+              int[] waits = {0};
+              dev.tidemark.determinism.runtime.Clocks.runInWaits(woken -> ++waits[0] < 0);
+              ch.qos.logback.Appenders.appendLoopOnAppenders();
+              return Math.random() + " " + System.currentTimeMillis() + " " + waits[0];
+            }
+            """,
+            "ch.qos.logback.Appenders",
+            """
+            static boolean rolled;
+            public static void appendLoopOnAppenders() throws Exception {
+              if (!rolled) Thread.sleep(5 + (long) Math.random());
+              rolled = true;
+            }
+            """);
+
+    try (Sandbox sandbox = commit(jar, "")) {
+      String first = run(sandbox, 1);
+      assertThat(run(sandbox, 1)).isEqualTo(first).endsWith(" 1 0");
+    }
+  }
+
   private Path jar(String beforeLogging, String level) throws IOException {
     return Compiled.jar(
         folder,

@@ -40,6 +40,8 @@ final class CallsVisitor extends ClassVisitor {
         };
     if (outlivesTrial && name.equals("<clinit>")) {
       next = new OnceOnlyInitialiser(next, className, version);
+    } else if (AppenderCall.is(className, name)) {
+      next = new AppenderCall(next, version);
     }
     // Kryo's identity maps never reveal a hash, and old ones break on many equal hashes.
     return className.contains("kryo/util/") ? next : new CallRewriter(next, redirects, className);

@@ -21,6 +21,7 @@ final class MethodFilter {
   private final ClassReader reader;
   private final Redirects redirects;
   private final Plans plans;
+  private final String className;
   private final char[] buffer;
   private final BitSet redirected = new BitSet();
 
@@ -34,7 +35,8 @@ final class MethodFilter {
     this.reader = reader;
     this.redirects = redirects;
     this.plans = plans;
-    isJobsOwn = redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(reader.getClassName());
+    className = reader.getClassName();
+    isJobsOwn = redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(className);
     this.buffer = new char[reader.getMaxStringLength()];
   }
 
@@ -81,6 +83,7 @@ final class MethodFilter {
               && (isJobsOwn
                   || name.equals("<clinit>")
                   || isRecordsHash(name)
+                  || AppenderCall.is(className, name)
                   || mayChange(offset + 6))) {
             selected.set(member);
           }

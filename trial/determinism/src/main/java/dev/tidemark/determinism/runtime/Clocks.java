@@ -44,6 +44,9 @@ public final class Clocks {
 
   /** Whether work was done that may have ended the wait which the caller is about to begin. */
   public static boolean endsWait() {
+    if (isLogging()) {
+      return false;
+    }
     if (runBackground(true)) {
       return true;
     }
@@ -52,7 +55,14 @@ public final class Clocks {
   }
 
   public static void beforeSleep() {
-    runBackground(false);
+    if (!isLogging()) {
+      runBackground(false);
+    }
+  }
+
+  private static boolean isLogging() {
+    World world = Control.world();
+    return world != null && world.loggingDepth > 0;
   }
 
   private static boolean runBackground(boolean canBeWoken) {

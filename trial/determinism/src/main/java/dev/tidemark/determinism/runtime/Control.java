@@ -136,6 +136,22 @@ public final class Control {
     }
   }
 
+  /** Until {@link #leaveLogging}, neither waits nor draws leave a mark on the caller's world. */
+  public static void enterLogging() {
+    nestLogging(1);
+  }
+
+  public static void leaveLogging() {
+    nestLogging(-1);
+  }
+
+  private static void nestLogging(int change) {
+    World world = world();
+    if (world != null) {
+      world.loggingDepth += change;
+    }
+  }
+
   public static void resume() {
     World[] stack = suspended;
     if (Thread.currentThread() == owner && stack != null && depth > 0) {

@@ -22,11 +22,12 @@ public final class World {
   static final int UUIDS = 1;
   static final int SECURE = 2;
   static final int GENERATOR_SEEDS = 3;
+  private static final int LOGGING = 4;
 
   private final long seed;
   private final @Nullable LongSupplier clockMillis;
   private final @Nullable Referee referee;
-  private final long[] draws = new long[4];
+  private final long[] draws = new long[5];
   private final Map<Integer, long[]> hashesByType = new HashMap<>();
   private final Pins pinned = new Pins();
 
@@ -37,6 +38,9 @@ public final class World {
 
   /** Whether an initialiser that runs in it runs again in each trial. */
   boolean isRepeated;
+
+  /** Logging has real threads and is never reset, so what it does differs between replays. */
+  int loggingDepth;
 
   private long salt;
   private long sleptNanos;
@@ -77,6 +81,9 @@ public final class World {
   }
 
   public void sleep(long nanos) {
+    if (loggingDepth > 0) {
+      return;
+    }
     // A century, so that waiting "for ever" cannot overflow the clock.
     long limitNanos = 100L * 365 * 24 * 3600 * 1_000_000_000L;
     sleptNanos = Math.min(limitNanos, sleptNanos + Math.max(0, Math.min(nanos, limitNanos)));
@@ -100,7 +107,8 @@ public final class World {
   }
 
   long draw(int purpose) {
-    return mix(mix(salt + purpose) + GOLDEN_GAMMA * ++draws[purpose]);
+    int stream = loggingDepth > 0 ? LOGGING : purpose;
+    return mix(mix(salt + stream) + GOLDEN_GAMMA * ++draws[stream]);
   }
 
   /** Counted by type, so that the JDK's caches, which hash types of their own, move nothing. */
@@ -127,7 +135,7 @@ public final class World {
     if (millis != lastReadMillis) {
       lastReadMillis = millis;
       readsAtOneInstant = 0;
-    } else if (++readsAtOneInstant == SPIN_READS) {
+    } else if (loggingDepth == 0 && ++readsAtOneInstant == SPIN_READS) {
       readsAtOneInstant -= SPIN_READS_PER_MILLI;
       sleep(1_000_000);
     }
