@@ -145,6 +145,7 @@ final class TrialScope {
     if (contract.basis() == Basis.FAULT_FREE && !contract.queriesAll()) {
       String subject = contract.queried().isEmpty() ? "the job is" : "an output with no query is";
       add(TOTALS_RIGHT, subject + " only compared with its own runs without faults");
+      add("how soon a row is written", "a comparison cannot tell when one is due");
     }
     if (contract.graph() != null) {
       StageTerms.gaps(contract, contract.graph(), this::add);
@@ -219,7 +220,7 @@ final class TrialScope {
           if (field.equals(Cell.OTHERS)) {
             add(
                 "other fields of " + name,
-                "it names none, so only those with the names of its stream's are compared, and no copied time");
+                "it names none, so only those with the names of its stream's are compared");
           } else if (formula.equals(Cell.IGNORED)) {
             add(Subject.field(field, name), "the contract ignores it");
           }
