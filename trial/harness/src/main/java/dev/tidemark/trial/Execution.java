@@ -34,6 +34,7 @@ import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Reach;
 import dev.tidemark.workload.Scenario;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
@@ -83,6 +84,7 @@ final class Execution {
   private long durationLeftMillis;
   private List<Finding> found = List.of();
   private boolean mayBeMisnamed;
+  private Map<Long, Long> keptResends = Map.of();
 
   Execution(Executor executor, Setup setup, Recording recording, Judges judges) {
     this.executor = executor;
@@ -108,6 +110,7 @@ final class Execution {
         durationLeftMillis,
         found,
         mayBeMisnamed,
+        keptResends,
         wholeTrace,
         end == null ? List.of() : end.plan(),
         end == null ? List.of() : Answers.faultsIn(end.simulation().timeline()),
@@ -195,7 +198,8 @@ final class Execution {
             });
     recording.began(scenario);
     Ties ties = setup.plan.ties();
-    Scenario judged = ties == null ? scenario : ties.untie(spec.contract(), scenario);
+    Scenario judged =
+        hindsight.applyTo(ties == null ? scenario : ties.untie(spec.contract(), scenario));
     Judge oracle = judges.of(judged, findings, scratch, hindsight.withFirings(engine.firings()));
     oracle.watch(engine.timers());
     recording.judgedBy(oracle);
@@ -356,6 +360,7 @@ final class Execution {
     sightings = atTheEnd;
     found = findings.list();
     mayBeMisnamed = findings.mayBeMisnamed();
+    keptResends = findings.keptResends();
     Predicate<Finding> stands = finding -> Withdrawal.stands(finding, atTheEnd.gap(), hindsight);
     if (found.stream().limit(1).noneMatch(stands)) {
       withdrawFailure();

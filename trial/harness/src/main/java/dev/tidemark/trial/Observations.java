@@ -7,6 +7,7 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param durationLeftMillis the longest of the contract's that only a longer span could test, or 0
  * @param found every finding, also those that a gap in lineage has withdrawn
  * @param mayBeMisnamed whether an oracle with hindsight could say more, or say it in truer words
+ * @param keptResends by their originals, the resends that came first, if anything was found
  * @param wholeTrace the trace's digest, if the simulation came to an ending of its own, undisturbed
  * @param planned the faults that were to strike
  * @param faults the faults, exceptions and restores, which the verdict of a pass leaves out
@@ -27,6 +29,7 @@ record Observations(
     long durationLeftMillis,
     List<Finding> found,
     boolean mayBeMisnamed,
+    Map<Long, Long> keptResends,
     @Nullable String wholeTrace,
     List<Fault> planned,
     List<Happening> faults,
@@ -39,6 +42,7 @@ record Observations(
         durationLeftMillis,
         found,
         mayBeMisnamed,
+        keptResends,
         wholeTrace,
         planned,
         faults,

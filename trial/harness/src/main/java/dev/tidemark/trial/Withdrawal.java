@@ -55,11 +55,13 @@ final class Withdrawal {
   static @Nullable Hindsight forSecondExecution(Observations seen) {
     LineageGap gap = seen.sightings().gap();
     if (gap == null) {
-      return seen.mayBeMisnamed() ? new Hindsight(true, false, false, null) : null;
+      return seen.mayBeMisnamed()
+          ? new Hindsight(true, false, false, null, seen.keptResends())
+          : null;
     }
     return gap.atArrivals() || (seen.found().isEmpty() && !seen.mayBeMisnamed())
         ? null
-        : new Hindsight(true, true, gap.rowsHeld(), null);
+        : new Hindsight(true, true, gap.rowsHeld(), null, seen.keptResends());
   }
 
   /** The operators to follow by values in a new execution. Empty if it could add nothing. */

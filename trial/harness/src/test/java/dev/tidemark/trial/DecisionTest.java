@@ -116,6 +116,7 @@ class DecisionTest {
           length(),
           verdict.findings(),
           !verdict.findings().isEmpty() && oneIn(4),
+          Map.of(),
           oneIn(20) ? "another trace" : "a trace",
           List.of(),
           List.of(),
@@ -243,7 +244,16 @@ class DecisionTest {
                       0,
                       Set.of());
               return new Observations(
-                  lost, sightings, 0, lost.findings(), false, "", List.of(), List.of(), null);
+                  lost,
+                  sightings,
+                  0,
+                  lost.findings(),
+                  false,
+                  Map.of(),
+                  "",
+                  List.of(),
+                  List.of(),
+                  null);
             });
 
     assertThat(Trial.run(plainTerms(), job, Recording.NOTHING).verdict().ending())

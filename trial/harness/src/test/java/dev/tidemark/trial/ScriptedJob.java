@@ -13,6 +13,7 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,6 +73,6 @@ final class ScriptedJob implements Trial.Executions {
         new Sightings(
             null, Set.of(), Set.of(), Sightings.NONE.sums(), null, left, false, 0, Set.of());
     return new Observations(
-        verdict, sightings, 0, verdict.findings(), false, "", List.of(), List.of(), null);
+        verdict, sightings, 0, verdict.findings(), false, Map.of(), "", List.of(), List.of(), null);
   }
 }
