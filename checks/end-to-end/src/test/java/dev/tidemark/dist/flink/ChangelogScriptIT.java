@@ -133,7 +133,11 @@ class ChangelogScriptIT {
 
     assertThat(
             verdicts(
-                DEDUPLICATED + ddl, query, "workload.span=2h", "workload.inputs.prices.share=30%"))
+                8,
+                DEDUPLICATED + ddl,
+                query,
+                "workload.span=2h",
+                "workload.inputs.prices.share=30%"))
         .flatMap(Verdict::findings)
         .noneMatch(each -> each.kind() == FindingKind.BAD_WATERMARK);
   }
@@ -144,6 +148,11 @@ class ChangelogScriptIT {
   }
 
   private List<Verdict> verdicts(String ddl, String query, String... sets) throws IOException {
+    return verdicts(2, ddl, query, sets);
+  }
+
+  private List<Verdict> verdicts(int seeds, String ddl, String query, String... sets)
+      throws IOException {
     Files.writeString(folder.resolve("job.sql"), ddl + SINK + query);
     String spec =
         """
@@ -155,7 +164,7 @@ class ChangelogScriptIT {
     LoadedSpec loaded =
         SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), spec), List.of(sets));
     try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
-      return Examples.verdicts(harness, Integer.getInteger("seeds", 2)).toList();
+      return Examples.verdicts(harness, Integer.getInteger("seeds", seeds)).toList();
     }
   }
 }

@@ -93,6 +93,44 @@ class OtherHabitsIT {
         OUTPUT + "key=[key, start]");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOW", "STAGES"})
+  void aResendMayOvertakeItsOriginal(Basis basis) throws Exception {
+    assertOnlyTheRightOnePasses(
+        "deals",
+        basis,
+        minutes(
+            basis,
+            "sum(amount)",
+            "contract.inputs.events.fields.rate=id",
+            "contract.inputs.events.deduplicate-by=rate",
+            "workload.events=4000"));
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOW", "STAGES"})
+  void anotherBranchMayHaveItsOwnWatermarks(Basis basis) throws Exception {
+    run(
+            "branches",
+            false,
+            basis,
+            minutes(basis, "sum(amount)", "contract.outputs.others.holds=unchecked"))
+        .assertEachTrialPasses();
+  }
+
+  @Test
+  void anUpgradeThatAddsAShuffleKeepsEachStagesWatermark() throws Exception {
+    run(
+            "grown",
+            false,
+            Basis.STAGES,
+            "contract.inputs.events.fields.rate=id",
+            "contract.stages={once: {deduplicate-by: rate}, sum: {key: key, window: {tumbling: 1m, lateness: 10m, late: dropped}}}",
+            "pipeline.consumers={old: {habit: grows}, new: {}}",
+            "faults.pinned=[{kind: upgrade, point: after-commit, checkpoint: 3}]")
+        .assertEachTrialPasses();
+  }
+
   private static String fields(String start, String amount) {
     return OUTPUT
         + "fields={key: key, start: %s, amount: %s, time: 0, count: 1, end: 0, rate: 0}"

@@ -15,6 +15,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
@@ -113,14 +114,19 @@ record Versions(List<JobPlan> plans, JobPlan own) {
     return new Dataflow(stages, plan.dataflow().edges());
   }
 
-  /** The window is the window's counterpart, and the join the join's, whatever their uids. */
+  /**
+   * The window is the window's counterpart, and the join the join's, whatever their uids. Of
+   * several, it is one that has an operator in common.
+   */
   private String counterpartsName(Dataflow.Stage stage, StagePlan chain) {
     List<Dataflow.Stage> candidates = own.dataflow().stages();
     Set<Role> landmark = landmarkOf(stage);
     return IntStream.range(0, candidates.size())
         .filter(each -> landmarkOf(candidates.get(each)).equals(landmark))
         .filter(each -> !landmark.isEmpty() || shareAnOperator(own.stages().get(each), chain))
-        .mapToObj(each -> candidates.get(each).name())
+        .boxed()
+        .sorted(Comparator.comparing(each -> !shareAnOperator(own.stages().get(each), chain)))
+        .map(each -> candidates.get(each).name())
         .findFirst()
         .orElse(stage.name());
   }

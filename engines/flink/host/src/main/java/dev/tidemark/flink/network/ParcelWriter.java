@@ -26,20 +26,26 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
   private final StageTap tap;
   private final RunningTask task;
   private final boolean throughBytes;
+  private final boolean reportsTime;
   private @Nullable Copier copier;
 
+  /**
+   * @param reportsTime false on a branch whose watermarks nothing checked depends on
+   */
   ParcelWriter(
       ParcelOutlets outlets,
       StreamPartitioner<?> partitioner,
       Register register,
       RunningTask task,
-      boolean throughBytes) {
+      boolean throughBytes,
+      boolean reportsTime) {
     super(outlets);
     this.outlets = outlets;
     this.register = register;
     this.task = task;
     tap = task.host().tap();
     this.throughBytes = throughBytes;
+    this.reportsTime = reportsTime;
     chooser = new ChannelChooser(partitioner, numberOfSubpartitions);
     broadcast = partitioner.isBroadcast();
   }
@@ -78,10 +84,14 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
     long digest = 0;
     if (element.isWatermark()) {
       digest = element.asWatermark().getTimestamp();
-      tap.watermarkOut(digest);
+      if (reportsTime) {
+        tap.watermarkOut(digest);
+      }
     } else if (element.isWatermarkStatus()) {
       digest = element.asWatermarkStatus().getStatus();
-      tap.idleOut(element.asWatermarkStatus().isIdle());
+      if (reportsTime) {
+        tap.idleOut(element.asWatermarkStatus().isIdle());
+      }
     }
     for (int channel = 0; channel < numberOfSubpartitions; channel++) {
       if (element.isWatermark() || element.isWatermarkStatus()) {

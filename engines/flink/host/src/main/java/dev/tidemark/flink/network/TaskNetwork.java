@@ -100,12 +100,22 @@ public final class TaskNetwork {
   /** Call it before the task is restored. */
   public void connectOutputs(StreamTask<?, ?> task, boolean throughBytes, SplittableRandom random) {
     List<RecordWriter<SerializationDelegate<StreamElement>>> writers = new ArrayList<>();
+    var edges =
+        task.getConfiguration()
+            .getVertexNonChainedOutputs(
+                task.getEnvironment().getUserCodeClassLoader().asClassLoader());
     for (int i = 0; i < outlets.length; i++) {
       StreamPartitioner<?> partitioner =
           Internals.partitioner(task, i).orElseGet(BroadcastPartitioner::new);
       Internals.seed(partitioner, outlets[i].getNumberOfSubpartitions(), random.nextLong());
       writers.add(
-          new ParcelWriter(outlets[i], partitioner, register, RunningTask.current(), throughBytes));
+          new ParcelWriter(
+              outlets[i],
+              partitioner,
+              register,
+              RunningTask.current(),
+              throughBytes,
+              stage.timekeepers().contains(edges.get(i).getSourceNodeId())));
     }
     Internals.replaceWriters(task, writers);
   }

@@ -334,6 +334,7 @@ public final class Planner {
         timeDoubts,
         timestamps,
         landmarks.watermarks().dutyOf(chain.operators),
+        landmarks.watermarks().speakingFor(chain.operators),
         chain.operators.stream().anyMatch(Operators::isAssigner),
         sources.get(chain.operators.get(0).getId()),
         landmarks.tappedIn(chain.operators),

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param tracing the rule for each keyed operator, by its id in the stream graph
  * @param timeDoubts why an operator must not act on event time, likewise
  * @param timestamps how to read the event time of what an operator emits, likewise
+ * @param timekeepers the operators whose watermarks are held to that duty, as a branch may have
+ *     others
  * @param assigns whether one of its operators makes watermarks, used or not
  * @param source what the chain reads, if it is the head of the job
  * @param tapped the operator that stands for a stage of the contract, if it has one
@@ -37,6 +39,7 @@ public record StagePlan(
     Map<Integer, TimeDoubt> timeDoubts,
     Map<Integer, ToLongFunction<StreamRecord<?>>> timestamps,
     WatermarkDuty watermarks,
+    Set<Integer> timekeepers,
     boolean assigns,
     @Nullable BoundSource<?, ?> source,
     @Nullable Tapped tapped,

@@ -2,11 +2,13 @@ package dev.tidemark.flink.plan;
 
 import dev.tidemark.taps.WatermarkDuty;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
@@ -37,6 +39,18 @@ final class WatermarkPaths {
 
   private static boolean discardsThem(StreamNode node) {
     return Operators.isAssigner(node) || TableOperators.sendsTheClock(node);
+  }
+
+  /**
+   * The ids of those of a chain whose watermarks count as its own: all, unless only some are used.
+   */
+  Set<Integer> speakingFor(List<StreamNode> chain) {
+    Set<Integer> ids =
+        chain.stream().map(StreamNode::getId).collect(Collectors.toCollection(HashSet::new));
+    if (!Collections.disjoint(ids, used)) {
+      ids.removeIf(id -> !used.contains(id) && !afterUsers.contains(id));
+    }
+    return ids;
   }
 
   boolean isUsedAssigner(StreamNode node) {

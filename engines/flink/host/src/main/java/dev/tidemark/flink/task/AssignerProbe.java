@@ -4,6 +4,7 @@ import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.chain.ForwardingOutput;
 import dev.tidemark.flink.internals.Internals;
 import java.util.List;
+import java.util.Set;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.Output;
 import org.apache.flink.streaming.api.operators.SourceOperator;
@@ -19,10 +20,13 @@ record AssignerProbe<T>(@Override Output<StreamRecord<T>> wrapped, RunningTask t
   /**
    * Does nothing unless something may drop records before the assigner. Call it before they open.
    */
-  static void attach(StreamTask<?, ?> flink, RunningTask task) {
+  static void attach(StreamTask<?, ?> flink, Set<Integer> timekeepers, RunningTask task) {
     List<AbstractStreamOperator<?>> chain = Internals.operatorsOf(flink);
     List<AbstractStreamOperator<?>> assigners =
-        chain.stream().filter(TimestampsAndWatermarksOperator.class::isInstance).toList();
+        chain.stream()
+            .filter(TimestampsAndWatermarksOperator.class::isInstance)
+            .filter(each -> timekeepers.contains(each.getOperatorConfig().getVertexID()))
+            .toList();
     if (!assigners.isEmpty() && !(chain.get(0) instanceof SourceOperator<?, ?>)) {
       task.doubts().sums().noteLaterAssigner();
     }

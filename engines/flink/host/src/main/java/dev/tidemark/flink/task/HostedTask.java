@@ -126,7 +126,7 @@ public final class HostedTask implements SimTask {
                 tapped.attach(created);
                 ChainEnd.attach(created, stage, host.tap());
                 if (stage.watermarks() != WatermarkDuty.NONE) {
-                  AssignerProbe.attach(created, running);
+                  AssignerProbe.attach(created, stage.timekeepers(), running);
                 }
                 TimestampProbe.attach(created, stage.timestamps(), running);
                 StagePlan.Tapped own = stage.tapped();
