@@ -13,4 +13,4 @@ Giving it the ending `unassumed` was dropped: every failure of a first draft wou
 
 **Cost.** Listing a crash loop no longer opens the gate.
 
-**Tests.** `KnownOptionTest` tries every ending, and `GateRuleTest` the cell.
+**Tests.** `KnownOptionTest` tries every ending, and `GateRuleTest` and `BesideAFailureIT` the cell.
