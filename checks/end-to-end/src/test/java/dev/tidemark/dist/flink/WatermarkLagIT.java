@@ -6,8 +6,10 @@ import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.FindingKind;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +65,40 @@ class WatermarkLagIT {
     TimeRun.of(folder, Basis.QUERY, 1, job, "heeds-from=49", CALM, PLAIN).assertPasses();
     assertLags(
         TimeRun.of(folder, Basis.QUERY, 1, job, "heeds-from=46", "waits=PT30S", CALM, PLAIN));
+  }
+
+  @Test
+  void theClockThatEndsAnotherBranchsMiniBatchesIsNoWatermarkOfTheSource() throws Exception {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        SET 'execution.checkpointing.interval' = '10 s';
+        SET 'table.exec.source.idle-timeout' = '1 min';
+        SET 'table.exec.mini-batch.enabled' = 'true';
+        SET 'table.exec.mini-batch.allow-latency' = '5 s';
+        SET 'table.exec.mini-batch.size' = '1000';
+        CREATE TABLE pay (card STRING, ts TIMESTAMP(3), WATERMARK FOR ts AS ts - INTERVAL '5' SECOND)
+        WITH ('connector' = 'kafka', 'topic' = 'pay', %1$s, 'scan.startup.mode' = 'earliest-offset',
+          'properties.isolation.level' = 'read_committed');
+        CREATE TABLE minutes (card STRING, closes TIMESTAMP(3), n BIGINT)
+        WITH ('connector' = 'kafka', 'topic' = 'minutes', %1$s);
+        CREATE TABLE counts (card STRING PRIMARY KEY NOT ENFORCED, n BIGINT)
+        WITH ('connector' = 'upsert-kafka', 'topic' = 'counts', %1$s, 'key.format' = 'json');
+        EXECUTE STATEMENT SET BEGIN
+        INSERT INTO minutes SELECT card, window_end, COUNT(*)
+        FROM TABLE(TUMBLE(TABLE pay, DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY card, window_start, window_end;
+        INSERT INTO counts SELECT card, COUNT(*) FROM pay GROUP BY card;
+        END;
+        """
+            .formatted("'properties.bootstrap.servers' = 'k:9092', 'value.format' = 'json'"));
+    String spec =
+        """
+        pipeline: {sql: job.sql, flink-version: '2.3'}
+        workload: {events: 1500, keys: 10, span: 1h}
+        contract: {inputs: {pay: {key: card, time: ts}}}
+        """;
+
+    TimeRun.of(folder, spec, LongStream.of(0), CALM, PLAIN).assertEachTrialPasses();
   }
 
   private static void assertLags(TimeRun run) {

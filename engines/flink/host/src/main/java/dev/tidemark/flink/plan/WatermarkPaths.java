@@ -50,6 +50,22 @@ final class WatermarkPaths {
     if (!Collections.disjoint(ids, used)) {
       ids.removeIf(id -> !used.contains(id) && !afterUsers.contains(id));
     }
+    if (chain.stream().anyMatch(this::isUsedOrigin)) {
+      ids.removeAll(byTheClock(chain));
+    }
+    return ids;
+  }
+
+  /** Those of a chain whose watermarks only end mini-batches. */
+  private static Set<Integer> byTheClock(List<StreamNode> chain) {
+    Set<Integer> ids = new HashSet<>();
+    for (StreamNode node : chain) {
+      if (TableOperators.sendsTheClock(node)
+          || (!Operators.isAssigner(node)
+              && node.getInEdges().stream().anyMatch(edge -> ids.contains(edge.getSourceId())))) {
+        ids.add(node.getId());
+      }
+    }
     return ids;
   }
 
