@@ -7,10 +7,12 @@ import dev.tidemark.explain.shrink.Neighbours;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.report.text.VerdictText;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.verdict.Agreement;
+import dev.tidemark.verdict.JdkNote;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -31,8 +33,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param saved null if no verdict of this seed was kept
  * @param gaps what a pass leaves open, beside what its trial knows of
+ * @param notes those of the commit, if a cluster saved the verdict
  */
-public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<Scope.Gap> gaps) {
+public record Replay(
+    Subject subject, long seed, @Nullable Verdict saved, List<Scope.Gap> gaps, List<String> notes) {
   private static final List<String> FILES =
       List.of(
           "verdict.json",
@@ -49,7 +53,7 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<S
           "timeline.json");
 
   public Replay(Subject subject, long seed, @Nullable Verdict saved) {
-    this(subject, seed, saved, List.of());
+    this(subject, seed, saved, List.of(), List.of());
   }
 
   /** What a replay found, and what it has to say about the comparison. */
@@ -62,8 +66,10 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<S
   /** Everything comes from the cluster; the jars are put in the folder. */
   public static Replay fromCluster(ClusterClient client, String run, long seed, Path folder)
       throws IOException {
-    Subject subject = subjectOf(client, client.commit(client.status(run).commitId()), folder);
-    return new Replay(subject, seed, client.verdict(run, seed).verdict());
+    RunStatus status = client.status(run);
+    Subject subject = subjectOf(client, client.commit(status.commitId()), folder);
+    return new Replay(
+        subject, seed, client.verdict(run, seed).verdict(), List.of(), status.notes());
   }
 
   /** A case on the jars and the spec that it was loaded with. The slot may run trials for it. */
@@ -72,7 +78,11 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<S
     Neighbours.Trial trial =
         saved.trialOn(loaded.spec(), seed -> slot.lab(subject, seed), Console::note);
     return new Replay(
-        Subject.of(new LoadedSpec(trial.spec(), loaded.jars())), trial.seed(), null, saved.gaps());
+        Subject.of(new LoadedSpec(trial.spec(), loaded.jars())),
+        trial.seed(),
+        null,
+        saved.gaps(),
+        List.of());
   }
 
   /** A commit's spec and jars, which are put in the folder. */
@@ -146,7 +156,10 @@ public record Replay(Subject subject, long seed, @Nullable Verdict saved, List<S
             + lines.line("outcome", other.outcome().toString())
             + lines.line("trace", other.traceSha256())
             + lines.line("outputs", other.outputSha256())
-            + lines.line("where", Divergence.locate(slot, subject, seed)),
+            + lines.line("where", Divergence.locate(slot, subject, seed))
+            + JdkNote.difference(notes, Runtime.version().feature())
+                .map(why -> lines.line("JDK", why))
+                .orElse(""),
         ExitCode.INCONCLUSIVE);
   }
 
