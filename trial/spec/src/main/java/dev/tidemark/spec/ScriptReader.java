@@ -65,9 +65,8 @@ final class ScriptReader {
     }
     Path file = sql.attempt(() -> folder.resolve(sql.text()));
     String text = sql.attempt(() -> SpecFolder.text(file)).replace("\r\n", "\n");
-    for (String name : environment.keys()) {
-      text = text.replace("${" + name + "}", environment.at(name).text());
-    }
-    return new Script(String.valueOf(file.getFileName()), text);
+    Map<String, String> values = new LinkedHashMap<>();
+    environment.keys().forEach(name -> values.put(name, environment.at(name).text()));
+    return new Script(String.valueOf(file.getFileName()), text).with(values);
   }
 }

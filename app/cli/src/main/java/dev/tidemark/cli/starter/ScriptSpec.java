@@ -76,12 +76,8 @@ final class ScriptSpec {
     if (!rule.unstated()) {
       long interval = rule.disorderMillis() == 0 ? 0 : rule.disorderMillis() + 1;
       terms.add(
-          "watermarks: {disorder: %s%s}"
-              .formatted(
-                  duration(interval),
-                  rule.idlenessMillis() == 0
-                      ? ""
-                      : ", idleness: " + duration(rule.idlenessMillis())));
+          "watermarks: {disorder: %s, idleness: %s}"
+              .formatted(duration(interval), duration(rule.idlenessMillis())));
     }
     StringJoiner fields = new StringJoiner(", ", "fields: {", "}").setEmptyValue("");
     for (Field field : input.fields()) {

@@ -1,14 +1,15 @@
 package dev.tidemark.spec.sql;
 
+import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.StringJoiner;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * A script's tables as their producers and consumers have them, from {@code contract.ddl}. Records
@@ -20,7 +21,7 @@ public final class AgreedTables {
 
   static final AgreedTables NONE = new AgreedTables(new Script("", ""));
 
-  /** The options that say what a record looks like. None holds an address or a secret. */
+  /** The options by which a trial writes and reads records. */
   private static final Pattern OF_RECORDS =
       Pattern.compile(
           "connector|(key\\.|value\\.)?format|key\\.fields(-prefix)?|value\\.fields-include"
@@ -38,46 +39,81 @@ public final class AgreedTables {
     }
   }
 
-  /** The text of such a file, for the tables as a script has them today. */
-  public static String copiedFrom(Script script) {
-    Catalog catalog = new Catalog(script, Map.of(), NONE);
-    return Stream.concat(catalog.sources().stream(), catalog.sinks().stream())
-        .filter(table -> !table.columns.isEmpty())
-        .map(table -> declaration(table, script))
-        .collect(Collectors.joining("\n"));
+  /** Those among a job's files. */
+  static AgreedTables among(Map<String, String> files, Map<String, String> environment) {
+    String stored = files.get(FILE);
+    return stored == null ? NONE : new AgreedTables(Script.decoded(FILE, stored).with(environment));
   }
 
-  /** The tables of a job's script that no such file has, and that so follow the script. */
+  /** The text of such a file, for the tables as a script has them today. */
+  public static String copiedFrom(Script script) {
+    return new Catalog(script, Map.of(), NONE)
+        .usedWithHints().stream().map(AgreedTables::declaration).collect(Collectors.joining("\n"));
+  }
+
+  /** The sources of a job's script if it has no such file. They follow the script. */
   public static List<String> lackingAmong(Map<String, String> files) {
-    String stored = files.get(FILE);
-    AgreedTables agreed = stored == null ? NONE : new AgreedTables(Script.decoded(FILE, stored));
-    return Script.among(files).stream()
-        .flatMap(script -> new Catalog(script, Map.of(), agreed).sources().stream())
-        .filter(table -> table.asScripted.isEmpty())
+    return Script.among(files).filter(any -> !files.containsKey(FILE)).stream()
+        .flatMap(script -> new Catalog(script, Map.of(), NONE).sources().stream())
         .map(table -> table.name)
         .toList();
   }
 
-  private static String declaration(Table table, Script script) {
-    List<String> elements = new ArrayList<>();
-    table.definitions.values().forEach(tokens -> elements.add(script.spelled(tokens)));
+  /**
+   * Where a job's script differs from its file, if it has one. Each of these keeps a run from
+   * passing, since no data may happen to show the difference.
+   */
+  public static List<Gap> gapsAmong(Map<String, String> files, Map<String, String> environment) {
+    Script script = Script.among(files).orElse(null);
+    if (script == null || !files.containsKey(FILE)) {
+      return List.of();
+    }
+    Catalog catalog = new Catalog(script, Map.of(), NONE);
+    AgreedTables agreed = among(files, environment);
+    List<Gap> gaps = new ArrayList<>();
+    for (Table table : catalog.usedWithHints()) {
+      agreed
+          .objectionTo(table, catalog.sinks().contains(table))
+          .ifPresent(why -> gaps.add(new Gap("the table " + table.name, why, true)));
+    }
+    return gaps;
+  }
+
+  private Optional<String> objectionTo(Table table, boolean isWritten) {
+    Table agreed = counterpartOf(table).orElse(null);
+    if (agreed == null) {
+      return Optional.of(
+          "contract.ddl lacks it. If production has it so, add to that file: "
+              + declaration(table).replaceAll("\n *", " ").strip());
+    }
+    List<String> differences = TableComparison.of(table, agreed, isWritten);
+    return differences.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            String.join("; ", differences)
+                + ". Mend the script, or that file if production is as the script says");
+  }
+
+  private static String declaration(Table table) {
+    StringJoiner elements = new StringJoiner(",\n  ", " (\n  ", "\n)").setEmptyValue("");
+    table.definitions.values().forEach(tokens -> elements.add(Token.spelled(tokens)));
     if (!table.rowtime.isEmpty()) {
       elements.add(
-          "WATERMARK FOR `%s` AS %s".formatted(table.rowtime, script.spelled(table.watermark)));
+          "WATERMARK FOR `%s` AS %s".formatted(table.rowtime, Token.spelled(table.watermark)));
     }
     if (!table.primaryKey.isEmpty()) {
       elements.add("PRIMARY KEY (`" + String.join("`, `", table.primaryKey) + "`) NOT ENFORCED");
     }
-    return "CREATE TABLE `%s` (\n  %s\n) WITH (%s);\n"
+    return "CREATE TABLE `%s`%s%s WITH (%s);\n"
         .formatted(
             table.name,
-            String.join(",\n  ", elements),
-            table.options.entrySet().stream()
-                .filter(option -> isOfRecords(option.getKey()) || option.getKey().equals("topic"))
+            elements,
+            table.partitionKey.isEmpty()
+                ? ""
+                : " PARTITIONED BY (`" + String.join("`, `", table.partitionKey) + "`)",
+            AgreedOptions.of(table).entrySet().stream()
                 .map(
-                    option ->
-                        "'%s' = '%s'"
-                            .formatted(option.getKey(), option.getValue().replace("'", "''")))
+                    each -> Lookup.literal(each.getKey()) + " = " + Lookup.literal(each.getValue()))
                 .collect(Collectors.joining(", ")));
   }
 
@@ -85,14 +121,30 @@ public final class AgreedTables {
     return OF_RECORDS.matcher(option).matches();
   }
 
-  /** Overwrites a script's table with the one of its topic or name. What only it has, it keeps. */
+  /** The one of its name, or else of its topic. */
+  private Optional<Table> counterpartOf(Table table) {
+    return Optional.ofNullable(tables.get(table.name)).or(() -> onTopicOf(table));
+  }
+
+  private Optional<Table> onTopicOf(Table table) {
+    String topic = table.options.get("topic");
+    return tables.values().stream()
+        .filter(each -> topic != null && topic.equals(each.options.get("topic")))
+        .findFirst();
+  }
+
+  /** Overwrites a script's table with the agreed one. What only it has, it keeps. */
   void impose(Table table) {
-    tables.values().stream()
-        .filter(each -> sameTopic(each, table) || each.name.equals(table.name))
-        .max(
-            Comparator.comparing((Table each) -> sameTopic(each, table))
-                .thenComparing(each -> each.name.equals(table.name)))
-        .ifPresent(agreed -> impose(agreed, table));
+    Table agreed = counterpartOf(table).orElse(null);
+    if (agreed == null) {
+      return;
+    }
+    String topic = agreed.options.get("topic");
+    if (topic != null && onTopicOf(table).isPresent()) {
+      // A script that names another table's topic then gets that table's records.
+      table.options.put("topic", topic);
+    }
+    impose(agreed, table);
   }
 
   private static void impose(Table agreed, Table table) {
@@ -123,10 +175,5 @@ public final class AgreedTables {
           .filter(option -> isOfRecords(option.getKey()))
           .forEach(option -> table.options.put(option.getKey(), option.getValue()));
     }
-  }
-
-  private static boolean sameTopic(Table one, Table other) {
-    String topic = one.options.get("topic");
-    return topic != null && topic.equals(other.options.get("topic"));
   }
 }

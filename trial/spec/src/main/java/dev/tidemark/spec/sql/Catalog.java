@@ -8,6 +8,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The tables that a script reads and writes, and its settings. */
 final class Catalog {
@@ -60,7 +61,10 @@ final class Catalog {
     Cursor view = statement.cursor();
     if (cursor.creates("TABLE")) {
       Table table = new Table(cursor, statement.line(), tables);
-      tables.putIfAbsent(table.name, table);
+      // A temporary table hides a lasting one of its name.
+      Cursor start = statement.cursor();
+      boolean hides = start.take("CREATE", "TEMPORARY", "TABLE") && !start.take("IF");
+      tables.merge(table.name, table, (first, later) -> hides && written.isEmpty() ? later : first);
       if (table.filledAtOnce) {
         write(table.name, statement);
         read.remove(table.name);
@@ -127,6 +131,16 @@ final class Catalog {
 
   List<Table> sinks() {
     return tables.values().stream().filter(table -> written.contains(table.name)).toList();
+  }
+
+  /** Its sources, lookups and sinks, after it has given them the options of their hints. */
+  List<Table> usedWithHints() {
+    List<Table> used =
+        Stream.of(sources(), lookups(), sinks()).flatMap(List::stream).distinct().toList();
+    for (Table table : used) {
+      queries.forEach(query -> table.set(query.optionsHintedFor(table.name)));
+    }
+    return used;
   }
 
   boolean mentions(String name, String... words) {

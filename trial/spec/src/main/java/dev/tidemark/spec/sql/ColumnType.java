@@ -4,13 +4,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.StringJoiner;
 
 /**
  * A column's type.
  *
  * @param name one for all its synonyms
  * @param sizes its length, or its precision and scale, as far as they are written
- * @param fields those of a ROW
+ * @param fields those of a ROW, or by their place the types that an ARRAY or a MAP is of
  */
 record ColumnType(
     String name, List<Integer> sizes, Map<String, ColumnType> fields, boolean nullable) {
@@ -40,6 +41,8 @@ record ColumnType(
     Map<String, ColumnType> fields = new LinkedHashMap<>();
     if (name.equals("ROW")) {
       items.forEach(item -> fields.put(item.next().text(), read(item)));
+    } else if (List.of("ARRAY", "MAP", "MULTISET").contains(name)) {
+      items.forEach(item -> fields.put(String.valueOf(fields.size()), read(item)));
     }
     cursor.take("PRECISION");
     cursor.take("WITHOUT", "TIME", "ZONE");
@@ -47,9 +50,46 @@ record ColumnType(
       name = "TIMESTAMP_LTZ";
     }
     if (cursor.take("ARRAY") || cursor.take("MULTISET")) {
-      name = "ARRAY";
+      Map<String, ColumnType> item = Map.of("0", new ColumnType(name, sizes, fields, true));
+      return new ColumnType("ARRAY", List.of(), item, !cursor.take("NOT", "NULL"));
     }
     return new ColumnType(name, sizes, fields, !cursor.take("NOT", "NULL"));
+  }
+
+  /** One spelling for each type. */
+  String spelled() {
+    return bare() + (nullable ? "" : " NOT NULL");
+  }
+
+  /** The same, without its constraint. */
+  String bare() {
+    StringJoiner parts = new StringJoiner(", ", "<", ">").setEmptyValue("");
+    fields.forEach(
+        (field, type) -> parts.add((name.equals("ROW") ? field + " " : "") + type.spelled()));
+    return switch (name) {
+      case "DECIMAL" -> "DECIMAL(" + size(10) + ", " + scale() + ")";
+      case "TIMESTAMP", "TIMESTAMP_LTZ" -> name + "(" + size(6) + ")";
+      case "TIME" -> "TIME(" + size(0) + ")";
+      default ->
+          sizes.isEmpty() ? name + parts : (isText() ? "VARCHAR" : name) + "(" + size(0) + ")";
+    };
+  }
+
+  /** Whether it is of another type's kind, and has room for each of its values. */
+  boolean holds(ColumnType other) {
+    if (other.nullable && !nullable) {
+      return false;
+    }
+    if (name.endsWith("INT") && other.name.endsWith("INT")) {
+      return largest() >= other.largest();
+    }
+    return name.equals(other.name)
+        && switch (name) {
+          case "DECIMAL" -> scale() >= other.scale() && largest() >= other.largest();
+          case "STRING" -> size(Integer.MAX_VALUE) >= other.size(Integer.MAX_VALUE);
+          case "TIMESTAMP", "TIMESTAMP_LTZ" -> size(6) >= other.size(6);
+          default -> bare().equals(other.bare());
+        };
   }
 
   int size(int otherwise) {

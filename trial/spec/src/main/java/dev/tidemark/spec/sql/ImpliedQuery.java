@@ -118,8 +118,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
                 && inputs.keySet().stream().noneMatch(other -> other.columns.containsKey(name))) {
               throw place.error(
                   cure.formatted(
-                      "computed column " + name,
-                      catalog.script.spelled(expression) + " AS " + name));
+                      "computed column " + name, Token.spelled(expression) + " AS " + name));
             }
           });
     }

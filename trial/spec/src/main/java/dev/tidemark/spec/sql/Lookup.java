@@ -9,6 +9,7 @@ import dev.tidemark.spec.text.Mistake;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -71,12 +72,23 @@ public final class Lookup {
         .filter(any -> files.keySet().stream().anyMatch(file -> file.startsWith(FOLDER)))
         .flatMap(script -> new Catalog(script, Map.of(), AgreedTables.NONE).lookups().stream())
         .filter(table -> files.containsKey(FOLDER + table.name))
-        .map(
-            table ->
-                new Lookup(
-                    table,
-                    new String(Base64.getDecoder().decode(files.get(FOLDER + table.name)), UTF_8)))
+        .map(table -> asScripted(table, files))
         .toList();
+  }
+
+  /** The file has the agreed columns, of which the script may declare some, in any order. */
+  private static Lookup asScripted(Table table, Map<String, String> files) {
+    Map<String, ColumnType> own = new LinkedHashMap<>(table.columns);
+    AgreedTables.among(files, Map.of()).impose(table);
+    Lookup lookup =
+        new Lookup(
+            table, new String(Base64.getDecoder().decode(files.get(FOLDER + table.name)), UTF_8));
+    List<String> agreed = lookup.columns();
+    lookup.rows.replaceAll(
+        row -> own.keySet().stream().map(name -> row[agreed.indexOf(name)]).toArray(String[]::new));
+    table.columns.clear();
+    table.columns.putAll(own);
+    return lookup;
   }
 
   public String name() {

@@ -99,15 +99,13 @@ public record Script(String name, String text) {
     return connectors;
   }
 
-  /** On one line, so that an error still names the query's own. */
-  String spelled(List<Token> tokens) {
-    StringBuilder text = new StringBuilder();
-    int end = Integer.MAX_VALUE;
-    for (Token token : tokens) {
-      text.append(token.start() > end ? " " : "").append(this.text, token.start(), token.end());
-      end = token.end();
+  /** With a value in the place of each <code>${NAME}</code> that has one. */
+  public Script with(Map<String, String> environment) {
+    String filled = text;
+    for (var variable : environment.entrySet()) {
+      filled = filled.replace("${" + variable.getKey() + "}", variable.getValue());
     }
-    return text.toString();
+    return new Script(name, filled);
   }
 
   BadInputException error(int line, String problem) {

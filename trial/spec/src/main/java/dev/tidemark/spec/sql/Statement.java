@@ -120,6 +120,24 @@ public final class Statement {
     return names;
   }
 
+  /** The assignments of each {@code OPTIONS} hint that follows a table's name. */
+  List<Cursor> optionsHintedFor(String table) {
+    List<Cursor> assignments = new ArrayList<>();
+    int origin = tokens.get(0).start();
+    for (int at = 1; at < tokens.size(); at++) {
+      Token name = tokens.get(at - 1);
+      if (name.isName() && name.text().equals(table)) {
+        String between = text.substring(name.end() - origin, tokens.get(at).start() - origin);
+        for (Cursor hint = new Cursor(Token.in(between.replace("/*+", ""))); hint.hasMore(); ) {
+          if (hint.next().is("OPTIONS")) {
+            assignments.addAll(hint.items());
+          }
+        }
+      }
+    }
+    return assignments;
+  }
+
   /** The names that directly follow these words, wherever they stand. */
   List<String> namesAfter(String... words) {
     List<String> names = new ArrayList<>();

@@ -28,6 +28,7 @@ final class Table {
 
   final Map<String, String> options = new LinkedHashMap<>();
   List<String> primaryKey = List.of();
+  List<String> partitionKey = List.of();
 
   /** The column of its WATERMARK clause, or empty. */
   String rowtime = "";
@@ -45,6 +46,8 @@ final class Table {
     while (cursor.hasMore() && !filledAtOnce) {
       if (cursor.take("WITH")) {
         set(cursor.items());
+      } else if (cursor.take("PARTITIONED", "BY")) {
+        partitionKey = cursor.items().stream().map(Cursor::name).toList();
       } else if (cursor.take("LIKE")) {
         Table base = earlier.get(cursor.name());
         if (base != null) {
@@ -87,6 +90,9 @@ final class Table {
     }
     if (includes(choices, "CONSTRAINTS")) {
       primaryKey = base.primaryKey;
+    }
+    if (includes(choices, "PARTITIONS") && partitionKey.isEmpty()) {
+      partitionKey = base.partitionKey;
     }
     if (includes(choices, "WATERMARKS")) {
       rowtime = base.rowtime;

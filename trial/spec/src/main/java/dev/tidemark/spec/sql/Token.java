@@ -58,6 +58,23 @@ record Token(Kind kind, String text, int start, int end) {
     return text.substring(1, text.length() - 1).replace(quote + quote, quote);
   }
 
+  /** With its quotes. */
+  String sql() {
+    String quote = kind == Kind.STRING ? "'" : kind == Kind.QUOTED_NAME ? "`" : "";
+    return quote + text.replace(quote, quote + quote) + quote;
+  }
+
+  /** On one line, so that an error still names the query's own. */
+  static String spelled(List<Token> tokens) {
+    StringBuilder text = new StringBuilder();
+    int end = Integer.MAX_VALUE;
+    for (Token token : tokens) {
+      text.append(token.start > end ? " " : "").append(token.sql());
+      end = token.end;
+    }
+    return text.toString();
+  }
+
   /** Whether it is this keyword or sign. */
   boolean is(String word) {
     return (kind == Kind.WORD || kind == Kind.SIGN) && text.equalsIgnoreCase(word);
