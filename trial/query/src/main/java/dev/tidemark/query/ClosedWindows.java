@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.apache.calcite.avatica.util.TimeUnitRange;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelHomogeneousShuttle;
 import org.apache.calcite.rel.RelNode;
@@ -110,16 +111,11 @@ final class ClosedWindows {
   private static Optional<Map<Integer, Long>> ofWindows(TableFunctionScan windows) {
     if (!(windows.getCall() instanceof RexCall call
         && call.getOperator() instanceof SqlWindowTableFunction
-        && !(call.getOperator() instanceof SqlSessionTableFunction)
-        && call.getOperands().get(0) instanceof RexCall descriptor)) {
+        && !(call.getOperator() instanceof SqlSessionTableFunction))) {
       return Optional.empty();
     }
     RelNode rows = windows.getInput(0);
-    RexNode column = descriptor.getOperands().get(0);
-    int time =
-        column instanceof RexLiteral name
-            ? rows.getRowType().getFieldNames().indexOf(name.getValueAs(String.class))
-            : source(column);
+    int time = timeColumnOf(windows);
     // The start of a cumulating window does not tell its end.
     Long size =
         !List.of("TUMBLE", "HOP").contains(call.getOperator().getName())
@@ -130,6 +126,18 @@ final class ClosedWindows {
     return (isEventTime(rows, time) ? Optional.of(0L) : bounds(rows).map(below -> below.get(time)))
         .map(wait -> Math.max(0, wait))
         .map(wait -> size == null ? Map.of(end, wait) : Map.of(end, wait, end - 1, wait + size));
+  }
+
+  /** The place of the input's column that its {@code DESCRIPTOR} names, or -1. */
+  static int timeColumnOf(TableFunctionScan windows) {
+    if (!(windows.getCall() instanceof RexCall call
+        && call.getOperands().get(0) instanceof RexCall descriptor)) {
+      return -1;
+    }
+    RexNode column = descriptor.getOperands().get(0);
+    return column instanceof RexLiteral name
+        ? windows.getInput(0).getRowType().getFieldNames().indexOf(name.getValueAs(String.class))
+        : source(column);
   }
 
   /** A pair is final when both its rows are. That a row has no partner is known only by window. */
@@ -267,11 +275,21 @@ final class ClosedWindows {
     if (step instanceof Project project) {
       return !project.containsOver()
           && !RexUtil.SubQueryFinder.containsSubQuery(project)
-          && isEventTime(project.getInput(), source(project.getProjects().get(column)));
+          && isEventTime(project.getInput(), source(uncut(project.getProjects().get(column))));
     }
     return ((step instanceof Filter filter && !RexUtil.SubQueryFinder.containsSubQuery(filter))
             || step instanceof Union)
         && step.getInputs().stream().allMatch(input -> isEventTime(input, column));
+  }
+
+  /** An event time that is cut to its second stays in its window. */
+  private static RexNode uncut(RexNode time) {
+    return time instanceof RexCall cut
+            && cut.isA(SqlKind.FLOOR)
+            && cut.getOperands().get(cut.getOperands().size() - 1) instanceof RexLiteral unit
+            && unit.getValue() == TimeUnitRange.SECOND
+        ? cut.getOperands().get(0)
+        : time;
   }
 
   /** The input's column that an expression copies, or -1. */

@@ -4,11 +4,15 @@ import com.google.common.collect.Lists;
 import dev.tidemark.query.run.RowSink;
 import dev.tidemark.query.run.Scannable;
 import dev.tidemark.query.sql.Changes;
+import dev.tidemark.query.sql.Decimals;
+import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.workload.format.OpaqueFields.Content;
-import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
@@ -30,8 +34,10 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   private static final String EVENT_TIME = "event_time";
 
   private static final int DIGITS_OF_A_LONG = 19;
+  private static final RelDataTypeFactory TYPES = Dialect.types();
 
   final int input;
+  final DeclaredTypes declared;
 
   private final List<Field> fields;
   private final List<OpaqueField> opaque;
@@ -41,7 +47,13 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   private final String timeColumn;
   private final Supplier<TrueEvents> events;
 
-  InputTable(int input, Contract.Input rule, boolean ofChanges, Supplier<TrueEvents> events) {
+  InputTable(
+      int input,
+      Contract.Input rule,
+      DeclaredTypes declared,
+      boolean ofChanges,
+      Supplier<TrueEvents> events) {
+    this.declared = declared;
     this.ofChanges = ofChanges;
     this.input = input;
     this.events = events;
@@ -51,7 +63,7 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
             ? List.of()
             : Lists.transform(rule.keyFields(), Field::name);
     opaque = OpaqueField.of(rule);
-    addsTime = rule.time() == null;
+    addsTime = rule.time() == null && (ofChanges || !declared.lacks(EVENT_TIME));
     timeColumn = Objects.requireNonNullElse(rule.time(), EVENT_TIME);
   }
 
@@ -71,9 +83,20 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
 
   @Override
   public RelDataType getRowType(RelDataTypeFactory types) {
+    return types.createStructType(inOrder(types));
+  }
+
+  /** As the DDL has them, if there is one. Each has its index {@link #asHeld}. */
+  private List<RelDataTypeField> inOrder(RelDataTypeFactory types) {
+    return asHeld(types).getFieldList().stream()
+        .sorted(Comparator.comparing(column -> declared.placeOf(column.getName())))
+        .toList();
+  }
+
+  private RelDataType asHeld(RelDataTypeFactory types) {
     RelDataTypeFactory.Builder row = types.builder();
     for (Field field : fields) {
-      row.add(field.name(), typeOf(field, types))
+      row.add(field.name(), declared.of(field, typeOf(field, types), types))
           .nullable(field.type().nullable() || (ofChanges && !isEventTime(field.name())));
     }
     if (addsTime) {
@@ -86,7 +109,7 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     return row.build();
   }
 
-  /** Its columns, with the fewest digits that a job could declare for them. */
+  /** Its columns, with the fewest digits that a job could declare for them, or that it does. */
   Table narrowest() {
     return new AbstractTable() {
       @Override
@@ -94,9 +117,18 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
         RelDataTypeFactory.Builder row = types.builder();
         for (RelDataTypeField column : InputTable.this.getRowType(types).getFieldList()) {
           int scale = column.getType().getScale();
+          boolean known = !declared.columns().isEmpty();
           switch (column.getType().getSqlTypeName()) {
-            case BIGINT -> row.add(column.getName(), SqlTypeName.INTEGER);
-            case DECIMAL -> row.add(column.getName(), SqlTypeName.DECIMAL, scale + 1, scale);
+            case BIGINT ->
+                row.add(
+                    column.getName(),
+                    known ? declared.ofInteger(column.getName()) : SqlTypeName.INTEGER);
+            case DECIMAL ->
+                row.add(
+                    column.getName(),
+                    SqlTypeName.DECIMAL,
+                    known ? column.getType().getPrecision() : scale + 1,
+                    scale);
             default -> row.add(column);
           }
         }
@@ -127,7 +159,31 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
   }
 
   @Override
-  public void scan(ImmutableBitSet columns, RowSink out) {
+  public void scan(ImmutableBitSet asked, RowSink out) {
+    int[] heldAt = inOrder(TYPES).stream().mapToInt(RelDataTypeField::getIndex).toArray();
+    ImmutableBitSet columns = ImmutableBitSet.of(Lists.transform(asked.asList(), at -> heldAt[at]));
+    scanAsHeld(
+        columns,
+        declared.columns().isEmpty()
+            ? out
+            : held -> {
+              @Nullable Object[] row = new Object[heldAt.length];
+              Arrays.setAll(row, at -> held[heldAt[at]]);
+              out.accept(row);
+            });
+  }
+
+  private static @Nullable Object typed(@Nullable Object value, RelDataType type) {
+    if (!(value instanceof Number number)) {
+      return value;
+    } else if (type.getSqlTypeName() == SqlTypeName.DECIMAL) {
+      return Decimals.exact(number).setScale(type.getScale(), RoundingMode.UNNECESSARY);
+    }
+    return type.getSqlTypeName() == SqlTypeName.REAL ? (Object) number.floatValue() : value;
+  }
+
+  private void scanAsHeld(ImmutableBitSet columns, RowSink out) {
+    List<RelDataTypeField> types = asHeld(TYPES).getFieldList();
     TrueEvents now = events.get();
     int[] read = columns.intersect(ImmutableBitSet.range(fields.size())).toArray();
     int time = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
@@ -142,12 +198,9 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
           for (int column : read) {
             Field field = fields.get(column);
             Object value = now.workload.box(event.values[column], field.type());
-            row[column] =
-                field.wholeDecimal() && value instanceof Long whole
-                    ? BigDecimal.valueOf(whole)
-                    : value;
+            row[column] = typed(value, types.get(column).getType());
           }
-          if (row[time] == null && columns.get(time)) {
+          if (time >= 0 && row[time] == null && columns.get(time)) {
             row[time] = event.time;
           }
           if (readsOpaque && !event.deletes) {

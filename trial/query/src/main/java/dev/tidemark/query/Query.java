@@ -12,6 +12,7 @@ import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.RowSpelling;
 import dev.tidemark.spec.Wire;
+import dev.tidemark.spec.sql.Declared;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.format.Copies;
@@ -66,6 +67,7 @@ public final class Query {
   private final boolean neverDeletes;
   private final Contract.Output output;
   private final ExpectedRows expected;
+  private final Declared declared;
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
   private final Program program;
@@ -91,17 +93,22 @@ public final class Query {
     Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
     Map<String, InputTable> tables = new LinkedHashMap<>();
     Supplier<TrueEvents> now = () -> Objects.requireNonNull(events);
-    int number = 0;
-    for (var input : contract.inputs().entrySet()) {
-      tables.put(input.getKey(), new InputTable(number, input.getValue(), false, now));
-      if (input.getValue().changelog() != null) {
-        tables.putIfAbsent(
-            input.getKey() + Changes.SUFFIX, new InputTable(number, input.getValue(), true, now));
-      }
-      number++;
-    }
+    String sql = Objects.requireNonNull(stated.query());
     try {
-      String sql = Objects.requireNonNull(stated.query());
+      declared = Declared.in(sql);
+      int number = 0;
+      for (var input : contract.inputs().entrySet()) {
+        DeclaredTypes types =
+            new DeclaredTypes(
+                declared.inputs().getOrDefault(input.getKey(), List.of()), stated.tolerance() == 0);
+        tables.put(input.getKey(), new InputTable(number, input.getValue(), types, false, now));
+        if (input.getValue().changelog() != null) {
+          tables.putIfAbsent(
+              input.getKey() + Changes.SUFFIX,
+              new InputTable(number, input.getValue(), types, true, now));
+        }
+        number++;
+      }
       if (JobFunction.anyIn(sql)) {
         job.run(
             () ->
@@ -109,9 +116,14 @@ public final class Query {
                     JobFunction.declaredIn(sql, Thread.currentThread().getContextClassLoader())));
       }
       Dialect dialect =
-          new Dialect(tables, Maps.transformValues(tables, InputTable::narrowest), functions);
+          new Dialect(
+              tables,
+              Maps.transformValues(tables, InputTable::narrowest),
+              !declared.inputs().isEmpty(),
+              functions);
       freshPlan = () -> dialect.plan(sql);
       RelNode plan = freshPlan.get();
+      LocalZone.requireNoPartIn(plan, declared);
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       sketch = () -> Sketch.of(dialect.asWritten(sql), contract, name);
@@ -255,6 +267,22 @@ public final class Query {
 
   private @Nullable Object asWritten(String column, @Nullable Object value, boolean inTable) {
     boolean json = output.wire().format() == Wire.Format.JSON && !inTable;
+    if (value instanceof List<?> items) {
+      return items.stream()
+          .<@Nullable Object>map(item -> asWritten(column, item, inTable))
+          .toList();
+    }
+    if (value instanceof Map<?, ?> entries) {
+      Map<Object, @Nullable Object> written = new HashMap<>();
+      entries.forEach((key, item) -> written.put(key, asWritten(column, item, inTable)));
+      return written;
+    }
+    if (value instanceof String text) {
+      return text.equals(declared.nullTexts().get(column)) ? null : text;
+    }
+    if (value instanceof Float single && declared.typeInSink(column).equals("DOUBLE")) {
+      return asWritten(column, single.doubleValue(), inTable);
+    }
     if (value instanceof LocalDate date && output.wire().avro()) {
       return date.toEpochDay();
     }

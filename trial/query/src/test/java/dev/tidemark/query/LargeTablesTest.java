@@ -70,7 +70,9 @@ class LargeTablesTest {
         .inputs()
         .forEach(
             (name, input) ->
-                tables.put(name, new InputTable(tables.size(), input, false, () -> events)));
+                tables.put(
+                    name,
+                    new InputTable(tables.size(), input, DeclaredTypes.NONE, false, () -> events)));
     Multiset<List<@Nullable Object>> rows = HashMultiset.create();
     new Program(new Dialect(tables, tables, List.of()).plan(sql)).run(shelf, rows::add);
     return rows;

@@ -77,7 +77,7 @@ final class Conversions {
                       List.of(
                           operand(0), calls.cast(type, operand(1)), calls.cast(type, operand(2))))
               : null;
-      case TIMES ->
+      case PLUS, MINUS, TIMES, DIVIDE, MOD ->
           SqlTypeUtil.isDecimal(type)
               ? calls.rex().makeCall(type, call.getOperator(), List.of(operand(0), operand(1)))
               : null;

@@ -47,14 +47,25 @@ public final class Dialect {
   private final CalciteCatalogReader catalog;
 
   private final CalciteCatalogReader narrowest;
+  private final boolean narrowestIsDeclared;
 
-  /**
-   * @param narrowest the same tables, with the fewest digits that a job could declare for them
-   */
   public Dialect(
       Map<String, ? extends Table> tables,
       Map<String, ? extends Table> narrowest,
       List<JobFunction> ofTheJob) {
+    this(tables, narrowest, false, ofTheJob);
+  }
+
+  /**
+   * @param narrowest the same tables, with the fewest digits that a job could declare for them
+   * @param narrowestIsDeclared whether the job is known to declare just those
+   */
+  public Dialect(
+      Map<String, ? extends Table> tables,
+      Map<String, ? extends Table> narrowest,
+      boolean narrowestIsDeclared,
+      List<JobFunction> ofTheJob) {
+    this.narrowestIsDeclared = narrowestIsDeclared;
     functions = new Functions(ofTheJob);
     catalog = catalogOf(tables);
     tables.values().forEach(table -> columns.addAll(table.getRowType(types).getFieldNames()));
@@ -68,6 +79,10 @@ public final class Dialect {
       schema.add(name, (RelDataTypeFactory each) -> each.createSqlType(SqlTypeName.VARCHAR));
     }
     return new CalciteCatalogReader(schema, List.of(), types, SETTINGS);
+  }
+
+  public static RelDataTypeFactory types() {
+    return Types.factory();
   }
 
   public static SqlNode parse(String sql) {
@@ -151,6 +166,9 @@ public final class Dialect {
 
   private SqlValidator validator(String sql) {
     return new Validator(
-        functions, catalog, () -> Validator.roundedProducts(functions, narrowest, read(sql)));
+        functions,
+        catalog,
+        () -> Validator.after(functions, narrowest, read(sql)),
+        narrowestIsDeclared);
   }
 }

@@ -70,6 +70,9 @@ final class Expressions extends RexShuttle {
     if (own.isPresent()) {
       return calls.of(own.get(), type, argumentsOf(own.get(), operands));
     }
+    if (name.equals("CONCAT_WS")) {
+      return joined(operands.get(0), operands.subList(1, operands.size()), type);
+    }
     if (call.getKind() == SqlKind.CAST) {
       return calls.cast(type, operands.get(0));
     }
@@ -109,6 +112,16 @@ final class Expressions extends RexShuttle {
     return inASecond == null
         ? call
         : rex.makeCall(type, SqlStdOperatorTable.MOD, List.of(call, calls.number(inASecond)));
+  }
+
+  private RexNode joined(RexNode separator, List<RexNode> values, RelDataType type) {
+    RelDataType text =
+        rex.getTypeFactory().createTypeWithNullability(calls.type(SqlTypeName.VARCHAR, type), true);
+    RexNode all =
+        values.stream()
+            .reduce((sofar, next) -> calls.of(Joined.class, "with", text, separator, sofar, next))
+            .orElseThrow();
+    return calls.of(Joined.class, "finished", type, separator, all);
   }
 
   /** Flink skips a term once those before it have decided, as in {@code n <> 0 AND x / n > 1}. */

@@ -9,7 +9,9 @@ import java.time.LocalDateTime;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -39,8 +41,23 @@ public final class Program {
 
   public Program(RelNode plan) {
     columns = plan.getRowType().getFieldList();
+    columns.forEach(column -> refuseARow(column.getName(), column.getType()));
     RelNode flat = decorrelated(mended(withoutSubqueries(plan)));
     rows = Rows.of(rewritten(flat, CoreRules.FILTER_INTO_JOIN, CoreRules.JOIN_CONDITION_PUSH));
+  }
+
+  /** Only the sink knows the names of its fields. */
+  private static void refuseARow(String column, @Nullable RelDataType type) {
+    if (type == null) {
+      return;
+    }
+    if (type.isStruct()) {
+      throw new IllegalArgumentException(
+          "its column %s has a ROW. Give each field a column of its own, as in x AS `%<s.x`"
+              .formatted(column));
+    }
+    refuseARow(column, type.getComponentType());
+    refuseARow(column, type.getValueType());
   }
 
   /** They become joins, so that no expression is hidden from the mending. */
@@ -101,13 +118,25 @@ public final class Program {
         held -> {
           List<@Nullable Object> row = new ArrayList<>(held.length);
           for (RelDataTypeField column : columns) {
-            row.add(value(held[column.getIndex()], column.getType().getSqlTypeName()));
+            row.add(value(held[column.getIndex()], column.getType()));
           }
           out.accept(row);
         });
   }
 
-  private static @Nullable Object value(@Nullable Object held, SqlTypeName type) {
+  private static @Nullable Object value(@Nullable Object held, RelDataType declared) {
+    RelDataType item = declared.getComponentType();
+    if (held instanceof List<?> items && item != null) {
+      return items.stream().<@Nullable Object>map(each -> value(each, item)).toList();
+    }
+    RelDataType key = declared.getKeyType();
+    RelDataType mapped = declared.getValueType();
+    if (held instanceof Map<?, ?> entries && key != null && mapped != null) {
+      Map<@Nullable Object, @Nullable Object> all = new HashMap<>();
+      entries.forEach((name, each) -> all.put(value(name, key), value(each, mapped)));
+      return all;
+    }
+    SqlTypeName type = declared.getSqlTypeName();
     if (held == null || !SqlTypeName.DATETIME_TYPES.contains(type)) {
       return held;
     }

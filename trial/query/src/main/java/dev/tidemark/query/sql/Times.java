@@ -75,6 +75,10 @@ public final class Times {
     return Math.floorDiv(Casts.timestamp(text, 0), 1_000);
   }
 
+  public static Long toTimestamp(String text) {
+    return Casts.timestamp(text, 3);
+  }
+
   public static Long timestampMillis(long millis) {
     return millis;
   }

@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Gives each expression Flink's type.
  *
- * <p>Flink rounds a product whose type would pass 38 digits. That depends on how wide a job
- * declares its columns, which a contract does not say. So a product is rounded only if Flink would
- * round it even on the narrowest columns, and is exact otherwise.
+ * <p>The digits that Flink keeps of a quotient, and of any result whose type would pass 38, depend
+ * on how wide a job declares its columns. A script's DDL says so. Without one, a product is rounded
+ * only if Flink would round it even on the narrowest columns, and is exact otherwise.
  */
 final class Validator extends SqlValidatorImpl {
   private static final Config SETTINGS =
@@ -56,26 +56,25 @@ final class Validator extends SqlValidatorImpl {
   private static final Set<SqlKind> ALSO_UNCAST =
       Set.of(SqlKind.IS_DISTINCT_FROM, SqlKind.IS_NOT_DISTINCT_FROM, SqlKind.BETWEEN);
 
-  /** The scale of each product that is rounded, by its place in the text. */
-  private final Supplier<Map<SqlParserPos, Integer>> rounded;
+  /** One that has validated the same query on the narrowest columns. */
+  private final Supplier<Validator> narrowest;
 
-  private final Map<SqlParserPos, Integer> roundedByTheseTypes;
+  private final boolean narrowestIsDeclared;
+
+  /** The type of each decimal result, by its place in the text. */
+  private final Map<SqlParserPos, RelDataType> decimals = new HashMap<>();
+
+  /** The scale of each product that is rounded. */
+  private final Map<SqlParserPos, Integer> rounded = new HashMap<>();
 
   Validator(
       Functions functions,
       CalciteCatalogReader tables,
-      Supplier<Map<SqlParserPos, Integer>> rounded) {
-    this(functions, tables, Suppliers.memoize(rounded::get), new HashMap<>());
-  }
-
-  private Validator(
-      Functions functions,
-      CalciteCatalogReader tables,
-      Supplier<Map<SqlParserPos, Integer>> rounded,
-      Map<SqlParserPos, Integer> roundedByTheseTypes) {
+      @Nullable Supplier<Validator> narrowest,
+      boolean narrowestIsDeclared) {
     super(functions, tables, tables.getTypeFactory(), SETTINGS);
-    this.rounded = rounded;
-    this.roundedByTheseTypes = roundedByTheseTypes;
+    this.narrowest = narrowest == null ? () -> this : Suppliers.memoize(narrowest::get);
+    this.narrowestIsDeclared = narrowestIsDeclared;
   }
 
   /** For {@code =} and {@code <>}, Flink casts both sides to one type, as Calcite does. */
@@ -86,19 +85,23 @@ final class Validator extends SqlValidatorImpl {
             .allMatch(type -> type != null && SqlTypeUtil.isNumeric(type));
   }
 
-  static Map<SqlParserPos, Integer> roundedProducts(
-      Functions functions, CalciteCatalogReader tables, SqlNode query) {
-    Map<SqlParserPos, Integer> all = new HashMap<>();
-    new Validator(functions, tables, () -> all, all).validate(query);
-    return all;
+  static Validator after(Functions functions, CalciteCatalogReader tables, SqlNode query) {
+    Validator validator = new Validator(functions, tables, null, false);
+    validator.validate(query);
+    return validator;
   }
 
   @Override
   public RelDataType deriveType(SqlValidatorScope scope, SqlNode value) {
     RelDataType type = super.deriveType(scope, value);
     RelDataType flinks = type;
-    if (value.getKind() == SqlKind.TIMES && SqlTypeUtil.isDecimal(type)) {
-      flinks = typeOfProduct(scope, (SqlCall) value, type);
+    if (value.isA(SqlKind.BINARY_ARITHMETIC) && SqlTypeUtil.isDecimal(type)) {
+      decimals.putIfAbsent(value.getParserPosition(), type);
+      if (narrowestIsDeclared) {
+        flinks = narrowest.get().decimals.getOrDefault(value.getParserPosition(), type);
+      } else if (value.getKind() == SqlKind.TIMES) {
+        flinks = typeOfProduct(scope, (SqlCall) value, type);
+      }
     } else if (value.getKind() == SqlKind.IF && SqlTypeUtil.isDatetime(type)) {
       // It has the digits of its first time, and not those of the finer one.
       flinks = deriveType(scope, ((SqlCall) value).operand(1));
@@ -118,8 +121,8 @@ final class Validator extends SqlValidatorImpl {
     if (type.getScale() == exact) {
       return type;
     }
-    roundedByTheseTypes.putIfAbsent(value.getParserPosition(), type.getScale());
-    int scale = rounded.get().getOrDefault(value.getParserPosition(), exact);
+    rounded.putIfAbsent(value.getParserPosition(), type.getScale());
+    int scale = narrowest.get().rounded.getOrDefault(value.getParserPosition(), exact);
     return typeFactory.createSqlType(
         SqlTypeName.DECIMAL, Types.DECIMAL_DIGITS, Math.min(scale, Types.DECIMAL_DIGITS));
   }

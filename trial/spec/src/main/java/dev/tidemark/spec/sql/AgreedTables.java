@@ -160,6 +160,10 @@ public final class AgreedTables {
       table.columns.put(
           name, Objects.requireNonNullElse(agreed.columns.get(name), scripted.get(name)));
     }
+    Map<String, List<Token>> written = new LinkedHashMap<>(table.definitions);
+    table.definitions.clear();
+    table.definitions.putAll(agreed.definitions);
+    written.forEach(table.definitions::putIfAbsent);
     if (!agreed.primaryKey.isEmpty()) {
       table.primaryKey = agreed.primaryKey;
     }

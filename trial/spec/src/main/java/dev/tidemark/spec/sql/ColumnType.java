@@ -104,6 +104,15 @@ record ColumnType(
     return name.startsWith("TIMESTAMP");
   }
 
+  /** The timestamps that an ARRAY or a MAP holds, or else itself. */
+  ColumnType ofItsTimes() {
+    return fields.values().stream()
+        .map(ColumnType::ofItsTimes)
+        .filter(item -> item.isTimestamp() && !name.equals("ROW"))
+        .findFirst()
+        .orElse(this);
+  }
+
   boolean isText() {
     return name.equals("STRING");
   }

@@ -23,6 +23,14 @@ final class EventTime {
   private static final Pattern SECONDS =
       Pattern.compile(
           "TO_TIMESTAMP_LTZ \\( [^*/,()]+, 0 \\)|UNIXTIME \\( [^*/,()]+[,)]|\\* 1000\\b");
+  private static final String USUAL_PATTERN = "yyyy-MM-dd HH:mm:ss";
+  private static final Pattern READS =
+      Pattern.compile(
+          "x|TO_TIMESTAMP_LTZ \\( x( , [03']|( \\* 1000 , 3)?) \\)|CASE( WHEN (?:(?!THEN).)*+THEN x)++ ELSE x END"
+              + "|TO_TIMESTAMP \\( (x( , ')?|FROM_UNIXTIME \\( x \\)|(REPLACE \\( )+x( , ' , ' \\))+) \\)");
+  private static final Pattern CUTS =
+      Pattern.compile(
+          "TO_TIMESTAMP \\( FROM_UNIXTIME \\( x / 1000 \\) \\)|TO_TIMESTAMP_LTZ \\( x / 1000 , 0 \\)");
 
   private EventTime() {}
 
@@ -74,12 +82,39 @@ final class EventTime {
     return columns;
   }
 
-  private static String pattern(List<Token> expression) {
+  /** Whether an expression gives just the time that its column spells, or one of several does. */
+  static boolean onlyReadsIt(List<Token> expression) {
+    return READS.matcher(shapeOf(expression)).matches();
+  }
+
+  static boolean cutsItToSeconds(List<Token> expression) {
+    return CUTS.matcher(shapeOf(expression)).matches();
+  }
+
+  /** With {@code x} for a column, and a quote for any text but the usual pattern. */
+  private static String shapeOf(List<Token> expression) {
+    return expression.stream()
+        .map(
+            token ->
+                switch (token.kind()) {
+                  case STRING -> token.text().equals(USUAL_PATTERN) ? "''" : "'";
+                  case QUOTED_NAME -> "X";
+                  default -> token.text().toUpperCase(Locale.ROOT);
+                })
+        .collect(Collectors.joining(" "))
+        .replace(" , ''", "")
+        .replaceAll(
+            "(?U)(^|\\( |THEN |ELSE )\\w+(?: \\. \\w+)*+(?=$| [,)*/]| AS | WHEN | ELSE | END)",
+            "$1x")
+        .replaceFirst("^CAST \\( (.*) AS TIMESTAMP(_LTZ)? \\( 3 \\) \\)$", "$1");
+  }
+
+  static String pattern(List<Token> expression) {
     return expression.stream()
         .filter(token -> token.kind() == Token.Kind.STRING && token.text().contains("yy"))
         .map(Token::text)
         .findFirst()
-        .orElse("yyyy-MM-dd HH:mm:ss");
+        .orElse(USUAL_PATTERN);
   }
 
   private static String spelled(List<Token> tokens) {

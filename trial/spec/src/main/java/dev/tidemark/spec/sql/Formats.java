@@ -4,6 +4,7 @@ import dev.tidemark.spec.yaml.Draft;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaBuilder;
@@ -76,13 +77,28 @@ record Formats(Catalog catalog, Table table) {
     Map<String, String> spellings =
         Map.of(
             "TIMESTAMP", standard, "TIMESTAMP_LTZ", standard + "-utc", "BIGINT", unit, "INT", unit);
-    table.columns.forEach(
-        (column, type) -> {
-          String spelling = spellings.getOrDefault(type.name(), "sql");
-          if (output.at("query").given() && !spelling.equals("sql")) {
-            output.at("times").at(column).fill(spelling);
-          }
-        });
+    table
+        .leaves()
+        .forEach(
+            (column, type) -> {
+              String spelling = spellings.getOrDefault(type.ofItsTimes().name(), "sql");
+              if (output.at("query").given() && !spelling.equals("sql")) {
+                output.at("times").at(column).fill(spelling);
+              }
+            });
+  }
+
+  /** By column, the text that a sink's files cannot tell from a null. */
+  Map<String, String> nullTexts() {
+    Map<String, String> texts = new TreeMap<>();
+    if (table.connector().equals("filesystem")) {
+      if ("csv".equals(table.options.get("format"))) {
+        String literal = table.options.getOrDefault("csv.null-literal", "");
+        table.columns.keySet().forEach(column -> texts.put(column, literal));
+      }
+      table.partitionKey.forEach(column -> texts.put(column, ""));
+    }
+    return texts;
   }
 
   /** The values that a spec's field of this type gets. Avro's date is a number of days. */

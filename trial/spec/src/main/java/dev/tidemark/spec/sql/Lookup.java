@@ -150,7 +150,7 @@ public final class Lookup {
 
   private static String typeInQuery(ColumnType type) {
     return type.name().equals("DECIMAL")
-        ? type.inDatabase(false)
+        ? type.bare()
         : type.isTimestamp() ? "TIMESTAMP(3)" : type.name();
   }
 

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** One statement of a script, without its semicolon. */
 public final class Statement {
@@ -27,6 +28,8 @@ public final class Statement {
       List.of("SHOW", "DESCRIBE", "DESC", "EXPLAIN", "HELP", "CLEAR", "ADD", "REMOVE");
   private static final List<String> AFTER_FROM =
       List.of("SELECT", "WHERE", "GROUP", "HAVING", "ORDER", "WINDOW");
+  private static final List<String> OF_TIMES =
+      List.of("DESCRIPTOR", "TUMBLE", "HOP", "SESSION", "UNIX_MILLIS", "UNIX_SECONDS", "FLOOR");
 
   private final String text;
   private final int line;
@@ -152,6 +155,55 @@ public final class Statement {
       }
     }
     return names;
+  }
+
+  /** Whether it gives this name to a value. */
+  boolean defines(String name) {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(at -> isNamed(at, name) && at(at - 1).is("AS"));
+  }
+
+  /** Whether it has a {@code *} for all the columns of a table. */
+  boolean selectsAll() {
+    return IntStream.range(1, tokens.size())
+        .anyMatch(
+            at -> at(at).is("*") && at(at - 1).isAny(List.of("SELECT", "DISTINCT", ",", ".")));
+  }
+
+  /** Whether a column stands where Flink takes only a timestamp. */
+  boolean takesForATime(String column) {
+    for (int at = 0; at < tokens.size(); at++) {
+      int start = at(at - 1).is(".") ? at - 2 : at;
+      if (isNamed(at, column)
+          && (at(at + 2).is("INTERVAL")
+              || at(start - 1).isAny(List.of("OF", "MATCH_CONDITION"))
+              || (at(start - 1).is("(") && at(start - 2).isAny(OF_TIMES)))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Whether it computes with a column as with a number, or spells it out. */
+  boolean takesForANumber(String column) {
+    for (int at = 0; at < tokens.size(); at++) {
+      if (isNamed(at, column)
+          && ((at(at + 1).isAny(List.of("+", "-", "*", "/", "%", ",", "<", ">"))
+                  && at(at + 2).text().matches("\\d+"))
+              || (at(at + 1).is("AS")
+                  && at(at + 2).isAny(List.of("STRING", "VARCHAR", "CHAR", "BIGINT"))))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isNamed(int place, String name) {
+    return at(place).isName() && at(place).text().equals(name);
+  }
+
+  private Token at(int place) {
+    return tokens.get(Math.max(0, Math.min(place, tokens.size() - 1)));
   }
 
   /** How often it has this name, and then these words. */
