@@ -82,7 +82,9 @@ final class ScriptSpec {
     StringJoiner fields = new StringJoiner(", ", "fields: {", "}").setEmptyValue("");
     for (Field field : input.fields()) {
       if (!field.symbols().isEmpty()) {
-        fields.add(quoted(field.name()) + ": " + names(field.symbols()));
+        StringJoiner values = new StringJoiner(", ", "[", field.nulls() ? ", or null]" : "]");
+        field.symbols().forEach(symbol -> values.add(quoted(symbol)));
+        fields.add(quoted(field.name()) + ": " + values);
       }
     }
     if (fields.length() > 0) {

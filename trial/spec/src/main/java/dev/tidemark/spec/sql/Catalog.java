@@ -1,6 +1,7 @@
 package dev.tidemark.spec.sql;
 
 import dev.tidemark.verdict.BadInputException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,9 @@ final class Catalog {
 
   /** The statements that write, and the views that they read. */
   final Set<Statement> queries = new LinkedHashSet<>();
+
+  /** The contract's queries. What they test for is drawn even if the script forgets it. */
+  final List<Statement> required = new ArrayList<>();
 
   private final Map<String, Table> tables = new LinkedHashMap<>();
   private final Map<String, Statement> views = new HashMap<>();
@@ -141,6 +145,11 @@ final class Catalog {
       queries.forEach(query -> table.set(query.optionsHintedFor(table.name)));
     }
     return used;
+  }
+
+  /** The statements whose conditions the input must put to the test. */
+  List<Statement> tested() {
+    return Stream.concat(queries.stream(), required.stream()).toList();
   }
 
   boolean mentions(String name, String... words) {

@@ -1,25 +1,23 @@
 package dev.tidemark.spec.sql;
 
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
-/** The values that a script tests a column for. Random ones would pass no such filter. */
+/**
+ * The values that a script or a query tests a column for. Random ones would pass no such filter.
+ */
 record Constants(Set<String> texts, IntSummaryStatistics numbers) {
   private static final int WIDEST_CODES = 20;
   private static final List<String> NORMALIZERS = List.of("LOWER", "UPPER", "TRIM");
 
   static Constants of(Catalog catalog, String column) {
-    return of(catalog.queries, column);
-  }
-
-  static Constants of(Collection<Statement> queries, String column) {
     Constants found = new Constants(new LinkedHashSet<>(), new IntSummaryStatistics());
     String name = column.substring(column.lastIndexOf('.') + 1);
-    for (Statement query : queries) {
+    for (Statement query : catalog.tested()) {
       for (Cursor cursor = query.cursor(); cursor.hasMore(); ) {
         Token token = cursor.next();
         if (token.isName() && token.text().equals(name)) {
@@ -54,10 +52,14 @@ record Constants(Set<String> texts, IntSummaryStatistics numbers) {
     }
   }
 
-  /** Those of a string, and one that is none of them. Otherwise empty. */
+  /** Those of a string, and one that fits and is none of them. Otherwise empty. */
   List<String> symbols(ColumnType type) {
     List<String> symbols = new ArrayList<>(texts);
-    symbols.add("other");
+    Stream.of("other", "x", "y", "z")
+        .filter(
+            filler -> filler.length() <= type.size(Integer.MAX_VALUE) && !texts.contains(filler))
+        .findFirst()
+        .ifPresent(symbols::add);
     return type.isText() && !texts.isEmpty() ? symbols : List.of();
   }
 

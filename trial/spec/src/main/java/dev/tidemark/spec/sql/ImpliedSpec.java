@@ -34,11 +34,15 @@ public final class ImpliedSpec {
     ImpliedSpec implied = new ImpliedSpec(script, ddl, spec.at("pipeline"));
     List<Lookup> lookups = new ImpliedLookups(implied.catalog, implied.pipeline).fill(textOfFile);
     Draft contract = spec.at("contract");
+    for (String output : contract.at("outputs").keys()) {
+      String query = contract.at("outputs").at(output).at("query").text();
+      implied.catalog.required.add(new Statement(query, 1, Token.in(query)));
+    }
     Draft keys = spec.at("workload").at("keys");
     Map<Table, Draft> inputs =
         implied.inputs(
             contract.at("inputs"),
-            new TestedValues(implied.catalog, contract.at("outputs")),
+            new TestedValues(implied.catalog),
             keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
     implied.outputs(contract, new ImpliedQuery(implied.catalog, inputs, lookups));
     inputs.forEach(

@@ -1,28 +1,22 @@
 package dev.tidemark.spec.sql;
 
 import dev.tidemark.spec.yaml.Draft;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Gives the columns that a spec does not describe the nulls and the texts that its script or its
- * queries test for. No other column is null, since a right job may well crash on a null in its key.
+ * Gives the columns that a spec does not describe the nulls that its script or its queries test
+ * for. No other column is null, since a right job may well crash on a null in its key.
  */
 final class TestedValues {
   private static final List<String> OF_NULLS = List.of("COALESCE", "IFNULL", "COUNT");
 
   private final List<Statement> statements;
 
-  TestedValues(Catalog catalog, Draft outputs) {
-    statements = new ArrayList<>(catalog.queries);
-    for (String output : outputs.keys()) {
-      Draft query = outputs.at(output).at("query");
-      if (query.given()) {
-        statements.add(new Statement(query.text(), 1, Token.in(query.text())));
-      }
-    }
+  TestedValues(Catalog catalog) {
+    statements = catalog.tested();
   }
 
   /**
@@ -41,20 +35,13 @@ final class TestedValues {
                   || EventTime.columns(table).containsKey(column)) {
                 return;
               }
-              List<String> values = new ArrayList<>(field.texts());
-              boolean listed = values.size() > 1;
-              if (listed) {
-                Constants.of(statements, column).texts().stream()
-                    .filter(text -> !field.texts().contains(text))
-                    .forEach(values::add);
-              }
               if (type.nullable() && isTestedForNull(column)) {
-                values.add("or null");
-              }
-              if (listed) {
-                field.replace(values);
-              } else {
-                field.replace(String.join(" ", values));
+                if (field.text().isEmpty()) {
+                  field.replace(
+                      Stream.concat(field.texts().stream(), Stream.of("or null")).toList());
+                } else {
+                  field.replace(field.text() + " or null");
+                }
               }
             });
   }

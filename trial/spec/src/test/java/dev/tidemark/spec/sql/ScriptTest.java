@@ -154,6 +154,30 @@ class ScriptTest {
   }
 
   @Test
+  void aColumnGetsTheCodesThatOnlyTheQueryTestsItFor() throws IOException {
+    String select = "SELECT card, SUM(cents) FROM plain WHERE cents IN (%s) GROUP BY card";
+    String script = SCRIPT.replaceFirst("SELECT card, SUM.* card", select);
+    String spec =
+        BARE
+            + "contract: {outputs: {totals: {query: '%s'}}}"
+                .formatted(select.replace("plain", "payments").formatted("1, 2, 7"));
+    assertThat(load(script.formatted("1, 2"), spec).contract())
+        .isEqualTo(load(script.formatted("1, 2, 7"), spec).contract());
+  }
+
+  @Test
+  void theTextThatFailsATestFitsItsColumn() throws IOException {
+    String script =
+        SCRIPT
+            .replace("shop STRING", "shop VARCHAR(3)")
+            .replace("FROM payments", "FROM payments WHERE shop <> 'x'");
+    assertThat(load(script, BARE).contract().inputs().values())
+        .flatMap(Contract.Input::fields)
+        .flatMap(field -> field.symbols())
+        .containsExactly("x", "y");
+  }
+
+  @Test
   void aStoredSpecHoldsTheScriptsOfBothReleases() throws IOException {
     Files.writeString(folder.resolve("old.sql"), "-- old\n" + SCRIPT);
     Spec spec = load(SCRIPT, "pipeline: {sql: job.sql, previous: {sql: old.sql}}");
