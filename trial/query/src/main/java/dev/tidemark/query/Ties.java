@@ -92,7 +92,14 @@ final class Ties extends RelHomogeneousShuttle {
           @Override
           public RexNode visitOver(RexOver over) {
             if (goesByOrder(over)) {
-              RexNode ties = ties(project.getInput(), keysOf(over));
+              // Flink gives all rows of one time the same neighbour, so even equal ones tie.
+              RexNode ties =
+                  over.isA(OF_ONE_ROW)
+                      ? rex.makeCall(
+                          SqlStdOperatorTable.GREATER_THAN,
+                          alikeIn(keysOf(over)),
+                          rex.makeBigintLiteral(BigDecimal.ONE))
+                      : ties(project.getInput(), keysOf(over));
               open.addAll(tiesThatDecide(over, rex.makeInputRef(ties.getType(), marked.size())));
               marked.add(ties);
             }

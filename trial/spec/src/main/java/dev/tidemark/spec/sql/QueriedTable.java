@@ -23,6 +23,9 @@ record QueriedTable(Catalog catalog, Table table, Draft input, Statement query, 
             (name, type) -> {
               if (times.containsKey(name) && type.name().endsWith("INT")) {
                 columns.add(instant(name));
+              } else if (name.equals(table.rowtime)) {
+                // Flink gives a time attribute three digits, whatever its column has.
+                columns.add(new Declared.Column(name, type.name(), 3, 0));
               } else if (table.asScripted.isEmpty() && field(name).text().startsWith("double")) {
                 // The spec has the last word against a script that no contract.ddl backs.
                 columns.add(new Declared.Column(name, "DOUBLE", 0, 0));
