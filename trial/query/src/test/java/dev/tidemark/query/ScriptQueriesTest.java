@@ -102,6 +102,17 @@ class ScriptQueriesTest {
   }
 
   @Test
+  void aTextThatIsNoTimeStopsATestForNullAsItDoesInFlink() {
+    assertThatThrownBy(
+            () ->
+                rows(
+                    "SELECT CAST(side AS TIMESTAMP) IS NOT NULL AS a, side IS NULL AS b FROM fills",
+                    0,
+                    false))
+        .hasMessageContaining("could not be parsed");
+  }
+
+  @Test
   void theScriptsViewsAreNotLent() {
     assertThatThrownBy(() -> rows("SELECT * FROM big", 0, false))
         .hasMessageContaining("the script's view big");

@@ -106,7 +106,8 @@ public final class Casts {
     return millis - Math.floorMod(millis, (long) Math.pow(10, Math.max(0, 3 - digits)));
   }
 
-  public static long timestamp(String text, int digits) {
+  /** It is boxed, or Calcite would know that it is not null without parsing the text. */
+  public static Long timestamp(String text, int digits) {
     LocalDateTime time =
         text.length() > DATE_LENGTH && text.charAt(DATE_LENGTH) == ' '
             ? LocalDate.parse(text.substring(0, DATE_LENGTH))

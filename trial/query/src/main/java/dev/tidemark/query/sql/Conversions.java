@@ -63,8 +63,7 @@ final class Conversions {
       case CAST ->
           (SqlTypeUtil.isDecimal(type)
                       || SqlTypeUtil.isCharacter(type)
-                      || SqlTypeUtil.isBoolean(type)
-                      || parsesATimestamp(type))
+                      || SqlTypeUtil.isBoolean(type))
                   && !SqlUtil.isNullLiteral(call.operand(0), false)
               ? calls.cast(type, operand(0))
               : null;
@@ -87,14 +86,6 @@ final class Conversions {
           call.operand(0) instanceof SqlIntervalQualifier unit ? months(unit, type) : null;
       default -> null;
     };
-  }
-
-  private boolean parsesATimestamp(RelDataType to) {
-    RelDataType from = typeOf(call.operand(0));
-    return SqlTypeUtil.isTimestamp(to)
-        && from != null
-        && SqlTypeUtil.isCharacter(from)
-        && !SqlUtil.isLiteral(call.operand(0));
   }
 
   private RexNode comparison() {
