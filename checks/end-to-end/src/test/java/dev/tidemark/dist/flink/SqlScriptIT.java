@@ -264,6 +264,20 @@ class SqlScriptIT {
     tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(0);
   }
 
+  @Test
+  void initKeepsWhatALaterCommitCouldChange() throws IOException, InterruptedException {
+    String script =
+        SCRIPT
+            .replace("SET 'table.exec.source.idle-timeout' = '2 min';", "")
+            .replace("cents BIGINT", "cents BIGINT, status STRING")
+            .replace("FROM payments", "FROM payments WHERE status IS NULL OR status <> 'VOID'");
+    Path spec = folder.resolve("draft.yaml");
+    new Tidemark(folder)
+        .run("init", Files.writeString(folder.resolve("job.sql"), script), "--out", spec)
+        .expect(0);
+    assertThat(spec).content().contains("idleness: 0", "status: [VOID, other, or null]");
+  }
+
   private void requireOnlyTheRightOneToPass(String script, String set) throws IOException {
     assertThat(verdicts(script, set))
         .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));

@@ -1,0 +1,30 @@
+# A script is held to its tables
+
+**Problem.** `contract.ddl` stands for production. Trials wrote and read records by it, and hoped that data would show where a script differs. Data cannot show a wrong
+topic or connector, a narrowed sink, or a key's format. Four finds passed with "proved values" in that way.
+
+| Option | Why not, or why |
+|---|---|
+| Draw data for more kinds of difference | It keeps the default that failed: a kind that nobody thought of passes |
+| Refuse any difference when the spec is read | A narrowed source would lose its failing trial, which shows the harm on a row |
+| Require equal text | A new broker or password would stop each gate, and the file would hold secrets |
+| **Run the trials, and let any difference outside a short list bar a pass** | Chosen. A failure still comes first |
+
+## What is harmless
+
+- Addresses and secrets. Of a JDBC address, the dialect and the database count, if the file has them.
+- Tuning: `scan.*`, `sink.*`, `lookup.*`, `properties.*` and a few more. These are the job's own behaviour. `scan.startup.*` counts for a source that a stand-in replaces.
+- A source's wider type, and a column that it leaves out, if records name their columns.
+- A source's metadata columns, and computed columns but for the event time's. Those are logic, and a query must write them out.
+
+An option that the list does not know counts. `AgreedOptions` has the list, and `init` copies by the same one.
+
+## Copies that 0.7.0 made
+
+They have each Kafka table's topic and formats, so most such specs pass as before. They lack lookups, `path`, `PARTITIONED BY`, `table-name` and most options of a format.
+I considered comparing only the options that a file has. But then a commit could add `csv.null-literal` unseen. So a missing option is a difference, and the run
+says which, with both values. A missing `topic` or `table-name` means the table's own name.
+
+## What it does not do
+
+A spec without `contract.ddl` states nothing about production, and still passes with its sources listed as following the script.
