@@ -176,6 +176,8 @@ final class TrialScope {
           "the column types of " + table,
           "they follow the script, since contract.ddl does not have the table");
     }
+    AgreedTables.gapsAmong(spec.pipeline().files(), spec.pipeline().environment())
+        .forEach(gap -> add(gap.what(), gap.why(), gap.required()));
     contract.outputs().forEach(this::leftOutOf);
     if (contract.outputs().values().stream()
         .allMatch(

@@ -262,6 +262,8 @@ class SqlScriptIT {
         .doesNotContain("kafka:9092");
     Files.writeString(spec, draft.replaceAll("# CONFIRM.*", ""));
     tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(0);
+    Files.writeString(folder.resolve("job.sql"), SCRIPT.replace("prod.tiers", "staging.tiers"));
+    tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(2);
   }
 
   @Test
