@@ -43,6 +43,7 @@ Each runner reads the file for itself, once. Sharing that between a worker's run
 
 A seed gives each partition a period and a phase at which it flushes. So a record's arrival depends on no neighbour, and a shrunk case keeps its times.
 A stamp more than 400 days outside the quartiles does not move the clock. Otherwise one record of 1970 would put all faults into 56 empty years.
+That was too little: see [when recorded records come](recorded-arrivals.md).
 
 First, a file with no partitions had one. The first sweep of generated jobs refused a right one for it: three readers, one partition, no idleness.
 Such an input is now padded with empty partitions, and the job is checked against the settled spec as it is opened.

@@ -8,6 +8,7 @@ import dev.tidemark.logs.chain.LastOutput;
 import dev.tidemark.logs.chain.Link;
 import dev.tidemark.logs.chain.Topics;
 import dev.tidemark.logs.store.Pages;
+import dev.tidemark.sim.spi.PlainBatches;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
@@ -153,7 +154,7 @@ final class ChainTrial implements AutoCloseable {
         commit.spec(),
         logs,
         job.copiesTimes && copies.isEmpty(),
-        commit.scenarios().targetsBeyondAnyInput()::contains);
+        commit.scenarios().targetsBesideLogs());
   }
 
   /** Where only the digits would be lost, whole milliseconds decide, as for a generated input. */
@@ -236,7 +237,7 @@ final class ChainTrial implements AutoCloseable {
   private Written runUpstream(Harness writer, Set<String> outputs, Progress progress) {
     Written known = written.get(writer);
     if (known == null || !known.job.verdict().ending().repeatable()) {
-      Topics topics = new Topics(writer.spec(), outputs, pages);
+      Topics topics = new Topics(writer.spec(), outputs, PlainBatches::isOne, pages);
       known = new Written(run(writer, true, progress, new Feeding(topics)), topics);
       written.put(writer, known);
     }

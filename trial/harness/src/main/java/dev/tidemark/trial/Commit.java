@@ -57,6 +57,6 @@ record Commit(
     Spec applied = plan.appliedTo(spec);
     return applied.workload().equals(spec.workload())
         ? scenarios
-        : scenarios.withWorkloadOf(applied);
+        : scenarios.withWorkloadOf(applied).reading(logs);
   }
 }

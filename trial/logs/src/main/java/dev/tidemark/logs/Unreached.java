@@ -1,5 +1,7 @@
 package dev.tidemark.logs;
 
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
@@ -7,37 +9,40 @@ import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.InputLogs;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A generated input must reach every case that its contract has, or the run is inconclusive. A log
  * has the records that it has. So what they do not reach is listed, and keeps no run from passing.
+ * That excuses nothing of an input that is generated beside it.
  */
 public final class Unreached {
   private static final String WHY = "the recorded or chained records do not reach it: ";
-
-  /** So few may all lie in windows that only the end of the input closes. */
-  private static final int FEW_RECORDS = 100;
+  private static final String NO_FIELD =
+      "no record has that field (if it was renamed, rename it here too; if the job does not use it, leave it out; if its producers do not write it yet, describe theirs under 'versions')";
 
   private Unreached() {}
 
   /**
    * @param copiesTimes whether some output must keep a time's digits below a millisecond
-   * @param ofTheSpec the targets that no input could meet, since the spec itself falls short
+   * @param besideLogs the subjects of the targets on which no log has a bearing
    */
   public static Verdict excused(
-      Verdict verdict,
-      Spec spec,
-      InputLogs logs,
-      boolean copiesTimes,
-      Predicate<Target> ofTheSpec) {
+      Verdict verdict, Spec spec, InputLogs logs, boolean copiesTimes, Set<Subject> besideLogs) {
     if (verdict.coverage().isEmpty()) {
       return verdict;
     }
-    Predicate<Target> owed = ofTheSpec.or(target -> isOwedByAnyTraffic(target, spec));
+    Predicate<Target> owed =
+        target ->
+            besideLogs.contains(target.subject())
+                || isOwedByGeneratedTraffic(target, spec)
+                || isOwedByAnyTraffic(target, spec);
     Scope scope = verdict.withTargets(List.of()).scope();
     List<Scope.Gap> gaps = new ArrayList<>(scope.notChecked());
     Target.together(verdict.targets()).stream()
@@ -60,7 +65,42 @@ public final class Unreached {
     return verdict
         .withCoverage(verdict.coverage().stream().filter(cell -> !Scope.isPartOfOne(cell)).toList())
         .withCells(new Scope(scope.assumed(), gaps, scope.size()).cells())
-        .withTargets(verdict.targets().stream().filter(owed).toList());
+        .withTargets(
+            Stream.concat(verdict.targets().stream().filter(owed), fieldsOf(spec, logs).stream())
+                .toList());
+  }
+
+  /** A field that no record has is null or its default throughout, for the job and the oracle. */
+  private static List<Target> fieldsOf(Spec spec, InputLogs logs) {
+    List<Target> targets = new ArrayList<>();
+    Contract contract = spec.contract();
+    contract
+        .inputs()
+        .forEach(
+            (name, input) -> {
+              InputLog log = logs.byInput().get(name);
+              boolean chained = spec.logsOrNone().chained().containsKey(name);
+              if (log == null
+                  || spec.isACase()
+                  || (!chained && log.length() <= InputLogs.FEW_RECORDS)) {
+                return;
+              }
+              for (Field field : input.fields()) {
+                boolean lacking = log.facts().lacking().contains(field.name());
+                if (chained
+                    ? log.length() > 0 && UsedFields.mayBeUsed(contract, name, field.name())
+                    : lacking && UsedFields.isNamed(contract, name, field.name())) {
+                  targets.add(
+                      new Target("'%s' in %s".formatted(field.name(), name), NO_FIELD, !lacking));
+                }
+              }
+            });
+    return targets;
+  }
+
+  /** Beside generated traffic, only a duration may be out of reach: a log's times are fixed. */
+  private static boolean isOwedByGeneratedTraffic(Target target, Spec spec) {
+    return !spec.followsALog() && (target.subject().kind() != Subject.Kind.EXPIRY);
   }
 
   /** For a trial that fails only while its records' times have digits that true values lack. */
@@ -74,7 +114,7 @@ public final class Unreached {
   /** An output must get a row before the input ends, or in production it might never get one. */
   private static boolean isOwedByAnyTraffic(Target target, Spec spec) {
     return target.subject().kind() == Subject.Kind.OUTPUT
-        && spec.workload().events() > FEW_RECORDS
+        && spec.workload().events() > InputLogs.FEW_RECORDS
         && !spec.isACase();
   }
 

@@ -74,6 +74,12 @@ public record Contract(
         : graph.tapped().stream().anyMatch(stage -> stage.usesEventTime() && stage.model() == null);
   }
 
+  /** Whether an input's events have a time, be that a field or their records' timestamp. */
+  public boolean hasEventTime(String input) {
+    return Objects.requireNonNull(inputs.get(input)).time() != null
+        || (needsEventTime() && accountsFor(input));
+  }
+
   /** The outputs whose right rows come from a query. */
   public List<String> queried() {
     return outputs.entrySet().stream()

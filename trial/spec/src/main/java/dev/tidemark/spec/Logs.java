@@ -137,6 +137,9 @@ public record Logs(Map<String, Recorded> recorded, Map<String, Chained> chained,
     if (input.versions().get(0).wire().format() == Wire.Format.CODEC) {
       return "have a codec: its records must be JSON, Avro or Protobuf";
     }
+    if (!input.versions().stream().allMatch(version -> version.wire().namesItsFields())) {
+      return "have a template, unless that is a JSON object with each field under its own name";
+    }
     if (input.envelopeOrUsual().keyFormat() == Contract.KeyFormat.CONFLUENT_AVRO) {
       return "have keys in confluent-avro";
     }

@@ -83,6 +83,27 @@ public record Spec(
     return chain().stream().anyMatch(job -> !job.logsOrNone().recorded().isEmpty());
   }
 
+  /**
+   * Whether its traffic is a log's. Otherwise it is generated, and any log is a side input. A table
+   * is one even if the contract names it first.
+   */
+  public boolean followsALog() {
+    Logs own = logsOrNone();
+    String main = contract.mainInput();
+    return own.has(main)
+        && (own.chained().containsKey(main)
+            || contract.hasEventTime(main)
+            || contract.inputs().keySet().stream()
+                .allMatch(input -> own.has(input) || !contract.hasEventTime(input)));
+  }
+
+  /** Whether some input is generated over a span that no log may shorten. */
+  public boolean keepsItsSpan() {
+    return !followsALog()
+        || (workload.spanMillis() != WorkloadReader.usualSpanMillis(contract)
+            && !contract.inputs().keySet().stream().allMatch(logsOrNone()::has));
+  }
+
   /** Whether it has only the few events of one failure. */
   public boolean isACase() {
     return workload.cutDown()

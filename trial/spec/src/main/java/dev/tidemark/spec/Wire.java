@@ -1,7 +1,10 @@
 package dev.tidemark.spec;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.avro.Columns;
+import dev.tidemark.verdict.Json;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -39,6 +42,30 @@ public record Wire(
   /** Whether a record may be readable however it is damaged. */
   public boolean freeForm() {
     return format == Format.CODEC || template != null;
+  }
+
+  /** Whether a record can be read back without its template. */
+  boolean namesItsFields() {
+    if (template == null) {
+      return true;
+    }
+    try {
+      JsonNode record =
+          Json.MAPPER.readTree(
+              template.replaceAll("\"?" + PLACEHOLDER.pattern() + "\"?", "\"{$1}\""));
+      return record.isObject()
+          && PLACEHOLDER
+              .matcher(template)
+              .results()
+              .allMatch(
+                  each ->
+                      record
+                          .at("/" + each.group(1).replace('.', '/'))
+                          .asText()
+                          .equals(each.group()));
+    } catch (JsonProcessingException otherText) {
+      return false;
+    }
   }
 
   /** Whether a schema says which fields a record has. */

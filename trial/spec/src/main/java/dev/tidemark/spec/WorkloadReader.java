@@ -85,12 +85,11 @@ final class WorkloadReader {
       throw only.error("it lists at most " + MAX_ONLY + " events");
     }
 
-    long span = Math.min(MAX_SPAN_MILLIS, WINDOWS * Grid.of(contract).slideMillis());
     WorkloadSpec workload =
         new WorkloadSpec(
             node.at("events").asLong(),
             keys(Objects.requireNonNull(contract.inputs().get(contract.mainInput()))),
-            node.at("span").given() ? node.at("span").asLong() : span,
+            node.at("span").given() ? node.at("span").asLong() : usualSpanMillis(contract),
             node.at("delays").as(WorkloadSpec.Delays.class),
             edges(feeds.values().stream().anyMatch(feed -> feed.late() + feed.tooLate() > 0)),
             feeds,
@@ -335,5 +334,9 @@ final class WorkloadReader {
   private <T> T setting(String input, String key, Function<Node, T> read, T fallback) {
     @Nullable Node feed = node.at("inputs").entries().get(input);
     return feed != null && feed.at(key).given() ? read.apply(feed.at(key)) : fallback;
+  }
+
+  static long usualSpanMillis(Contract contract) {
+    return Math.min(MAX_SPAN_MILLIS, WINDOWS * Grid.of(contract).slideMillis());
   }
 }

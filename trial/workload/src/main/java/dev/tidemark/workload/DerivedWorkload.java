@@ -113,4 +113,9 @@ abstract class DerivedWorkload implements Workload {
   public List<Long> boundaryHoldsMillis() {
     return whole.boundaryHoldsMillis();
   }
+
+  @Override
+  public Traffic traffic() {
+    return whole.traffic();
+  }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.UncomparedFormulas;
 import dev.tidemark.verdict.Scope.Gap;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer.Result;
@@ -13,6 +14,8 @@ import dev.tidemark.workload.aim.ModelBoundary;
 import dev.tidemark.workload.aim.ModelBoundary.State;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** How far one trial has put the contract's formulas to the test. */
@@ -35,7 +38,7 @@ public final class FormulaScope {
             .filter(
                 each -> !model.spec().assume().has(Assumption.UNREACHED_BOUNDARIES, each.line()))
             .toList();
-    deletes = workload.deletes();
+    deletes = workload.deletes(model::generates);
   }
 
   /** The boundaries that the spec does not assume away. */
@@ -49,7 +52,9 @@ public final class FormulaScope {
   public List<Target> targets() {
     return Stream.of(
             model.formulas().uncompared().stream().map(FormulaScope::targetOf),
-            aimsOf(model).stream().filter(this::isOwed).map(this::targetOf),
+            aimsOf(model).stream()
+                .filter(this::isOwed)
+                .map(aim -> targetOf(aim, isMet(aim) || isExcused(aim))),
             inModels.stream()
                 .filter(each -> each.state() != State.UNCERTAIN)
                 .map(
@@ -105,7 +110,7 @@ public final class FormulaScope {
   }
 
   private boolean isOwed(Aim aim) {
-    return aim.reach() == Aim.Reach.EXPECTED && isAimed();
+    return aim.reach() == Aim.Reach.EXPECTED && isAimed() && model.canAim(aim);
   }
 
   private boolean isAimed() {
@@ -113,7 +118,7 @@ public final class FormulaScope {
   }
 
   private String whyNot(Aim aim) {
-    if (model.spec().logs() != null) {
+    if (!model.canAim(aim)) {
       return ", and no event is aimed where an input is recorded or chained";
     }
     if (aim.reach() == Aim.Reach.NONE) {
@@ -127,9 +132,8 @@ public final class FormulaScope {
         : "";
   }
 
-  private Target targetOf(Aim aim) {
-    return targetOf(
-        nameOf(aim), aim.boundary().kind(), "windows", textOf(aim), isMet(aim) || isExcused(aim));
+  private static Target targetOf(Aim aim, boolean met) {
+    return targetOf(nameOf(aim), aim.boundary().kind(), "windows", textOf(aim), met);
   }
 
   private static Target targetOf(
@@ -160,7 +164,24 @@ public final class FormulaScope {
     return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME) + "...";
   }
 
-  static Target targetOf(UncomparedFormulas.Formula formula) {
+  /** The subjects of the targets that the spec or its generated inputs must meet by themselves. */
+  static Set<Subject> besideLogs(Model model) {
+    return Stream.of(
+            model.formulas().uncompared().stream().map(FormulaScope::targetOf),
+            aimsOf(model).stream().filter(model::canAim).map(aim -> targetOf(aim, false)),
+            model.inputs().stream().map(input -> deletesIn(input, false)))
+        .flatMap(some -> some.map(Target::subject))
+        .collect(Collectors.toSet());
+  }
+
+  static Target deletesIn(InputModel input, boolean met) {
+    return new Target(
+        "deletes in " + input.name(),
+        "no key ended with one (raise workload.events or that input's share, or lower workload.keys)",
+        met);
+  }
+
+  private static Target targetOf(UncomparedFormulas.Formula formula) {
     String field = formula.field();
     return field == null
         ? new Target(

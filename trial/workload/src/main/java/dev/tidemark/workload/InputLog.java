@@ -4,6 +4,7 @@ import dev.tidemark.spec.Texts;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The records of one input that no seed generates, with their true values. */
@@ -42,6 +43,7 @@ public interface InputLog {
    * @param latestTime the latest event time, but for those that are years ahead
    * @param byKey whether each key's records share a partition
    * @param fineTimes whether some time has digits below a millisecond
+   * @param lacking the fields that every record should have, and none has
    */
   record Facts(
       Delivery delivery,
@@ -50,7 +52,8 @@ public interface InputLog {
       int longestBytes,
       long unreadable,
       boolean byKey,
-      boolean fineTimes) {}
+      boolean fineTimes,
+      Set<String> lacking) {}
 
   /** One partition. An index counts only the committed records. */
   interface Partition {
@@ -85,6 +88,11 @@ public interface InputLog {
   Facts facts();
 
   List<? extends Partition> partitions();
+
+  /** How many committed records it has. */
+  default long length() {
+    return partitions().stream().mapToLong(Partition::length).sum();
+  }
 
   Sent record(long address);
 

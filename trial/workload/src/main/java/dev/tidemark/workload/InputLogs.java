@@ -35,7 +35,13 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
   private static final int MAX_KEYS = 4_000_000;
 
   /** Leaves room for checkpoints and faults, even if all records come at once. */
-  private static final long SHORTEST_SPAN_MILLIS = 20_000;
+  public static final long SHORTEST_SPAN_MILLIS = 20_000;
+
+  /** So few records are an incident, and no sample of a topic's traffic. */
+  public static final int FEW_RECORDS = 100;
+
+  /** A side input's records may draw generated ones out to so many times their span. */
+  private static final int MOST_SPANS = 4;
 
   /** The spec with the size, the span and the partitions that its logs have. */
   public Spec settle(Spec written) {
@@ -44,10 +50,7 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
     workload
         .inputs()
         .forEach((name, feed) -> events.put(name, Math.round(workload.events() * feed.share())));
-    byInput.forEach(
-        (name, log) ->
-            events.put(
-                name, log.partitions().stream().mapToLong(InputLog.Partition::length).sum()));
+    byInput.forEach((name, log) -> events.put(name, log.length()));
     long all = events.values().stream().mapToLong(Long::longValue).sum();
 
     Map<String, WorkloadSpec.Feed> feeds = new LinkedHashMap<>(workload.inputs());
@@ -71,17 +74,48 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
     if (met > MAX_KEYS) {
       throw new BadInputException("The inputs have " + met + " keys; the limit is " + MAX_KEYS);
     }
-    int least = byInput.containsKey(contract.mainInput()) ? 1 : workload.keys();
+    int least = written.followsALog() || byInput.size() == feeds.size() ? 1 : workload.keys();
+    Map<String, Double> off = new HashMap<>(Map.of(Edge.NEGATIVE_TIME.toString(), 0.0));
+    if (byInput.size() == feeds.size()) {
+      off.put(Edge.BOUNDARY_VALUES.toString(), 0.0);
+    }
     return written.withWorkload(
         workload
             .withInputs(feeds)
-            .withEdges(
-                Map.of(Edge.BOUNDARY_VALUES.toString(), 0.0, Edge.NEGATIVE_TIME.toString(), 0.0))
-            .measured(all, Math.max(least, met), spanMillis(contract)));
+            .withEdges(off)
+            .measured(all, Math.max(least, met), spanMillis(written)));
+  }
+
+  private long spanMillis(Spec written) {
+    long ofLogs = lengthMillis(written.contract());
+    long asked = written.workload().spanMillis();
+    if (!written.keepsItsSpan() || byInput.size() == written.contract().inputs().size()) {
+      return ofLogs;
+    }
+    return mayBeginLater(written) && ofLogs / MOST_SPANS > asked ? asked : Math.max(asked, ofLogs);
+  }
+
+  private static boolean mayBeginLater(Spec spec) {
+    return spec.logs() != null && !spec.followsALog() && spec.logsOrNone().chained().isEmpty();
+  }
+
+  /**
+   * The clock at a trial's start. What came before is in its topic by then. So is all of a side
+   * input that is older than the span has room for.
+   */
+  long epochMillis(Spec settled) {
+    long startMillis = startMillis(settled.contract());
+    return byInput.values().stream()
+        .flatMap(log -> log.partitions().stream())
+        .filter(each -> each.length() > 0 && mayBeginLater(settled))
+        // Nothing after a partition's last records shows that their stamps are no strays.
+        .mapToLong(each -> each.writtenAtMillis((int) ((each.length() - 1) * 0.99)))
+        .map(endMillis -> endMillis - settled.workload().spanMillis())
+        .reduce(startMillis, Math::max);
   }
 
   /** What the other inputs got before the main one began is in their topics from the start. */
-  long epochMillis(Contract contract) {
+  private long startMillis(Contract contract) {
     InputLog main = byInput.get(contract.mainInput());
     return (main == null ? byInput.values().stream() : Stream.of(main))
         .mapToLong(log -> log.facts().startMillis())
@@ -89,8 +123,8 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
         .orElseThrow();
   }
 
-  private long spanMillis(Contract contract) {
-    long epochMillis = epochMillis(contract);
+  private long lengthMillis(Contract contract) {
+    long epochMillis = startMillis(contract);
     long millis =
         byInput.values().stream()
             .flatMap(log -> log.partitions().stream())

@@ -23,11 +23,14 @@ final class LoggedWorkload extends DerivedWorkload {
 
   private final LongSummaryStatistics ends = new LongSummaryStatistics();
   private final Event stamped;
+  private final Traffic traffic;
+  private final boolean mainIsGenerated;
 
   LoggedWorkload(Spec spec, long seed, Workload generated, @Nullable PlayedLog[] logs) {
     super(generated);
     this.logs = logs;
     stamped = newEvent();
+    mainIsGenerated = !spec.logsOrNone().has(spec.contract().mainInput());
     Dice dice = new Dice(seed, 1_100);
     for (PlayedLog played : logs) {
       flushes.add(
@@ -42,6 +45,14 @@ final class LoggedWorkload extends DerivedWorkload {
           .filter(millis -> millis > 0)
           .forEach(ends);
     }
+    boolean saved =
+        spec.logsOrNone().recorded().values().stream().anyMatch(each -> each.saved() != null);
+    traffic = saved ? Traffic.EVEN : Traffic.of(this, logs.length);
+  }
+
+  @Override
+  public Traffic traffic() {
+    return traffic;
   }
 
   @Override
@@ -65,7 +76,7 @@ final class LoggedWorkload extends DerivedWorkload {
 
   @Override
   public List<Long> boundaryHoldsMillis() {
-    return List.of();
+    return mainIsGenerated ? whole.boundaryHoldsMillis() : List.of();
   }
 
   @Override
@@ -127,8 +138,15 @@ final class LoggedWorkload extends DerivedWorkload {
     played.load(id, into);
     Long mostMillis = played.input.maxAheadMillis();
     into.implausible =
-        mostMillis != null && !into.corrupt && into.time - timestamp(id) > mostMillis;
+        mostMillis != null
+            && !into.corrupt
+            && into.time - reachedItsTopicAt(played, id) > mostMillis;
     into.corrupt |= into.implausible;
+  }
+
+  /** A record's own timestamp may come from the same wrong clock as its event time. */
+  private long reachedItsTopicAt(PlayedLog played, long id) {
+    return Math.max(epochMillis(), played.partitionOf(id).writtenAtMillis(EventIds.offset(id)));
   }
 
   @Override

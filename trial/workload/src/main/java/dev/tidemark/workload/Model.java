@@ -5,6 +5,7 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aims;
 import dev.tidemark.workload.aim.ModelTexts;
 import dev.tidemark.workload.aim.OpenRanges;
@@ -78,6 +79,15 @@ record Model(
     return alike || input.input().changelog() == null
         ? keySpace
         : new KeySpace(input.input(), input.input().keyCount(keySpace.keys()), texts);
+  }
+
+  boolean generates(int input) {
+    return !spec.logsOrNone().has(inputs.get(input).name());
+  }
+
+  /** Whether only generated records come to a boundary. The aiming sees no others. */
+  boolean canAim(Aim aim) {
+    return aims.inputsOf(aim).allMatch(this::generates);
   }
 
   Model forSeed(long seed) {

@@ -12,8 +12,23 @@ import java.util.stream.IntStream;
 public final class Paces {
   private Paces() {}
 
-  /** So much faster that no partition is silent for long enough to go idle. */
+  /** So much faster, and so much more even, that no partition is silent until it goes idle. */
   public static Workload neverIdle(Workload events, Contract contract) {
+    if (longestSilence(events, contract, millis -> millis) < contract.harmlessSilenceMillis()) {
+      return events;
+    }
+    Traffic traffic = events.traffic();
+    long factor =
+        1
+            + longestSilence(events, contract, traffic::evenMillis)
+                / contract.harmlessSilenceMillis();
+    return retimed(
+        events,
+        contract.inputs().size(),
+        () -> millis -> (traffic.evenMillis(millis) + factor - 1) / factor);
+  }
+
+  private static long longestSilence(Workload events, Contract contract, LongUnaryOperator clock) {
     long longestMillis = 0;
     int input = 0;
     for (Contract.Input terms : contract.inputs().values()) {
@@ -21,17 +36,14 @@ public final class Paces {
           terms.watermarks().idlenessMillis() > 0 && each < events.partitions(input);
           each++) {
         long beforeMillis = 0;
-        for (long atMillis : batchesOf(events, input, each, millis -> millis).atMillis()) {
+        for (long atMillis : batchesOf(events, input, each, clock).atMillis()) {
           longestMillis = Math.max(longestMillis, atMillis - beforeMillis);
           beforeMillis = atMillis;
         }
       }
       input++;
     }
-    long factor = 1 + longestMillis / contract.harmlessSilenceMillis();
-    return factor == 1
-        ? events
-        : retimed(events, input, () -> millis -> (millis + factor - 1) / factor);
+    return longestMillis;
   }
 
   /** With a lag for each partition, so that they interleave in another way. */

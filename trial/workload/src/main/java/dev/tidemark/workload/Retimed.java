@@ -54,6 +54,11 @@ public final class Retimed extends DerivedWorkload {
   }
 
   @Override
+  public Traffic traffic() {
+    return Traffic.EVEN;
+  }
+
+  @Override
   public List<Long> boundaryHoldsMillis() {
     return List.of();
   }

@@ -10,7 +10,7 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.verdict.BadInputException;
-import dev.tidemark.verdict.Target;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.workload.aim.ModelTexts;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeyTable;
@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -196,7 +197,7 @@ public final class Scenarios {
     @Nullable PlayedLog[] played = PlayedLog.allOf(contract, logs, texts, keys);
     boolean generated = logs.byInput().isEmpty();
     Model drawn = this.model.forSeed(seed);
-    Model model = generated ? drawn : drawn.beside(keys, logs.epochMillis(contract));
+    Model model = generated ? drawn : drawn.beside(keys, logs.epochMillis(drawn.spec()));
 
     BoundaryWatch watch = new BoundaryWatch();
     SeededWorkload seeded = new SeededWorkload(model, seed, 0, formats, user, watch);
@@ -276,9 +277,9 @@ public final class Scenarios {
     }
   }
 
-  /** Those that the spec misses by itself, whatever its events. */
-  public List<Target> targetsBeyondAnyInput() {
-    return model.formulas().uncompared().stream().map(FormulaScope::targetOf).toList();
+  /** The subjects of the targets on which no log has a bearing. */
+  public Set<Subject> targetsBesideLogs() {
+    return FormulaScope.besideLogs(model);
   }
 
   /** Whether the user's code has a hand in the events. */

@@ -11,6 +11,7 @@ import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.verdict.Target;
+import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.KeyParts;
@@ -26,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -105,8 +107,9 @@ final class SeededWorkload implements Workload {
 
   private Aimer.Outcome aim(Model model, long seed, UserCode user, Dice dice) {
     Aiming events = forAiming(model);
+    List<Aim> wanted = FormulaScope.aimsOf(model).stream().filter(model::canAim).toList();
     Supplier<Aimer.Outcome> search =
-        () -> Aimer.aim(model.aims(), FormulaScope.aimsOf(model), events, user.loader, dice);
+        () -> Aimer.aim(model.aims(), wanted, events, model::generates, user.loader, dice);
     boolean ofSeedAlone =
         userEvents == null && !model.aims().hasModels() && model.startMillis().isEmpty();
     return ofSeedAlone ? model.aims().last.repeatedOr(seed, events, search) : search.get();
@@ -341,17 +344,13 @@ final class SeededWorkload implements Workload {
     return Boxing.box(value, type, texts);
   }
 
-  /** For each changelog, that its last state shows a delete. */
-  List<Target> deletes() {
+  /** For each generated changelog, that its last state shows a delete. */
+  List<Target> deletes(IntPredicate generated) {
     List<Target> targets = new ArrayList<>();
     for (InputModel input : models) {
       Changelog changelog = sources[input.index()].changelog;
-      if (changelog != null) {
-        targets.add(
-            new Target(
-                "deletes in " + input.name(),
-                "no key ended with one (raise workload.events or that input's share, or lower workload.keys)",
-                changelog.endsWithoutARow()));
+      if (changelog != null && generated.test(input.index())) {
+        targets.add(FormulaScope.deletesIn(input, changelog.endsWithoutARow()));
       }
     }
     return targets;

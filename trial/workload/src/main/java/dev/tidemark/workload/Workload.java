@@ -19,6 +19,10 @@ public interface Workload {
   /** The simulated time by which every partition has ended. */
   long durationMillis();
 
+  default Traffic traffic() {
+    return Traffic.EVEN;
+  }
+
   /**
    * The simulated time at which the first partition ends that was open for a while. Production has
    * no such moment, so what a job writes only afterwards it may never write there.

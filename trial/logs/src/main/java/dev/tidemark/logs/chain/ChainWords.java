@@ -16,7 +16,7 @@ public final class ChainWords {
 
   static Finding finding(Link link, Flaw flaw, JobRun last, Results.Difference difference) {
     Topic topic = link.topic;
-    int rows = Layout.count(topic, flaw);
+    int rows = link.count(flaw);
     String cause =
         flaw == Flaw.REPEATS
             ? "%s needs each row of the topic '%s' once, and %s promises only %s: it repeated %d."
@@ -40,7 +40,7 @@ public final class ChainWords {
     String cure =
         flaw == Flaw.REPEATS
             ? " Write the topic exactly once, or deduplicate after it."
-            : " Give the topic's records a key, keep their order on the way to the sink and say 'order: by-key', or sort them after it.";
+            : " Give the topic's records the reader's key, keep their order on the way to the sink and say 'order: by-key', or sort them after it.";
     return about(
         topic,
         flaw == Flaw.REPEATS ? FindingKind.DUPLICATE : FindingKind.OUT_OF_ORDER,

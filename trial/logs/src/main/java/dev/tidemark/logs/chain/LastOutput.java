@@ -40,7 +40,7 @@ public final class LastOutput {
     LastOutput check = new LastOutput(last);
     for (Link link : last.allLinks()) {
       for (Flaw flaw : Flaw.values()) {
-        if (check.findings.isEmpty() && Layout.count(link.topic, flaw) > 0) {
+        if (check.findings.isEmpty() && link.count(flaw) > 0) {
           try {
             check.test(link, flaw, new Controls(last, link, pages));
           } catch (Controls.Unfinished | Misfit e) {

@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.Set;
+import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -17,8 +18,14 @@ import java.util.stream.IntStream;
 @SuppressWarnings("ArrayRecordComponent") // Compared only by what differs.
 record Layout(int[] slots, int[] rows, int[] partitions) {
 
+  /**
+   * @param ofRow equal for the rows that belong in one partition
+   * @param inOrder whether the writer's own trial has held them to that
+   */
+  record Keys(IntToLongFunction ofRow, boolean inOrder) {}
+
   /** With only these flaws. */
-  static Layout of(Topic topic, Set<Flaw> kept) {
+  static Layout of(Topic topic, Set<Flaw> kept, Keys keys) {
     int[] all = topic.inOrder();
     int[] slots = kept.contains(Flaw.REPEATS) ? all : withoutRepeats(topic, all);
     Layout layout =
@@ -27,7 +34,7 @@ record Layout(int[] slots, int[] rows, int[] partitions) {
             slots.clone(),
             Arrays.stream(slots).map(row -> (int) topic.partitions.get(row)).toArray());
     if (!kept.contains(Flaw.DISORDER)) {
-      layout.putInOrder(topic);
+      layout.putInOrder(topic, keys.ofRow);
     }
     return layout;
   }
@@ -36,16 +43,16 @@ record Layout(int[] slots, int[] rows, int[] partitions) {
    * How many rows have a flaw. Its writer's own trial has failed on one that its contract rules
    * out.
    */
-  static int count(Topic topic, Flaw flaw) {
+  static int count(Topic topic, Flaw flaw, Keys keys) {
     if (flaw == Flaw.REPEATS) {
       return topic.contents.size() == 0
           ? 0
           : topic.records.size() - withoutRepeats(topic, topic.inOrder()).length;
     }
-    if (topic.output.ordersKeys()) {
+    if (keys.inOrder) {
       return 0;
     }
-    Layout tidy = of(topic, Set.of());
+    Layout tidy = of(topic, Set.of(), keys);
     return (int)
         IntStream.range(0, tidy.slots.length)
             .filter(
@@ -84,18 +91,18 @@ record Layout(int[] slots, int[] rows, int[] partitions) {
   }
 
   /** Gives each key the partition of its first row, and lets the rows of a lane swap slots. */
-  private void putInOrder(Topic topic) {
+  private void putInOrder(Topic topic, IntToLongFunction keys) {
     Long2IntOpenHashMap homes = new Long2IntOpenHashMap();
     int[] bySlot =
         IntStream.range(0, slots.length).filter(slot -> topic.isCommitted(slots[slot])).toArray();
     for (int slot : bySlot) {
-      long key = topic.keys.get(slots[slot]);
+      long key = keys.applyAsLong(slots[slot]);
       homes.putIfAbsent(key, partitions[slot]);
       partitions[slot] = homes.get(key);
     }
     long[] groups =
         Arrays.stream(slots)
-            .mapToLong(row -> 31 * topic.keys.get(row) + topic.lanes.get(row))
+            .mapToLong(row -> 31 * keys.applyAsLong(row) + topic.lanes.get(row))
             .toArray();
     long[] ranks = Arrays.stream(slots).mapToLong(topic.ranks::get).toArray();
     int[] byRank = bySlot.clone();

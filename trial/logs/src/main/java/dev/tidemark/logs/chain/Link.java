@@ -2,16 +2,20 @@ package dev.tidemark.logs.chain;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.logs.UsedFields;
 import dev.tidemark.logs.store.LogWriter;
 import dev.tidemark.logs.store.TrueRows;
 import dev.tidemark.logs.store.Versions;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Columns;
 import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.format.Misfit;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -36,6 +40,8 @@ public final class Link {
   final Topics written;
   final Topic topic;
 
+  private final Contract contract;
+  private final String name;
   private final Contract.Input input;
   private final boolean routesUnreadable;
   private final TrueRows rows;
@@ -56,7 +62,9 @@ public final class Link {
     leastPartitions = LogWriter.leastPartitions(reader, name);
     this.writer = writer;
     this.written = written;
-    input = requireNonNull(reader.contract().inputs().get(name));
+    this.name = name;
+    contract = reader.contract();
+    input = requireNonNull(contract.inputs().get(name));
     topic = written.get(chained.output());
     routesUnreadable = chained.routesUnreadable();
     rows = new TrueRows(topic.sent, input);
@@ -71,14 +79,75 @@ public final class Link {
    */
   public InputLog log() {
     if (committed == null) {
-      committed = log(topic, EnumSet.allOf(Flaw.class));
+      InputLog log = log(topic, EnumSet.allOf(Flaw.class));
+      log.facts().lacking().forEach(this::refuseIfAlwaysNull);
+      committed = log;
     }
     return committed;
   }
 
+  /** JSON may leave out a field that is rare. What a schema lacks, no seed's rows will have. */
+  private void refuseIfAlwaysNull(String field) {
+    int slot = input.indexOf(field);
+    if (input.versions().get(0).wire().avro()
+        && UsedFields.isNamed(contract, name, field)
+        && Arrays.stream(known)
+            .allMatch(row -> row == 0 || !rows.isAFact(row) || rows.isNull(row, slot))) {
+      throw new Misfit(
+          Misfit.Kind.UNREADABLE,
+          "its schema has no '%s', which the contract uses, so that is always null"
+              .formatted(field));
+    }
+  }
+
+  /** How many of the topic's rows have a flaw. */
+  int count(Flaw flaw) {
+    return Layout.count(topic, flaw, keysIn(topic));
+  }
+
+  /**
+   * By row, what is equal for rows whose order the reader may need. That is their record key,
+   * unless the writer has spread one of the reader's keys over several.
+   */
+  private Layout.Keys keysIn(Topic from) {
+    Layout.Keys asWritten = new Layout.Keys(from.keys::get, from.output.ordersKeys());
+    if (input.keyFields().isEmpty()) {
+      return asWritten;
+    }
+    // Rows of different lanes have an order only if the writer got them under that key too.
+    boolean acrossLanes =
+        input.deduplicateBy() != null
+            || input.changelog() != null
+            || from.writer.contract().inputs().values().stream()
+                .anyMatch(own -> namesOfKey(own).equals(namesOfKey(input)));
+    long[] keys = new long[from.records.size()];
+    Long2LongOpenHashMap recordKeys = new Long2LongOpenHashMap();
+    boolean spread = false;
+    for (int row = 0; row < keys.length; row++) {
+      long recordKey = from.keys.get(row);
+      keys[row] = recordKey;
+      long truth = from.isCommitted(row) ? rowIn(from, row) : 0;
+      if (truth != 0 && rows.isReadable(truth)) {
+        keys[row] =
+            HashCommon.murmurHash3(rows.key(truth) + 1L) + (acrossLanes ? 0 : from.lanes.get(row));
+        recordKeys.putIfAbsent(keys[row], recordKey);
+        spread |= recordKeys.get(keys[row]) != recordKey;
+      }
+    }
+    return spread ? new Layout.Keys(row -> keys[row], false) : asWritten;
+  }
+
+  private static List<String> namesOfKey(Contract.Input input) {
+    return input.keyFields().stream().map(Field::name).toList();
+  }
+
+  private long rowIn(Topic from, int row) {
+    return from.equals(topic) ? ownRow(row) : rowOf(from.records.get(row));
+  }
+
   /** The topic as a job without faults would have committed it, if that differs. */
   public Optional<InputLog> flawless() {
-    return Stream.of(Flaw.values()).anyMatch(flaw -> Layout.count(topic, flaw) > 0)
+    return Stream.of(Flaw.values()).anyMatch(flaw -> count(flaw) > 0)
         ? Optional.of(log(topic, Set.of()))
         : Optional.empty();
   }
@@ -95,27 +164,22 @@ public final class Link {
           Misfit.Kind.UNJUDGED,
           "no Kafka producer wrote it, and only a Kafka topic can link two jobs");
     }
-    Layout layout = Layout.of(from, kept);
+    Layout layout = Layout.of(from, kept, keysIn(from));
     int partitions = 1 + Arrays.stream(layout.partitions()).max().orElse(0);
     LogWriter log = new LogWriter(rows, Math.max(leastPartitions, partitions));
     @Nullable String[] transactions = new String[partitions];
-    boolean transactional = from.output.guarantee() == Contract.Guarantee.EXACTLY_ONCE;
     for (int next = 0; next < layout.slots().length; next++) {
       int slot = layout.slots()[next];
       int partition = layout.partitions()[next];
       long record = from.records.get(layout.rows()[next]);
       if (from.isCommitted(slot)) {
-        if (transactional
-            && transactions[partition] != null
-            && !from.transaction(slot).equals(transactions[partition])) {
+        if (transactions[partition] != null
+            && !transactions[partition].equals(from.transaction(slot))) {
           log.mark(partition);
         }
         transactions[partition] = from.transaction(slot);
-        log.append(
-            partition,
-            from.equals(topic) ? ownRow(layout.rows()[next]) : rowOf(record),
-            from.committedAtMillis(slot));
-      } else if (transactional) {
+        log.append(partition, rowIn(from, layout.rows()[next]), from.committedAtMillis(slot));
+      } else if (from.transaction(slot) != null) {
         // Without transactions, a batch that was given up never reached the broker.
         log.abort(partition, record);
       }

@@ -25,11 +25,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** All that one execution of a job wrote to one output, committed or aborted. */
 final class Topic {
   /** Rows of one transaction and one stretch. */
-  private record Batch(String transaction, Stretch stretch, boolean committed, long atMillis) {}
+  private record Batch(
+      String transaction,
+      boolean transactional,
+      Stretch stretch,
+      boolean committed,
+      long atMillis) {}
 
   final String name;
   final Spec writer;
@@ -76,10 +82,11 @@ final class Topic {
     batchOfRow = new Longs(pages);
   }
 
-  void add(Rows rows, Scenario scenario) {
+  void add(Rows rows, boolean transactional, Scenario scenario) {
     batches.add(
         new Batch(
             rows.transaction(),
+            transactional,
             rows.stretch(),
             rows.isCommitted(),
             epochMillis + rows.committedAtMillis()));
@@ -150,8 +157,9 @@ final class Topic {
     return batchOf(row).atMillis;
   }
 
-  String transaction(int row) {
-    return batchOf(row).transaction;
+  /** Null if its producer has none. */
+  @Nullable String transaction(int row) {
+    return batchOf(row).transactional ? batchOf(row).transaction : null;
   }
 
   long lastCommitMillis() {

@@ -12,23 +12,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps those of a job's outputs that another job reads. */
 public final class Topics implements RowSink {
   private final Spec writer;
   private final Set<String> wanted;
+  private final Predicate<String> plain;
   private final SentRecords sent;
   private final Pages pages;
   private final List<String> outputs;
   private final Map<String, Topic> topics = new HashMap<>();
   private @Nullable Scenario scenario;
 
-  public Topics(Spec writer, Set<String> wanted, Pages pages) {
-    this(writer, wanted, new SentRecords(pages), pages);
+  /**
+   * @param plain whether the store's transaction of this name is only a batch of a producer that
+   *     has none
+   */
+  public Topics(Spec writer, Set<String> wanted, Predicate<String> plain, Pages pages) {
+    this(writer, wanted, plain, new SentRecords(pages), pages);
   }
 
-  private Topics(Spec writer, Set<String> wanted, SentRecords sent, Pages pages) {
+  private Topics(
+      Spec writer, Set<String> wanted, Predicate<String> plain, SentRecords sent, Pages pages) {
+    this.plain = plain;
     this.writer = writer;
     this.wanted = new TreeSet<>(wanted);
     this.sent = sent;
@@ -38,7 +46,7 @@ public final class Topics implements RowSink {
 
   /** For another execution of the same job. */
   Topics again() {
-    return new Topics(writer, wanted, sent, pages);
+    return new Topics(writer, wanted, plain, sent, pages);
   }
 
   @Override
@@ -53,7 +61,7 @@ public final class Topics implements RowSink {
   public void committed(Rows rows) {
     Topic topic = topics.get(outputs.get(rows.output()));
     if (topic != null) {
-      topic.add(rows, requireNonNull(scenario));
+      topic.add(rows, !plain.test(rows.transaction()), requireNonNull(scenario));
     }
   }
 

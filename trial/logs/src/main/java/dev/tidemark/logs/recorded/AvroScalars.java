@@ -28,7 +28,8 @@ final class AvroScalars {
 
   private AvroScalars() {}
 
-  static void write(JsonNode value, Schema type, Encoder out) throws IOException {
+  static void write(JsonNode value, Schema type, QuotedDecimals decimals, Encoder out)
+      throws IOException {
     switch (type.getType()) {
       case NULL -> require(value.isNull());
       case BOOLEAN -> out.writeBoolean(only(value.isBoolean(), value).asBoolean());
@@ -41,8 +42,8 @@ final class AvroScalars {
           out.writeEnum(
               type.getEnumOrdinal(
                   only(value.isTextual() && type.hasEnumSymbol(value.asText()), value).asText()));
-      case BYTES -> out.writeBytes(binary(value, type));
-      case FIXED -> out.writeFixed(fixed(binary(value, type), type));
+      case BYTES -> out.writeBytes(binary(value, type, decimals));
+      case FIXED -> out.writeFixed(fixed(binary(value, type, decimals), type));
       default -> throw new IllegalStateException(type + " is no single value");
     }
   }
@@ -87,14 +88,11 @@ final class AvroScalars {
         .movePointRight(3 + Columns.scale(logical));
   }
 
-  /**
-   * Avro's JSON has a decimal's bytes as the characters of a string. People write its digits there.
-   * Few decimals have bytes that spell a number with a point, so that is taken for digits.
-   */
-  private static byte[] binary(JsonNode value, Schema type) {
+  private static byte[] binary(JsonNode value, Schema type, QuotedDecimals decimals) {
     String text = value.asText();
     if (type.getLogicalType() instanceof LogicalTypes.Decimal decimal
-        && (value.isNumber() || (text.contains(".") && DIGITS.matcher(text).matches()))) {
+        && (value.isNumber()
+            || (value.isTextual() && decimals.holdsDigits(text, decimal.getScale())))) {
       BigDecimal number = new BigDecimal(text).stripTrailingZeros();
       require(
           number.scale() <= decimal.getScale()

@@ -24,13 +24,16 @@ import org.apache.avro.io.EncoderFactory;
 final class JsonToAvro {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
   private final Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
+  private final QuotedDecimals decimals;
   private int defaultsUsed;
 
-  private JsonToAvro() {}
+  private JsonToAvro(QuotedDecimals decimals) {
+    this.decimals = decimals;
+  }
 
   /** Throws a {@link Misfit} if the object does not follow the schema. */
-  static Versions.Written write(JsonNode object, Schema schema) {
-    JsonToAvro writer = new JsonToAvro();
+  static Versions.Written write(JsonNode object, Schema schema, QuotedDecimals decimals) {
+    JsonToAvro writer = new JsonToAvro(decimals);
     writer.put("", object, schema);
     return new Versions.Written(writer.bytes.toByteArray(), schema, writer.defaultsUsed);
   }
@@ -41,7 +44,7 @@ final class JsonToAvro {
         case RECORD -> putRecord(name.isEmpty() ? "" : name + ".", value, type);
         case UNION -> putUnion(name, value, type.getTypes());
         case ARRAY, MAP -> putItems(name, value, type);
-        default -> AvroScalars.write(value, type, out);
+        default -> AvroScalars.write(value, type, decimals, out);
       }
     } catch (IOException | IllegalArgumentException | ArithmeticException | DateTimeException e) {
       throw new Misfit(
@@ -105,7 +108,7 @@ final class JsonToAvro {
                         value.isTextual() != (branches.get(each).getType() == Schema.Type.STRING)))
             .toList()) {
       try {
-        JsonToAvro attempt = new JsonToAvro();
+        JsonToAvro attempt = new JsonToAvro(decimals);
         attempt.put(name, value, branches.get(index));
         out.writeIndex(index);
         attempt.bytes.writeTo(bytes);

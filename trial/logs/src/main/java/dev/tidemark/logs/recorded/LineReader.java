@@ -45,6 +45,9 @@ final class LineReader {
   private final boolean routesUnreadable;
   private final SentRecords sent;
   private final Versions versions;
+  private final List<String> names;
+  private final SchemaIds ids;
+  private final QuotedDecimals decimals = new QuotedDecimals();
   private final Texts texts;
   private final EnvelopeWriter usual;
   private final Map<Schema, Integer> schemaPlaces = new HashMap<>();
@@ -58,6 +61,8 @@ final class LineReader {
     sent = new SentRecords(pages);
     rows = new TrueRows(sent, input);
     versions = new Versions(input);
+    names = input.versions().stream().map(Contract.Version::name).toList();
+    ids = new SchemaIds(versions);
     texts = new Texts(new Texts(contract), List.of(rows.strings()));
     usual =
         new EnvelopeWriter(
@@ -66,6 +71,40 @@ final class LineReader {
 
   private static Codec noCodec(String name) {
     throw new IllegalStateException("a recorded input has no codec");
+  }
+
+  /** Whether a line cannot be read until {@link #survey} has seen them all. */
+  boolean needsASurvey() {
+    return wire.avro();
+  }
+
+  /** What is wrong with a line is left for {@link #add} to tell. */
+  void survey(Line line) {
+    byte[] payload = line.payload();
+    if (payload == null || line.unreadable() || line.writer() != null) {
+      return;
+    }
+    JsonNode object = objectIn(line, payload);
+    if (object != null) {
+      var unused = versions.all().stream().anyMatch(version -> follows(object, version));
+    } else if (wire.format() == Wire.Format.CONFLUENT_AVRO && Frames.isFramed(payload)) {
+      ids.note(payload, line.version() == null ? -1 : names.indexOf(line.version()));
+    }
+  }
+
+  private boolean follows(JsonNode object, int version) {
+    try {
+      JsonToAvro.write(object, requireNonNull(versions.schema(version)), decimals);
+      return true;
+    } catch (Misfit ofAnotherVersion) {
+      return false;
+    }
+  }
+
+  /** Throws a {@link Misfit} if the file can be read in two ways. */
+  void endSurvey() {
+    ids.decide();
+    decimals.decide();
   }
 
   /** Returns its row, or the address of its record if that was aborted. */
@@ -116,7 +155,7 @@ final class LineReader {
         candidates(line),
         version ->
             object != null
-                ? JsonToAvro.write(object, requireNonNull(versions.schema(version)))
+                ? JsonToAvro.write(object, requireNonNull(versions.schema(version)), decimals)
                 : line.writer() != null
                     ? new Versions.Written(payload, line.writer(), 0)
                     : new Versions.Written(withoutFrame(payload), versions.schema(version), 0),
@@ -148,10 +187,9 @@ final class LineReader {
   private List<Integer> candidates(Line line) {
     if (line.version() == null) {
       return line.writer() == null
-          ? versions.all()
+          ? ids.versionsOf(line.payload())
           : readers.computeIfAbsent(line.writer(), versions::readersOf);
     }
-    List<String> names = input.versions().stream().map(Contract.Version::name).toList();
     if (!names.contains(line.version())) {
       throw new Misfit(Misfit.Kind.UNJUDGED, Nearest.unknown("version", line.version(), names));
     }

@@ -11,6 +11,7 @@ import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.InputLog;
+import dev.tidemark.workload.InputLogs;
 import dev.tidemark.workload.format.Misfit;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.BufferedInputStream;
@@ -22,8 +23,12 @@ import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPInputStream;
 import org.apache.avro.file.DataFileConstants;
@@ -38,18 +43,26 @@ public final class RecordedFile {
   private final Contract.Input input;
   private final Logs.Recorded recorded;
   private final LineReader reader;
+  private final List<Path> archives;
+  private final Pages pages;
 
   // By record, in the file's order.
   private final Longs rows;
   private final Longs partitions;
   private final Longs stamps;
   private final Longs numbers;
-  private final BitSet stamped = new BitSet();
   private final BitSet aborted = new BitSet();
 
-  private RecordedFile(Spec spec, String name, Pages pages) {
+  private boolean anyStamp;
+
+  /** Of the line in hand. */
+  private long number;
+
+  private RecordedFile(Spec spec, String name, List<Path> archives, Pages pages) {
+    this.archives = archives;
     this.spec = spec;
     this.name = name;
+    this.pages = pages;
     input = requireNonNull(spec.contract().inputs().get(name));
     recorded = requireNonNull(spec.logsOrNone().recorded().get(name));
     reader = new LineReader(spec.contract(), input, recorded.routesUnreadable(), pages);
@@ -65,17 +78,30 @@ public final class RecordedFile {
    * @throws UncheckedIOException if the machine is
    */
   public static InputLog read(Spec spec, String input, List<Path> archives, Pages pages) {
-    RecordedFile file = new RecordedFile(spec, input, pages);
-    Logs.Saved saved = file.recorded.saved();
+    RecordedFile file = new RecordedFile(spec, input, archives, pages);
+    if (file.reader.needsASurvey()) {
+      file.forEachLine(file.reader::survey);
+      try {
+        file.reader.endSurvey();
+      } catch (Misfit ambiguous) {
+        throw file.refusal("", String.valueOf(ambiguous.getMessage()));
+      }
+    }
+    return file.arrange(file.forEachLine(file::add));
+  }
+
+  /** Returns what the numbers of the file's records count. */
+  private String forEachLine(Consumer<Line> action) {
+    Logs.Saved saved = recorded.saved();
     try (InputStream in =
         saved == null
             ? new ArchiveStream(archives)
             : new ByteArrayInputStream(String.join("\n", saved.lines()).getBytes(UTF_8))) {
-      Line.Source lines = file.linesOf(in, true);
-      file.readAll(lines);
-      return file.arrange(lines.unit());
+      Line.Source lines = linesOf(in, true);
+      readAll(lines, action);
+      return lines.unit();
     } catch (IOException e) {
-      throw file.refusal("", "it cannot be unpacked: " + e);
+      throw refusal("", "it cannot be unpacked: " + e);
     }
   }
 
@@ -93,29 +119,31 @@ public final class RecordedFile {
         : new JsonLines(in, first == 0xFEFF || first == 0xFFFE, input);
   }
 
-  private void readAll(Line.Source lines) {
-    boolean needsStamps =
-        input.time() == null
-            && spec.contract().needsEventTime()
-            && spec.contract().accountsFor(name);
+  private void add(Line line) {
+    if (line.timestamp().isEmpty() && input.time() == null && spec.contract().hasEventTime(name)) {
+      throw new Misfit(
+          Misfit.Kind.UNJUDGED,
+          "it has no \"ts\", and the input names no 'time' field, so nothing holds its event time");
+    }
+    long row = reader.add(line);
+    OptionalLong stamp = line.atMillis().isPresent() ? line.atMillis() : line.timestamp();
+    long otherwise =
+        !line.aborted()
+            ? reader.rows.time(row)
+            : rows.size() == 0 ? 0 : stamps.get(rows.size() - 1);
+    anyStamp |= stamp.isPresent();
+    aborted.set(rows.size(), line.aborted());
+    stamps.add(stamp.orElse(otherwise));
+    partitions.add(line.partition());
+    numbers.add(number);
+    rows.add(row);
+  }
+
+  private void readAll(Line.Source lines, Consumer<Line> action) {
     try {
       for (Line line = lines.next(); line != null; line = lines.next()) {
-        if (needsStamps && line.timestamp().isEmpty()) {
-          throw new IOException(
-              "it has no \"ts\", and the input names no 'time' field, so nothing holds its event time");
-        }
-        long row = reader.add(line);
-        OptionalLong stamp = line.atMillis().isPresent() ? line.atMillis() : line.timestamp();
-        long otherwise =
-            !line.aborted()
-                ? reader.rows.time(row)
-                : rows.size() == 0 ? 0 : stamps.get(rows.size() - 1);
-        stamped.set(rows.size(), stamp.isPresent());
-        aborted.set(rows.size(), line.aborted());
-        stamps.add(stamp.orElse(otherwise));
-        partitions.add(line.partition());
-        numbers.add(lines.number());
-        rows.add(row);
+        number = lines.number();
+        action.accept(line);
       }
     } catch (IOException | Misfit e) {
       throw refusal(
@@ -157,11 +185,11 @@ public final class RecordedFile {
           delivery, saved == null ? LineReader.UNDATED_MILLIS : saved.epochMillis(), time -> true);
     }
 
-    WriteTimes times = new WriteTimes(stamps);
+    WriteTimes times =
+        new WriteTimes(stamps, byPartition(), input.watermarks().disorderMillis(), pages);
     // Rules that have no time of their own are in their topic before the first event.
-    boolean fromTheStart = !main && input.time() == null && stamped.isEmpty();
+    boolean fromTheStart = !main && input.time() == null && !anyStamp;
     long firstMillis = times.first();
-    long clock = firstMillis;
     for (int record = 0; record < rows.size(); record++) {
       long row = rows.get(record);
       int stated = (int) partitions.get(record);
@@ -169,12 +197,11 @@ public final class RecordedFile {
         log.abort(Math.max(0, stated), row);
         continue;
       }
-      clock =
-          stamped.get(record)
-              ? Math.max(firstMillis, times.of(record))
-              : Math.max(stated < 0 ? clock : firstMillis, times.smoothed(record));
       try {
-        log.append(stated < 0 ? partitionOf(row) : stated, row, fromTheStart ? 0 : clock);
+        log.append(
+            stated < 0 ? partitionOf(row) : stated,
+            row,
+            fromTheStart ? 0 : playedAt(times, record));
       } catch (Misfit misfit) {
         throw refusal(", " + unit + " " + numbers.get(record), String.valueOf(misfit.getMessage()));
       }
@@ -183,6 +210,33 @@ public final class RecordedFile {
         delivery,
         saved == null ? Math.max(0, firstMillis - LEAD_MILLIS) : saved.epochMillis(),
         times::isPlausible);
+  }
+
+  /** The committed records of each partition that the file states. The rest count as one. */
+  private Collection<Longs> byPartition() {
+    Map<Long, Longs> records = new HashMap<>();
+    for (int each = aborted.nextClearBit(0);
+        each < rows.size();
+        each = aborted.nextClearBit(each + 1)) {
+      records.computeIfAbsent(partitions.get(each), first -> new Longs(pages)).add(each);
+    }
+    return records.values();
+  }
+
+  /**
+   * Many records that were written in a moment are drawn out, or no fault would fall among them.
+   */
+  private long playedAt(WriteTimes times, int record) {
+    long tookMillis = times.last() - times.first();
+    long leastMillis = InputLogs.SHORTEST_SPAN_MILLIS - LEAD_MILLIS;
+    if (tookMillis >= leastMillis
+        || rows.size() <= InputLogs.FEW_RECORDS
+        || recorded.saved() != null) {
+      return times.of(record);
+    }
+    double sinceMillis =
+        (double) (times.of(record) - times.first()) + (double) record / rows.size();
+    return times.first() + (long) (sinceMillis * (double) leastMillis / (double) (tookMillis + 1));
   }
 
   /** A record that was sent twice has one key and one time, and so one partition. */

@@ -151,7 +151,8 @@ public final class LogWriter {
             rows.sent.longestBytes,
             unreadable,
             byKey,
-            rows.fineTimes));
+            rows.fineTimes,
+            rows.lacking()));
   }
 
   private StoredPartition partition(int number) {

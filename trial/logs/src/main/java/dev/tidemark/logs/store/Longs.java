@@ -26,6 +26,10 @@ public final class Longs {
     pages.set(chunks.topLong(), size++ % CHUNK, value);
   }
 
+  public void set(int index, long value) {
+    pages.set(chunks.getLong(Objects.checkIndex(index, size) / CHUNK), index % CHUNK, value);
+  }
+
   public long get(int index) {
     return pages.get(chunks.getLong(Objects.checkIndex(index, size) / CHUNK), index % CHUNK);
   }

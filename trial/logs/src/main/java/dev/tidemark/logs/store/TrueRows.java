@@ -7,6 +7,10 @@ import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.format.RecordReader;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The true values of one input's records. A row is some longs, and is known by their address. */
@@ -29,6 +33,9 @@ public final class TrueRows {
   final Dictionary keys;
   boolean fineTimes;
 
+  /** The fields that every fact so far lacks; null before the first. */
+  private @Nullable BitSet lacking;
+
   private final Pages pages;
   private final int[] keySlots;
   private final int timeSlot;
@@ -48,7 +55,8 @@ public final class TrueRows {
                 .<@Nullable Object>map(
                     field -> field.type().kind() == Type.Kind.TEXT ? "" : (Object) 0L)
                 .toList(),
-            false);
+            false,
+            new BitSet());
   }
 
   public Dictionary strings() {
@@ -60,8 +68,20 @@ public final class TrueRows {
    */
   public long add(long record, int version, RecordReader.Truth truth, long otherTime) {
     fineTimes |= truth.fineTimes();
+    if (lacking == null) {
+      lacking = (BitSet) truth.lacking().clone();
+    }
+    lacking.and(truth.lacking());
     long time = timeSlot >= 0 && truth.values().get(timeSlot) instanceof Long own ? own : otherTime;
     return put(record, FACT, version, truth, time);
+  }
+
+  Set<String> lacking() {
+    return lacking == null
+        ? Set.of()
+        : lacking.stream()
+            .mapToObj(slot -> input.fields().get(slot).name())
+            .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public long addDelete(long record, RecordReader.Truth key, long time) {
@@ -118,6 +138,10 @@ public final class TrueRows {
 
   public boolean isAFact(long row) {
     return (byte) pages.get(row, TAGS) == FACT;
+  }
+
+  public boolean isNull(long row, int slot) {
+    return value(row, slot) == Type.NULL;
   }
 
   public int key(long row) {

@@ -96,7 +96,7 @@ public final class Versions {
         misfits.add(misfit);
         continue;
       }
-      if (earlier != null && !earlier.truth.equals(found.truth)) {
+      if (earlier != null && !earlier.truth.values().equals(found.truth.values())) {
         throw new Misfit(
             Misfit.Kind.UNJUDGED,
             "the versions %s and %s both read it, with other values. A recorded line can name its \"version\""
@@ -107,6 +107,16 @@ public final class Versions {
       throw misfits.get(misfits.size() - 1);
     }
     return found;
+  }
+
+  /** Whether some bytes are one whole record of a version's Avro schema. */
+  public boolean decodes(int version, byte[] value) {
+    try {
+      var unused = readers.get(version).fit(value, schema(version));
+      return true;
+    } catch (Misfit misfit) {
+      return false;
+    }
   }
 
   /** Of a tombstone in a changelog. */

@@ -4,12 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.logs.Unreached;
 import dev.tidemark.logs.store.Pages;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Event;
@@ -23,28 +25,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkTest {
   private final Pages pages = new Pages();
   private long sequence;
 
   private static Spec spec(String guarantee) {
+    return spec(
+        "{key: k, fields: {n: long}}", "{format: json, guarantee: %s}".formatted(guarantee));
+  }
+
+  private static Spec spec(String input, String output) {
     return SpecFile.parse(
         """
         pipeline: {name: test, entry-point: Job}
         contract:
-          inputs: {in: {key: k, fields: {n: long}}}
+          inputs: {in: %s}
           compare: fault-free
-          outputs: {rows: {format: json, guarantee: %s}}
+          outputs: {rows: %s}
         """
-            .formatted(guarantee),
+            .formatted(input, output),
         Path.of(""),
         List.of());
   }
 
   private Topics topics(Spec spec) {
-    Topics topics = new Topics(spec, Set.of("rows"), pages);
+    Topics topics = new Topics(spec, Set.of("rows"), name -> name.startsWith("b"), pages);
     topics.began(Scenarios.of(spec).create(1, getClass().getClassLoader()));
     return topics;
   }
@@ -72,12 +83,12 @@ class LinkTest {
   private static Link link(Spec spec, Topics topics) {
     JobRun writer =
         new JobRun(spec, Verdict.inconclusive(1, "unused"), Map.of(), (logs, input, rows) -> null);
-    return new Link(
-        writer,
-        topics,
-        spec.withLogs(
-            new Logs(Map.of(), Map.of("in", new Logs.Chained(0, "rows", false)), List.of())),
-        "in");
+    return new Link(writer, topics, chained(spec), "in");
+  }
+
+  private static Spec chained(Spec spec) {
+    return spec.withLogs(
+        new Logs(Map.of(), Map.of("in", new Logs.Chained(0, "rows", false)), List.of()));
   }
 
   private static List<Object> read(Spec spec, InputLog log) {
@@ -127,8 +138,8 @@ class LinkTest {
         .containsExactly("2 at 100", "1 at 100", "1 at 200", "2 at 200", "3 at 200", "3 at 200");
     assertThat(read(spec, link.flawless().orElseThrow()))
         .containsExactly("1 at 100", "2 at 100", "3 at 200", "3 at 200", "4 at 300");
-    assertThat(Layout.count(link.topic, Flaw.REPEATS)).isEqualTo(2);
-    assertThat(Layout.count(link.topic, Flaw.DISORDER)).isEqualTo(3);
+    assertThat(link.count(Flaw.REPEATS)).isEqualTo(2);
+    assertThat(link.count(Flaw.DISORDER)).isEqualTo(3);
   }
 
   @Test
@@ -143,5 +154,73 @@ class LinkTest {
           .isInstanceOfSatisfying(
               Misfit.class, misfit -> assertThat(link.isAtFault(misfit)).isEqualTo(second == 0));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"exactly-once", "at-least-once", "upsert, key: k"})
+  void theProducerDecidesWhetherAbortedRowsLieInTheTopic(String guarantee) {
+    for (String kind : List.of("transaction", "batch")) {
+      Spec spec = spec(guarantee);
+      Topics topics = topics(spec);
+      topics.aborted(write(kind + 1, Stretch.Fate.ROLLED_BACK, 0, 1, 2));
+      commit(topics, write(kind + 2, Stretch.Fate.SURVIVED, 0, 1), 100);
+
+      assertThat(link(spec, topics).log().partitions().get(0).markers())
+          .hasSize(kind.equals("batch") ? 0 : 1);
+    }
+  }
+
+  /** Two rows of the reader's key {@code a}, each with a record key and a partition of its own. */
+  @ParameterizedTest
+  @CsvSource({"k, 1, 1", "k, 2, 1", "other, 1, 1", "other, 2, 0"})
+  void aKeyOfTheReaderIsOutOfOrderIfItHadAnOrderAndIsSpread(
+      String writersKey, int lanes, int flawed) {
+    Spec reader = spec("exactly-once");
+    Topics topics = topics(spec("{key: %s}".formatted(writersKey), "{order: by-key}"));
+    for (int n = 1; n <= 2; n++) {
+      Rows rows = write("t" + n, Stretch.Fate.SURVIVED, n, n);
+      rows.wrapLast(
+          new Envelope(
+              n,
+              new byte[] {(byte) n},
+              List.of(),
+              false,
+              new Envelope.Making(-1, 0, 1 + n % lanes, n)));
+      commit(topics, rows, 100);
+    }
+
+    Link link = link(reader, topics);
+
+    assertThat(link.count(Flaw.DISORDER)).isEqualTo(flawed);
+    assertThat(link.flawless().filter(log -> log.facts().byKey()).stream()).hasSize(flawed);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT n FROM t, false",
+    "SELECT COUNT(*) AS n FROM t, false",
+    "SELECT * FROM t, true",
+    "SELECT n + renamed AS n FROM t, true",
+    ", true"
+  })
+  void aFieldThatNoRowHasKeepsARunFromPassingIfItMayBeUsed(@Nullable String query, boolean owed) {
+    Spec reader =
+        spec(
+            "{key: k, fields: {n: long, renamed: long or null}}",
+            query == null ? "{}" : "{query: '%s'}".formatted(query));
+    Topics topics = topics(spec("exactly-once"));
+    commit(topics, write("t1", Stretch.Fate.SURVIVED, 0, 1, 2), 100);
+    InputLogs logs = new InputLogs(Map.of("in", link(reader, topics).log()), List.of());
+
+    Verdict verdict =
+        Unreached.excused(
+            Verdict.inconclusive(1, "unused").withCells(List.of("any")),
+            chained(reader),
+            logs,
+            false,
+            Set.of());
+
+    assertThat(verdict.notChecked().stream().filter(Scope.Gap::required).map(Scope.Gap::what))
+        .isEqualTo(owed ? List.of("'renamed' in in") : List.of());
   }
 }

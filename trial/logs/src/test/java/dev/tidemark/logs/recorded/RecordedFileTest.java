@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.protobuf.DescriptorProtos.FileDescriptorSet;
 import com.google.protobuf.TextFormat;
 import dev.tidemark.logs.store.Pages;
@@ -22,6 +23,7 @@ import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -31,11 +33,15 @@ import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.zip.GZIPOutputStream;
+import org.apache.avro.SchemaBuilder;
 import org.apache.avro.file.CodecFactory;
 import org.apache.avro.file.DataFileWriter;
 import org.apache.avro.generic.GenericDatumWriter;
@@ -165,6 +171,7 @@ class RecordedFileTest {
         "{schema: trade.desc, message: Trade, key: account}",
         "{schema: trade.avsc, format: avro, key: account, unreadable: dropped}",
         "{key: [desk, book], key-format: json, key-in-value: false, fields: {desk: long, ok: boolean}}",
+        "{key: k, fields: {'items[0].price': long, 'items[1].price': long or null, 'tags[0]': string}}",
         "{key: card, changelog: upsert, fields: {rate: double 1..9}}",
         "{key: k, fields: {source: [PROD, UAT], id: uuid, a.b: int}, headers: {system: source}}",
         "{key: k, time: at, fields: {cents: long 1..9_999, n: int 1..9}, versions: {v1: {fields: {euros: cents / 100 as text, when: at as iso}, defaults: {n: 1}}, v2: {fields: {at: at as seconds}}}}"
@@ -267,6 +274,7 @@ class RecordedFileTest {
           {"account": "A", "at": 17                      | not one whole JSON object
           {"account": "A", "at": 1, "price": 1} {}       | not one whole JSON object
           [1]                                            | not a JSON object
+          {"account": "\\ud83d", "at": 1, "price": 1}    | half of a character
           {"account": "A", "price": 1}                   | it has no 'at'
           {"account": "A", "at": 1, "price": 1.005}      | with 2 digits after the point
           {"account": "A", "at": 1, "price": "1,5"}      | asks for a decimal
@@ -332,5 +340,81 @@ class RecordedFileTest {
         .isEqualTo(everything(play(JSON, file, 1)))
         .isNotEqualTo(everything(other));
     assertThat(one.workload().durationMillis()).isBetween(590_000L, 630_000L);
+  }
+
+  private static byte[] prices(Stream<String> quoted) {
+    return quoted
+        .map(
+            text ->
+                "{\"account\": \"A\", \"at\": 1000, \"price\": " + TextNode.valueOf(text) + "}\n")
+        .collect(Collectors.joining())
+        .getBytes(UTF_8);
+  }
+
+  /** The first amounts have bytes that spell 1.5, 100 and 7, or digits without a point. */
+  @Test
+  void aFileOfDecimalsIsReadAsBytesOrAsDigitsThroughout() throws IOException {
+    List<BigDecimal> amounts =
+        LongStream.concat(
+                LongStream.of(3_223_093, 3_223_600, 55, 10_000, 700),
+                new Random(1).longs(200, -9_999_999, 9_999_999))
+            .mapToObj(cents -> BigDecimal.valueOf(cents, 2))
+            .toList();
+    for (Function<BigDecimal, String> spelling :
+        List.<Function<BigDecimal, String>>of(
+            amount -> amount.stripTrailingZeros().toPlainString(),
+            amount -> new String(amount.unscaledValue().toByteArray(), ISO_8859_1))) {
+      assertThat(values(AVRO, prices(amounts.stream().map(spelling))))
+          .isEqualTo(amounts.stream().map("{account=A, at=1, price=%s}"::formatted).toList());
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"100", "1.5 2.5 1,5", "ab cd 12.50"})
+  void decimalsThatMayBeEitherAreRefused(String quoted) {
+    assertThatThrownBy(() -> values(AVRO, prices(Stream.of(quoted.split(" ")))))
+        .hasMessageContaining("may be digits, or bytes");
+  }
+
+  /** Two records with the same bytes, under the ids 41 and 42, and then those again. */
+  @Test
+  void anIdHasOneVersionAndIsRefusedIfItsBytesDoNotTellWhich() throws IOException {
+    for (String field : List.of("qty", "quantity")) {
+      Files.writeString(
+          folder.resolve(field + ".avsc"),
+          SchemaBuilder.record("R").fields().requiredLong(field).endRecord().toString());
+    }
+    String two = "{versions: {v1: {schema: qty.avsc, fields: {qty: quantity}}, v2: quantity.avsc}}";
+    String lines =
+        "{\"payload\": {\"base64\": \"AAAAACkC\"}%s}\n{\"payload\": {\"base64\": \"AAAAACoC\"}%s}\n";
+    String bare = lines.formatted("", "");
+    String named = bare + lines.formatted(", \"version\": \"v1\"", ", \"version\": \"v2\"");
+
+    assertThat(events(play(two, named.getBytes(UTF_8), 1), event -> event.version))
+        .containsExactly(0, 1, 0, 1);
+    assertThatThrownBy(() -> values(two, bare.getBytes(UTF_8)))
+        .hasMessageContaining("several versions can read the records of schema 41");
+    assertThatThrownBy(() -> values("{schema: quantity.avsc}", bare.getBytes(UTF_8)))
+        .hasMessageContaining("the schemas 41 and 42");
+  }
+
+  @Test
+  void aBinaryKeyIsNotTakenForText() {
+    byte[] line = "{\"key\": {\"base64\": \"/w==\"}, \"payload\": {\"n\": 1}}".getBytes(UTF_8);
+    assertThatThrownBy(() -> values("{key: k, key-in-value: false, fields: {n: long}}", line))
+        .hasMessageContaining("no UTF-8 text");
+  }
+
+  @Test
+  void aTemplateIsRefusedUnlessItNamesEachField() throws IOException {
+    byte[] line = "{\"k\": \"a\", \"n\": 1}".getBytes(UTF_8);
+    UnaryOperator<String> input = "{key: k, fields: {n: long}, template: '%s'}"::formatted;
+
+    assertThat(values(input.apply("{\"k\": \"{k}\", \"n\": {n}}"), line))
+        .containsExactly("{k=a, n=1}");
+    for (String template : List.of("{k},{n}", "{\"k\": \"{k}\", \"count\": {n}}")) {
+      assertThatThrownBy(() -> values(input.apply(template), line))
+          .hasMessageContaining("cannot have a template");
+    }
   }
 }

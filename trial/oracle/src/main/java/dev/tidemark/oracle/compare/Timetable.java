@@ -72,7 +72,10 @@ public final class Timetable {
         long turnMillis = roundMillis * (backwards ? count - 1 - place : place) / count;
         for (int round = 1; round <= rounds; round++) {
           int end =
-              workload.appendedBy(input, partition, workload.durationMillis() * round / rounds);
+              workload.appendedBy(
+                  input,
+                  partition,
+                  workload.traffic().atMillis(workload.durationMillis() * round / rounds));
           lane.extend(end, (round - 1) * roundMillis + turnMillis);
         }
         lane.endsAtMillis = rounds * roundMillis;

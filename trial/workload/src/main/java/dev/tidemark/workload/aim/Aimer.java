@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,9 +75,18 @@ public final class Aimer {
     lengthMillis = trial.millisOf(FEWEST_EVENTS);
   }
 
-  /** Changes some events. {@code userCode} has the contract's models. */
+  /**
+   * Changes some events. {@code userCode} has the contract's models.
+   *
+   * @param generated whether an input is. No model that reads another is aimed at
+   */
   public static Outcome aim(
-      Aims aims, List<Aim> wanted, Events events, ClassLoader userCode, Dice dice) {
+      Aims aims,
+      List<Aim> wanted,
+      Events events,
+      IntPredicate generated,
+      ClassLoader userCode,
+      Dice dice) {
     Map<Long, List<Aim>> byWindow = new TreeMap<>();
     for (Aim aim : wanted) {
       long length = lengthOf(longestBefore(aims, IntStream.of(aim.step)));
@@ -93,8 +103,11 @@ public final class Aimer {
     }
     List<ModelBoundary> inModels = new ArrayList<>();
     for (Modelled model : aims.models) {
-      Rehearsal copy = Rehearsal.ofNumbers(model, userCode, drafts);
-      inModels.addAll(new ModelAimer(aims, model, copy, drafts, dice).aim());
+      if (aims.inputsBefore(model.feeds().stream().mapToInt(Modelled.Feed::step))
+          .allMatch(generated)) {
+        Rehearsal copy = Rehearsal.ofNumbers(model, userCode, drafts);
+        inModels.addAll(new ModelAimer(aims, model, copy, drafts, dice).aim());
+      }
     }
     return new Outcome(results, inModels, drafts.aimed);
   }

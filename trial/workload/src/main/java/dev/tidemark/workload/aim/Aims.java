@@ -74,6 +74,20 @@ public final class Aims {
     return Collections.unmodifiableList(all);
   }
 
+  /** The numbers of the inputs whose records come to a boundary. */
+  public IntStream inputsOf(Aim aim) {
+    return inputsBefore(IntStream.of(aim.step));
+  }
+
+  IntStream inputsBefore(IntStream ends) {
+    return upstreamOf(ends)
+        .flatMap(
+            step ->
+                steps.get(step) instanceof Step.Source source
+                    ? IntStream.of(source.input())
+                    : IntStream.empty());
+  }
+
   /** The numbers of some steps, and of all that their records have passed. */
   IntStream upstreamOf(IntStream ends) {
     boolean[] reached = new boolean[steps.size()];

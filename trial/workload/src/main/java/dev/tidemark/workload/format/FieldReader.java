@@ -104,6 +104,11 @@ final class FieldReader {
     if (text.length() > Texts.MAX_BYTES / 3 && text.getBytes(UTF_8).length > Texts.MAX_BYTES) {
       throw unjudged(text, "and a field of a contract has at most " + Texts.MAX_BYTES + " bytes");
     }
+    if (text.codePoints().anyMatch(each -> Character.getType(each) == Character.SURROGATE)) {
+      throw unjudged(
+          text,
+          "which has half of a character, such as an emoji that was cut. A field of a contract holds only whole ones, so leave this field out of it");
+    }
     return text;
   }
 

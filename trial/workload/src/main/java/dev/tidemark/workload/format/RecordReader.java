@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.google.protobuf.UnknownFieldSet;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.JsonPath;
 import dev.tidemark.spec.Mapping;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Column;
@@ -16,6 +17,8 @@ import dev.tidemark.spec.text.Defaults;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Names;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -45,8 +48,9 @@ public final class RecordReader {
    *
    * @param values by field: a Long as an event holds it, a String, or null
    * @param fineTimes whether digits below a millisecond were cut from a time
+   * @param lacking the fields that its value should hold, and does not even name
    */
-  public record Truth(List<@Nullable Object> values, boolean fineTimes) {}
+  public record Truth(List<@Nullable Object> values, boolean fineTimes, BitSet lacking) {}
 
   private final Contract.Input input;
   private final Contract.Version version;
@@ -100,9 +104,12 @@ public final class RecordReader {
     @Nullable Object[] values = defaults.clone();
     BitSet read = new BitSet();
 
+    BitSet lacking = new BitSet();
     boolean fine = false;
     for (FieldReader field : inValue) {
-      Object written = find(members, field.column());
+      Object written = findByAnyName(members, field.column(), writer);
+      // Protobuf does not write a field that has its default.
+      lacking.set(field.slot, written == Absent.MEMBER && protobuf == null);
       if (written == Absent.MEMBER
           && !version.wire().described()
           && !input.fields().get(field.slot).nulls()) {
@@ -124,7 +131,7 @@ public final class RecordReader {
               : field.read(text(headers.apply(field.column())));
     }
     requireValues(IntStream.range(0, values.length), values);
-    return new Truth(Arrays.asList(values), fine);
+    return new Truth(Arrays.asList(values), fine, lacking);
   }
 
   /** How many of the version's columns a record has, less those that it lacks. */
@@ -140,7 +147,7 @@ public final class RecordReader {
     @Nullable Object[] values = new Object[defaults.length];
     inKey.forEach(field -> values[field.slot] = fromKey(field, key));
     requireValues(Arrays.stream(input.keySlots()), values);
-    return new Truth(Arrays.asList(values), false);
+    return new Truth(Arrays.asList(values), false, new BitSet());
   }
 
   private void requireValues(IntStream slots, @Nullable Object[] values) {
@@ -215,16 +222,22 @@ public final class RecordReader {
     throw new IOException("it is no object");
   }
 
+  private @Nullable Object findByAnyName(Map<?, ?> members, String name, @Nullable Schema writer) {
+    Object found = find(members, name);
+    Column column = found == Absent.MEMBER && writer != null ? columns.get(name) : null;
+    if (column != null) {
+      for (String alias : column.aliases()) {
+        found = found == Absent.MEMBER ? find(members, alias) : found;
+      }
+    }
+    return found;
+  }
+
   /** What Avro gives a reader for a field that the writer lacks. */
   private @Nullable Object inItsPlace(Map<?, ?> members, String name, @Nullable Schema writer) {
     Column column = columns.get(name);
     if (writer == null || column == null) {
       return null;
-    }
-    for (String alias : column.aliases()) {
-      if (find(members, alias) != Absent.MEMBER) {
-        return find(members, alias);
-      }
     }
     for (var fallback : column.fallbacks().entrySet()) {
       if (find(members, fallback.getKey()) == Absent.MEMBER) {
@@ -242,21 +255,40 @@ public final class RecordReader {
     MEMBER
   }
 
-  /** By a name with dots. All that is inside a null is null. */
-  private static @Nullable Object find(Map<?, ?> members, String name) {
-    int dot = name.indexOf('.');
-    if (members.containsKey(name)) {
-      return members.get(name);
+  private static @Nullable Object find(Map<?, ?> members, String path) {
+    return members.containsKey(path) ? members.get(path) : find(members, "." + path, 0);
+  }
+
+  /** By the rest of a {@link JsonPath}. All that is inside a null is null. */
+  private static @Nullable Object find(@Nullable Object outer, String path, int from) {
+    if (outer == null || from == path.length()) {
+      return outer;
     }
-    if (dot < 0 || !members.containsKey(name.substring(0, dot))) {
-      return Absent.MEMBER;
+    String step = JsonPath.stepAt(path, from);
+    int next = from + step.length();
+    if (outer instanceof List<?> items && step.startsWith("[")) {
+      int index = Integer.parseInt(step, 1, step.length() - 1, 10);
+      return index < items.size() ? find(items.get(index), path, next) : null;
     }
-    return members.get(name.substring(0, dot)) instanceof Map<?, ?> inner
-        ? find(inner, name.substring(dot + 1))
-        : null;
+    if (outer instanceof Map<?, ?> members && step.startsWith(".")) {
+      String rest = path.substring(from + 1);
+      if (members.containsKey(rest)) {
+        return members.get(rest);
+      }
+      if (members.containsKey(step.substring(1))) {
+        return find(members.get(step.substring(1)), path, next);
+      }
+    }
+    return Absent.MEMBER;
   }
 
   private static @Nullable String text(byte @Nullable [] bytes) {
-    return bytes == null ? null : new String(bytes, UTF_8);
+    try {
+      return bytes == null ? null : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
+    } catch (CharacterCodingException binary) {
+      throw new Misfit(
+          Misfit.Kind.UNJUDGED,
+          "only its key or a header holds a field, and that is no UTF-8 text");
+    }
   }
 }
