@@ -13,4 +13,4 @@ Found by a model, testing recorded inputs and chains. One Kafka timestamp among 
 
 **Cost.** A seed of such a recording is another trial than before.
 
-**Test.** `ArrivalsTest.strayStampsMoveNoOtherRecord` and `equalPartsOfAPlanHaveEqualSharesOfTheRecords`.
+**Test.** `ArrivalsTest.strayStampsMoveNoOtherRecord` and `equalPartsOfAPlanHaveEqualSharesOfTheRecords`, and `LogsIT.faultsStrikeAmongTheRecordsThoughOneIsAMonthOlder`.

@@ -232,4 +232,23 @@ class LogsIT {
     assertThat(tidemark.run(run, "--set=pipeline.options.mistake=cut seen").expect(1).out())
         .contains("'seen' is a copy");
   }
+
+  /** Most faults strike at a checkpoint, and each checkpoint ends a transaction. */
+  @Test
+  void faultsStrikeAmongTheRecordsThoughOneIsAMonthOlder() throws Exception {
+    String trades = Files.readString(tidemark.folder.resolve("trades.jsonl"));
+    write("trades.jsonl", trades.replace("1767600000000", "1765000000000"));
+
+    tidemark
+        .run("replay", "copy.yaml", "--seed=1", "--set=faults.search=none", "--out=played")
+        .expect(0);
+
+    assertThat(
+            Files.readAllLines(tidemark.folder.resolve("played/outputs.jsonl")).stream()
+                .map(row -> row.substring(0, row.indexOf("\"sequence\"")))
+                .collect(Collectors.groupingBy(transaction -> transaction, Collectors.counting()))
+                .values())
+        .isNotEmpty()
+        .allMatch(rows -> rows < 400);
+  }
 }

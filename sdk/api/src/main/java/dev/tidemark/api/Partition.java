@@ -1,6 +1,7 @@
 package dev.tidemark.api;
 
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A cursor over one partition. The accessors describe the record that {@link #next} moved to. */
@@ -28,6 +29,11 @@ public interface Partition {
   /** The record's headers, in the order of the contract. */
   default Map<String, byte[]> headers() {
     return Map.of();
+  }
+
+  /** The same, with all that a recorded one may have: repeated names, and null values. */
+  default void forEachHeader(BiConsumer<String, byte @Nullable []> action) {
+    headers().forEach(action);
   }
 
   /**

@@ -76,7 +76,7 @@ record LongerSpans(
     }
     if (first.verdict().outcome() != Outcome.PASS
         || spec.workload().cutDown()
-        || spec.logs() != null) {
+        || !spec.choosesItsSpan()) {
       return first;
     }
     Observations seen = history.of(first.source());

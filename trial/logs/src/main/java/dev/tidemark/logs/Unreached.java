@@ -100,7 +100,11 @@ public final class Unreached {
 
   /** Beside generated traffic, only a duration may be out of reach: a log's times are fixed. */
   private static boolean isOwedByGeneratedTraffic(Target target, Spec spec) {
-    return !spec.followsALog() && (target.subject().kind() != Subject.Kind.EXPIRY);
+    if (target.subject().kind() != Subject.Kind.EXPIRY) {
+      return !spec.followsALog();
+    }
+    return spec.choosesItsSpan()
+        && spec.logsOrNone().recorded().keySet().stream().noneMatch(spec.contract()::hasEventTime);
   }
 
   /** For a trial that fails only while its records' times have digits that true values lack. */

@@ -1,6 +1,8 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.sim.random.Draws;
+import dev.tidemark.workload.Traffic;
+import dev.tidemark.workload.Workload;
 
 /**
  * How long things take when nothing is wrong. Each seed draws its own bounds, whichever search is
@@ -9,6 +11,8 @@ import dev.tidemark.sim.random.Draws;
 final class Pace {
   /** No fault holds anything up for longer, so that a trial's time stays bounded. */
   static final long LONGEST_HOLD_MILLIS = 600_000;
+
+  private static final long LEAST_INTERVAL_MILLIS = 1_000;
 
   final long checkpointIntervalMillis;
   final int channelCapacity;
@@ -24,10 +28,22 @@ final class Pace {
   private final int uploadMillis;
   private final int recordsPerPoll;
 
-  Pace(long seed, long durationMillis, int checkpoints) {
+  private final Traffic traffic;
+  private final long durationMillis;
+
+  // As if the records came evenly.
+  private final long evenIntervalMillis;
+  private long evenTickMillis;
+
+  Pace(long seed, Workload workload, int checkpoints) {
     draws = new Draws(seed, "pace");
     gaps = new Draws(seed, "checkpoint-gaps");
-    checkpointIntervalMillis = Math.max(1_000, durationMillis / Math.max(1, checkpoints));
+    traffic = workload.traffic();
+    durationMillis = workload.durationMillis();
+    int shares = Math.max(1, checkpoints);
+    evenIntervalMillis = Math.max(LEAST_INTERVAL_MILLIS, durationMillis / shares);
+    checkpointIntervalMillis =
+        Math.max(LEAST_INTERVAL_MILLIS, traffic.usualMillis(durationMillis, shares));
     channelCapacity = (int) draws.anyMagnitude(4, 64);
     networkMillis = (int) draws.anyMagnitude(2, 500);
     // A busy source takes its barrier late, and its siblings' records run ahead of the alignment.
@@ -70,8 +86,18 @@ final class Pace {
     return draws.anyMagnitude(220, 5_000);
   }
 
+  /** The time to the next checkpoint. About as many records come in each. */
   long checkpointGapMillis() {
-    return gaps.between(checkpointIntervalMillis * 9 / 10, checkpointIntervalMillis * 11 / 10);
+    if (evenTickMillis >= durationMillis) {
+      return gapAround(checkpointIntervalMillis);
+    }
+    long fromMillis = traffic.atMillis(evenTickMillis);
+    evenTickMillis += gapAround(evenIntervalMillis);
+    return Math.max(LEAST_INTERVAL_MILLIS * 9 / 10, traffic.atMillis(evenTickMillis) - fromMillis);
+  }
+
+  private long gapAround(long intervalMillis) {
+    return gaps.between(intervalMillis * 9 / 10, intervalMillis * 11 / 10);
   }
 
   long checkpointTimeoutMillis() {

@@ -16,6 +16,7 @@ import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.format.Envelopes;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -174,6 +175,11 @@ final class PartitionCursor implements Partition {
   @Override
   public Map<String, byte[]> headers() {
     return envelope.headers(event().values);
+  }
+
+  @Override
+  public void forEachHeader(BiConsumer<String, byte @Nullable []> action) {
+    envelope.forEachHeader(event().values, action);
   }
 
   private Event event() {

@@ -26,6 +26,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Runs one job through one seed's world, on one thread. Budgets end it, never the wall clock. */
 public final class Simulation {
@@ -61,9 +62,16 @@ public final class Simulation {
     plan = FaultSearch.withOutage(plan, spec.faults(), seed, workload.durationMillis());
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();
     PipelineSpec.Consumer first = versions.get(firstConsumer(spec, seed));
-    return spec.pipeline().runsPreviousRelease(first) || upgradeInTurn(spec, seed).isPresent()
-        ? FaultSearch.withUpgrade(plan, spec.faults(), seed, workload.durationMillis())
-        : plan;
+    if (spec.pipeline().runsPreviousRelease(first) || upgradeInTurn(spec, seed).isPresent()) {
+      plan = FaultSearch.withUpgrade(plan, spec.faults(), seed, workload.durationMillis());
+    }
+    int pinned = spec.faults().pinned().size();
+    return Stream.concat(
+            plan.stream().limit(pinned),
+            plan.stream()
+                .skip(pinned)
+                .map(fault -> fault.at(workload.traffic().atMillis(fault.atMillis()))))
+        .toList();
   }
 
   /**

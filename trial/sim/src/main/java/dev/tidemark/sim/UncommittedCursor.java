@@ -7,6 +7,7 @@ import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Offsets;
 import dev.tidemark.workload.format.Envelopes;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,6 +102,15 @@ final class UncommittedCursor implements Partition {
   @Override
   public Map<String, byte[]> headers() {
     return onAborted ? envelope().headers(aborted.values) : committed.headers();
+  }
+
+  @Override
+  public void forEachHeader(BiConsumer<String, byte @Nullable []> action) {
+    if (onAborted) {
+      envelope().forEachHeader(aborted.values, action);
+    } else {
+      committed.forEachHeader(action);
+    }
   }
 
   private Envelopes envelope() {

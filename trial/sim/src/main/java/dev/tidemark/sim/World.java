@@ -47,7 +47,7 @@ final class World {
     this.witness = witness;
     inputs = List.copyOf(spec.contract().inputs().keySet());
     outputs = List.copyOf(spec.contract().outputs().keySet());
-    pace = new Pace(seed, scenario.workload().durationMillis(), spec.faults().checkpoints());
+    pace = new Pace(seed, scenario.workload(), spec.faults().checkpoints());
     long longestOutageMillis = spec.assume().longestOutageMillis();
     transactionClock =
         new TransactionClock(scheduler, pace.checkpointIntervalMillis, longestOutageMillis);

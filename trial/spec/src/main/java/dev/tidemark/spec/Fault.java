@@ -16,4 +16,8 @@ public record Fault(
   public Fault as(FaultKind other) {
     return new Fault(other, point, role, subtask, checkpoint, atMillis, salt);
   }
+
+  public Fault at(long otherMillis) {
+    return new Fault(kind, point, role, subtask, checkpoint, otherMillis, salt);
+  }
 }

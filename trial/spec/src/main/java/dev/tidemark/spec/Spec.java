@@ -97,6 +97,11 @@ public record Spec(
                 .allMatch(input -> own.has(input) || !contract.hasEventTime(input)));
   }
 
+  /** Whether its logs, if any, leave it to the spec when a trial begins and ends. */
+  public boolean choosesItsSpan() {
+    return !followsALog() && logsOrNone().chained().isEmpty();
+  }
+
   /** Whether some input is generated over a span that no log may shorten. */
   public boolean keepsItsSpan() {
     return !followsALog()

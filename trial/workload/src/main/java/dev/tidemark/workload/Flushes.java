@@ -42,6 +42,9 @@ record Flushes(
     boolean holdsBack = records.length() == 0 && rule.idlenessMillis() == 0;
     long usualEnd = holdsBack ? 0 : spanMillis + spanMillis / TAIL_PART;
     long end = records.endsAtMillis().orElse(epochMillis + usualEnd) - epochMillis;
+    if (played.log.facts().delivery() == InputLog.Delivery.COMMITTED && !spec.followsALog()) {
+      end = Math.max(end, usualEnd);
+    }
     long last = records.length() == 0 ? 0 : open.atMillis(records.length() - 1);
     return new Flushes(records, epochMillis, period, open.phaseMillis, Math.max(last, end));
   }

@@ -92,11 +92,9 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
     if (!written.keepsItsSpan() || byInput.size() == written.contract().inputs().size()) {
       return ofLogs;
     }
-    return mayBeginLater(written) && ofLogs / MOST_SPANS > asked ? asked : Math.max(asked, ofLogs);
-  }
-
-  private static boolean mayBeginLater(Spec spec) {
-    return spec.logs() != null && !spec.followsALog() && spec.logsOrNone().chained().isEmpty();
+    return written.choosesItsSpan() && ofLogs / MOST_SPANS > asked
+        ? asked
+        : Math.max(asked, ofLogs);
   }
 
   /**
@@ -107,7 +105,7 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
     long startMillis = startMillis(settled.contract());
     return byInput.values().stream()
         .flatMap(log -> log.partitions().stream())
-        .filter(each -> each.length() > 0 && mayBeginLater(settled))
+        .filter(each -> each.length() > 0 && settled.choosesItsSpan())
         // Nothing after a partition's last records shows that their stamps are no strays.
         .mapToLong(each -> each.writtenAtMillis((int) ((each.length() - 1) * 0.99)))
         .map(endMillis -> endMillis - settled.workload().spanMillis())

@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +81,11 @@ final class LogProducers implements RecordEncoder {
           .headers()
           .forEach(header -> last.compute(header.name(), (name, earlier) -> header.value()));
       return last;
+    }
+
+    @Override
+    public void forEachHeader(long[] values, BiConsumer<String, byte @Nullable []> action) {
+      played.recordOf(values).headers().forEach(each -> action.accept(each.name(), each.value()));
     }
   }
 

@@ -76,7 +76,9 @@ final class LoggedWorkload extends DerivedWorkload {
 
   @Override
   public List<Long> boundaryHoldsMillis() {
-    return mainIsGenerated ? whole.boundaryHoldsMillis() : List.of();
+    return mainIsGenerated && traffic.equals(Traffic.EVEN)
+        ? whole.boundaryHoldsMillis()
+        : List.of();
   }
 
   @Override

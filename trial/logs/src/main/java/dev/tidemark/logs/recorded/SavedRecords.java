@@ -117,8 +117,9 @@ public final class SavedRecords {
     line.set("key", spelled(encoder.envelope(index).key(event.values)));
     encoder
         .envelope(index)
-        .headers(event.values)
-        .forEach((name, value) -> line.withObjectProperty("headers").set(name, spelled(value)));
+        .forEachHeader(
+            event.values,
+            (name, value) -> line.withArrayProperty("headers").add(name).add(spelled(value)));
     if (input.versions().size() > 1) {
       line.put("version", input.versions().get(event.version).name());
     }

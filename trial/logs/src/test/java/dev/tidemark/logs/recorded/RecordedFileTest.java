@@ -417,4 +417,14 @@ class RecordedFileTest {
           .hasMessageContaining("cannot have a template");
     }
   }
+
+  @Test
+  void everyHeaderIsPlayedAndKeptInACase() throws IOException {
+    String headers = "\"headers\":[\"hop\",\"a\",\"retry\",null,\"hop\",\"b\"]";
+    Scenario played =
+        play(JSON, "{%s, \"payload\": %s}".formatted(headers, FIRST).getBytes(UTF_8), 1);
+
+    assertThat(SavedRecords.of(load(JSON).spec(), played).orElseThrow().logsOrNone().toString())
+        .contains(headers);
+  }
 }

@@ -34,7 +34,7 @@ public final class KafkaDecoder<T> implements RecordDecoder<T> {
     byte[] key = record.key();
     ConsumerRecord<byte[], byte[]> fetched =
         OlderClients.record(topic, partition, record.offset(), record.timestamp(), key, value);
-    record.headers().forEach(fetched.headers()::add);
+    record.forEachHeader(fetched.headers()::add);
     schema.deserialize(fetched, out);
   }
 }
