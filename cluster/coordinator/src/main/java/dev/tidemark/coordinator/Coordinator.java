@@ -42,6 +42,7 @@ import dev.tidemark.coordinator.setup.LandmarkFiles;
 import dev.tidemark.coordinator.state.Accounts;
 import dev.tidemark.coordinator.state.Harnesses;
 import dev.tidemark.coordinator.state.Ledger;
+import dev.tidemark.coordinator.state.Ownership;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.DiskRoom;
@@ -215,8 +216,8 @@ public final class Coordinator implements AutoCloseable {
             LogNodes.start(
                 logConfig(config, keyring, data).withLandmark(landmark), ledger, this::fail));
     peers.follow(() -> Members.of(log));
-    keyring.start(queries, () -> log.leader().isPresent() && isCurrent(log.status()));
     Proposer proposer = new Proposer(log, queries, executor);
+    keyring.start(queries, () -> proposer.read(() -> true));
     Future<?> unused =
         leaderThread.scheduleWithFixedDelay(
             () -> leadership.tick(proposer), 0, Leadership.TICK_MILLIS, TimeUnit.MILLISECONDS);
@@ -248,6 +249,7 @@ public final class Coordinator implements AutoCloseable {
         new Api(
             proposer,
             queries,
+            new Ownership(database, queries),
             new JarIntake(proposer, queries, replicator, localChunks, versions),
             new RunService(proposer, queries, leadership, watchers, executor),
             work,

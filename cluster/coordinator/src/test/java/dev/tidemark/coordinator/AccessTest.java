@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,6 +15,7 @@ import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Transport;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
@@ -28,8 +30,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -161,6 +166,103 @@ class AccessTest {
           .hasMessageContaining("rights must be");
       assertThatThrownBy(() -> access.setTeam(new Team.Request("risk", 0, List.of())))
           .hasMessageContaining("weight must be");
+    }
+  }
+
+  private static int status(ClusterFile file, Member member, Call call) {
+    try (Transport transport = transport(file)) {
+      return transport.send(member.url(), call).status();
+    } catch (IOException e) {
+      return 0;
+    }
+  }
+
+  private Commit submitAJar(ClusterClient client, String pipeline) throws IOException {
+    Path jar = folder.resolve(pipeline + ".jar");
+    try (var zip = new ZipOutputStream(Files.newOutputStream(jar))) {
+      zip.putNextEntry(new ZipEntry(pipeline + ".txt"));
+      zip.write(pipeline.getBytes(UTF_8));
+    }
+    return client.commit(
+        client
+            .submit(pipeline, "a", TestCluster.HARNESS, "{}", List.of(jar), RunOptions.of(3, 0L, 0))
+            .commitId());
+  }
+
+  private static Call chunkOf(Commit commit) {
+    return Call.get("/v1/chunks/" + commit.jars().get(0).chunks().get(0).sha256());
+  }
+
+  @Test
+  void onlyItsTeamAWorkerOrAnAdministratorReadsACommit() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      Member node = cluster.members.get(0);
+      ClusterClient risk = team(cluster, "risk");
+      Commit commit = submitAJar(risk, "exposure");
+      submitAJar(risk, "limits");
+      submitAJar(team(cluster, "fraud"), "cards");
+      access(cluster).grant(token("scraper", "risk", "metrics"));
+      String path = "/v1/commits/" + commit.id();
+
+      for (Call call : List.of(chunkOf(commit), Call.get(path), Call.get(path + "/index"))) {
+        assertThat(
+                List.of(
+                    fileOf(cluster, "risk-ci"),
+                    cluster.file(ClusterSetup.ADMIN),
+                    cluster.file(ClusterSetup.WORKER)))
+            .map(file -> status(file, node, call))
+            .containsOnly(200);
+        assertThat(
+                List.of(
+                    fileOf(cluster, "fraud-ci"),
+                    fileOf(cluster, "scraper"),
+                    cluster.file(ClusterSetup.READER)))
+            .map(file -> status(file, node, call))
+            .containsOnly(403);
+      }
+      assertThat(status(fileOf(cluster, "scraper"), node, Call.get("/metrics"))).isEqualTo(200);
+
+      access(cluster).setTeam(new Team.Request("fraud", null, List.of("exposure")));
+      assertThat(status(fileOf(cluster, "risk-ci"), node, chunkOf(commit))).isEqualTo(403);
+      assertThat(status(fileOf(cluster, "fraud-ci"), node, chunkOf(commit))).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aNodeWithNoMajorityShowsNoJarAndGivesNoFinalAnswer() throws Exception {
+    try (TestCluster cluster = threeReady()) {
+      Call chunk = chunkOf(submitAJar(cluster.client(), "exposure"));
+      String leader = cluster.leader();
+      cluster.members.forEach(member -> cluster.stop(member.id()));
+      cluster.start(leader);
+      Member alone = cluster.config(leader).self();
+      ClusterFile admin = cluster.file(ClusterSetup.ADMIN);
+      ClusterFile unheardOf =
+          new ClusterFile(
+              1, admin.coordinators(), admin.authority(), Token.PREFIX + "new", null, null);
+
+      assertThat(List.of(admin, cluster.file(ClusterSetup.WORKER), unheardOf))
+          .map(file -> status(file, alone, chunk))
+          .containsOnly(503);
+      for (Member other : cluster.members) {
+        assertThat(status(admin, alone, Call.post("/v1/members/" + other.id() + "/gone", Map.of())))
+            .isEqualTo(403);
+      }
+    }
+  }
+
+  @Test
+  void anOutdatedCopyOfTheKeysRetiresNothing() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      Path keys = folder.resolve(ClusterSetup.AUTHORITY);
+      byte[] outdated = Files.readAllBytes(keys);
+      rotation(cluster, Issuer.Nodes.WORKERS).begin();
+      ClusterFile fresh = cluster.file(ClusterSetup.WORKER);
+      Files.write(keys, outdated);
+
+      assertThatThrownBy(rotation(cluster, Issuer.Nodes.WORKERS)::finish)
+          .hasMessageContaining("a newer authority");
+      assertThat(statuses(cluster, fresh)).containsOnly(200);
     }
   }
 

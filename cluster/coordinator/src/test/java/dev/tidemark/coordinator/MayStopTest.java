@@ -9,7 +9,9 @@ import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.security.ClusterFile;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -90,7 +92,10 @@ class MayStopTest {
     try (TestCluster cluster = new TestCluster(folder, 3)) {
       List<String> ids = ready(cluster);
       ids.forEach(cluster::stop);
-      Administration admin = cluster.client(ClusterSetup.ADMIN).administration();
+      ClusterFile keyed =
+          cluster.file(ClusterSetup.ADMIN).withIdentity(cluster.config(ids.get(0)).identity());
+      Administration admin =
+          cluster.own(new ClusterClient(keyed, Duration.ofSeconds(60))).administration();
 
       var told = CompletableFuture.supplyAsync(() -> admin.declareGone(ids.get(2)));
       assertThatThrownBy(() -> told.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);

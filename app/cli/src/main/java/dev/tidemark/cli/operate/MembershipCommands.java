@@ -3,11 +3,18 @@ package dev.tidemark.cli.operate;
 import dev.tidemark.cli.support.ClusterOptions;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
+import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -100,9 +107,35 @@ final class MembershipCommands {
     @Parameters(paramLabel = "NAME", description = "The coordinator that is gone.")
     String name;
 
+    @Option(
+        names = "--config",
+        paramLabel = "FILE",
+        description =
+            "Any member's coordinator.yaml, whose key is needed too. Default: one in a folder beside --cluster.")
+    @Nullable Path config;
+
+    private Path membersFile() throws IOException {
+      if (config != null) {
+        return config;
+      }
+      try (Stream<Path> beside = Files.list(cluster.file().toAbsolutePath().resolveSibling(""))) {
+        return beside
+            .sorted(Comparator.comparing(folder -> folder.endsWith(name)))
+            .map(folder -> folder.resolve(ClusterSetup.COORDINATOR))
+            .filter(Files::exists)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new BadInputException(
+                        "Without a majority, no node can tell whether a token still holds. Name a member's coordinator.yaml with --config."));
+      }
+    }
+
     @Override
-    public Integer call() {
-      try (ClusterClient client = cluster.connect()) {
+    public Integer call() throws IOException {
+      ClusterFile admin = ClusterFile.read(cluster.file());
+      try (ClusterClient client =
+          cluster.connect(admin.withIdentity(CoordinatorConfig.read(membersFile()).identity()))) {
         List<String> told = client.administration().declareGone(name);
         Console.OUT.println("Told " + String.join(", ", told) + ". Now remove or replace it.");
         return ExitCode.PASS;

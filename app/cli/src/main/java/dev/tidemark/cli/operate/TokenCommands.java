@@ -59,7 +59,7 @@ final class TokenCommands {
         paramLabel = "RIGHT",
         split = ",",
         defaultValue = "read,submit",
-        description = "Some of read, submit and administer. Default: ${DEFAULT-VALUE}.")
+        description = "Some of read, submit, administer and metrics. Default: ${DEFAULT-VALUE}.")
     List<String> rights;
 
     @Option(

@@ -33,9 +33,13 @@ public final class ClusterOptions {
   }
 
   public ClusterClient connect() {
+    return connect(ClusterFile.read(file()));
+  }
+
+  public ClusterClient connect(ClusterFile as) {
     int seconds = Bounds.require("--patience", patienceSeconds, 0, 86_400);
     return new ClusterClient(
-        ClusterFile.read(file()),
+        as,
         Duration.ofSeconds(seconds),
         () ->
             Console.note(

@@ -60,7 +60,7 @@ public record Doors(History history, Path folder, List<String> urls) {
           post("/v1/members", ADMIN),
           post("/v1/members/nobody/remove", ADMIN),
           post("/v1/members/nobody/replace", ADMIN),
-          post("/v1/members/nobody/gone", ADMIN),
+          post("/v1/members/nobody/gone"),
           post("/v1/members/nobody/may-stop", ADMIN),
           new Door(Call.get("/v1/backup"), Set.of(ADMIN)),
           post("/v1/replica/demands"),

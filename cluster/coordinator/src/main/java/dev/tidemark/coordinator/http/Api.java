@@ -14,6 +14,7 @@ import dev.tidemark.coordinator.service.VersionService;
 import dev.tidemark.coordinator.service.WorkService;
 import dev.tidemark.coordinator.setup.Right;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Ownership;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Threads;
@@ -37,8 +38,10 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.stream.Frame;
 import dev.tidemark.protocol.stream.Notice;
 import dev.tidemark.verdict.BadInputException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Every route, in the order of {@code docs/http-api.md}. */
@@ -46,6 +49,7 @@ import java.util.stream.Stream;
 public record Api(
     Proposer proposer,
     Queries queries,
+    Ownership ownership,
     JarIntake intake,
     RunService runs,
     WorkService work,
@@ -94,21 +98,11 @@ public record Api(
             Right.READ,
             Right.WORK),
         Route.of("GET /v1/workers", call -> work.workers(), Right.READ),
-        Route.of(
-            "GET /v1/commits/*",
-            call -> proposer.read(() -> new Route.Raw(Call.JSON, queries.commitJson(first(call)))),
-            Right.READ,
-            Right.WORK),
-        Route.of(
-                "GET /v1/commits/*/index",
-                call -> intake.index(first(call)),
-                Right.READ,
-                Right.WORK)
-            .blocking(),
+        Route.of("GET /v1/commits/*", this::commit, Right.READ, Right.WORK),
+        Route.of("GET /v1/commits/*/index", this::index, Right.READ, Right.WORK).blocking(),
         Route.of("GET /v1/harnesses", call -> harnesses.versions(), Right.READ, Right.WORK),
         Route.of("GET /v1/harnesses/*", call -> harnesses.get(first(call)), Right.READ, Right.WORK),
-        Route.of("GET /v1/chunks/*", call -> chunk(call, false), Right.READ, Right.WORK)
-            .blocking());
+        Route.of("GET /v1/chunks/*", this::callersChunk, Right.READ, Right.WORK).blocking());
   }
 
   private List<Route> forSubmitters() {
@@ -154,7 +148,7 @@ public record Api(
     return List.of(
         Route.of("GET /health/live", call -> Map.of("live", true)),
         Route.of("GET /health/ready", call -> ready()),
-        Route.of("GET /metrics", call -> metrics.scrape(), Right.READ).blocking(),
+        Route.of("GET /metrics", call -> metrics.scrape(), Right.READ, Right.METRICS).blocking(),
         Route.of("GET /v1/node", call -> node.status(), Right.values()),
         Route.of("GET /v1/version", this::version, Right.values()).blocking(),
         Route.of(
@@ -171,11 +165,7 @@ public record Api(
                 call -> stops.replace(first(call), call.json(Member.class)),
                 Right.ADMINISTER)
             .blocking(),
-        Route.of(
-                "POST /v1/members/*/gone",
-                call -> node.declareGone(first(call), call.caller().name()),
-                Right.ADMINISTER)
-            .blocking(),
+        Route.of("POST /v1/members/*/gone", this::declareGone, Right.ADMINISTER).blocking(),
         Route.of(
                 "POST /v1/harnesses",
                 call -> harnesses.keep(call.json(KeptHarness.class)),
@@ -233,6 +223,49 @@ public record Api(
         () ->
             runs.placed(
                 queries.runs(call.query().get("pipeline"), call.query().get("before"), limit)));
+  }
+
+  private static boolean readsForAllTeams(Exchange call) {
+    return !Collections.disjoint(call.caller().rights(), List.of(Right.WORK, Right.ADMINISTER));
+  }
+
+  private CompletableFuture<Route.Raw> commit(Exchange call) {
+    return proposer.read(
+        () -> {
+          if (!readsForAllTeams(call)) {
+            ownership.requireCommit(call.caller().team(), first(call));
+          }
+          return new Route.Raw(Call.JSON, queries.commitJson(first(call)));
+        });
+  }
+
+  private Object index(Exchange call) {
+    Threads.await(commit(call));
+    return intake.index(first(call));
+  }
+
+  /**
+   * Only a leader knows that a token still holds. Workers spread over the nodes that follow one.
+   */
+  private Object callersChunk(Exchange call) {
+    SubmissionRules.checkDigest(first(call));
+    if (!call.caller().rights().contains(Right.WORK) || !node.canDirectClients()) {
+      proposer.catchUp();
+    }
+    if (!readsForAllTeams(call) && intake.indexPart(first(call)) == null) {
+      ownership.requireChunk(call.caller().team(), first(call));
+    }
+    return chunk(call, false);
+  }
+
+  /** There is no majority to say whether the token still holds, so it is not enough. */
+  private Object declareGone(Exchange call) {
+    if (!call.caller().rights().contains(Right.REPLICATE)) {
+      throw new ApiException(
+          ApiError.Code.FORBIDDEN,
+          "This also needs a coordinator's certificate, which 'cluster declare-gone' presents");
+    }
+    return node.declareGone(first(call), call.caller().name());
   }
 
   private Object chunk(Exchange call, boolean localOnly) {

@@ -36,17 +36,18 @@ final class Authenticator {
     return keyring.byIssuer(origin.issuer());
   }
 
+  /** Whether this may be a token that was made since this node last heard from a leader. */
+  boolean mayBeNew(@Nullable String authorization) {
+    String secret = authorization == null ? null : secretIn(authorization);
+    return secret != null && secret.startsWith(Token.PREFIX) && !keyring.hasHeardOf(secret);
+  }
+
+  /**
+   * Goes by what this node knows. A token that comes with a coordinator's certificate has the
+   * rights of both.
+   */
   Caller admit(@Nullable String authorization, Origin origin, Set<Right> anyOf) {
     Caller caller = authorization == null ? byCertificate(origin) : byToken(authorization);
-    if (caller == null
-        && authorization != null
-        && isBearer(authorization)
-        && authorization.contains(" " + Token.PREFIX)
-        && !keyring.isCurrent()) {
-      throw new ApiException(
-          ApiError.Code.UNAVAILABLE,
-          "This coordinator does not know the token, but it is not up to date");
-    }
     if (caller == null) {
       throw new ApiException(
           ApiError.Code.UNAUTHENTICATED,
@@ -61,7 +62,7 @@ final class Authenticator {
               + caller.name()
               + " does not give");
     }
-    return caller;
+    return authorization != null && isCoordinator(origin) ? caller.with(Right.REPLICATE) : caller;
   }
 
   private static boolean isBearer(String authorization) {
@@ -73,8 +74,19 @@ final class Authenticator {
    * token that arrives that way can only read.
    */
   private @Nullable Caller byToken(String authorization) {
+    String secret = secretIn(authorization);
+    Caller caller = secret == null ? null : keyring.byToken(secret);
+    return caller == null || isBearer(authorization)
+        ? caller
+        : new Caller(
+            "a password",
+            caller.team(),
+            caller.rights().contains(Right.READ) ? Set.of(Right.READ) : Set.of());
+  }
+
+  private static @Nullable String secretIn(String authorization) {
     if (isBearer(authorization)) {
-      return keyring.byToken(authorization.substring(BEARER.length()).strip());
+      return authorization.substring(BEARER.length()).strip();
     }
     if (!authorization.regionMatches(true, 0, BASIC, 0, BASIC.length())) {
       return null;
@@ -83,13 +95,7 @@ final class Authenticator {
       String pair =
           new String(
               Base64.getDecoder().decode(authorization.substring(BASIC.length()).strip()), UTF_8);
-      Caller caller = keyring.byToken(pair.substring(pair.indexOf(':') + 1));
-      return caller == null
-          ? null
-          : new Caller(
-              "a password",
-              caller.team(),
-              caller.rights().contains(Right.READ) ? Set.of(Right.READ) : Set.of());
+      return pair.substring(pair.indexOf(':') + 1);
     } catch (IllegalArgumentException e) {
       return null;
     }

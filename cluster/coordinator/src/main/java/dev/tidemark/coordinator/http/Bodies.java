@@ -1,9 +1,11 @@
 package dev.tidemark.coordinator.http;
 
+import com.fasterxml.jackson.core.JsonParser;
 import dev.tidemark.coordinator.store.Descriptors;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Limits;
+import dev.tidemark.verdict.Json;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
@@ -31,6 +33,9 @@ final class Bodies {
   /** A body of this size costs no more than its connection does, and those are bounded. */
   private static final int SMALL_BYTES = 16 << 10;
 
+  /** About what a short string or a small record takes, with its place in a list. */
+  private static final int BYTES_PER_TOKEN = 64;
+
   /** Where one request's body gathers. Its room is given back when the exchange ends. */
   interface Sink {
     void write(ByteBuffer bytes) throws IOException;
@@ -43,11 +48,13 @@ final class Bodies {
   private final Executor threads;
   private final Budget arriving;
   private final Budget loaded;
+  private final Budget parsed;
   private final Budget leaving;
   private final Semaphore files = new Semaphore(Descriptors.SPOOLED_BODIES);
 
   /**
-   * @param heapBytes a quarter of it goes to bodies, and large arrays may take twice their size
+   * @param heapBytes a quarter of it goes to bodies, whose large arrays may take twice their size,
+   *     and a quarter to the messages in them
    */
   Bodies(long heapBytes, Path folder, BooleanSupplier diskHasRoom, Executor threads) {
     this.folder = folder;
@@ -55,6 +62,7 @@ final class Bodies {
     this.threads = threads;
     arriving = new Budget(heapBytes / 16);
     loaded = new Budget(heapBytes / 16);
+    parsed = new Budget(heapBytes / 4);
     leaving = new Budget(heapBytes / 8);
   }
 
@@ -88,7 +96,26 @@ final class Bodies {
     return tryHold(leaving, bytes, atEnd);
   }
 
-  private static boolean tryHold(Budget budget, int bytes, Consumer<Runnable> atEnd) {
+  /** Whether there is room for the objects of a JSON body, which can take many times its size. */
+  boolean mayParse(byte[] json, Consumer<Runnable> atEnd) {
+    return json.length <= SMALL_BYTES
+        || tryHold(parsed, 2L * json.length + BYTES_PER_TOKEN * tokensIn(json), atEnd);
+  }
+
+  /** Up to the first mistake, where the route's own parser will stop too. */
+  private static long tokensIn(byte[] json) {
+    long tokens = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(json)) {
+      while (parser.nextToken() != null) {
+        tokens++;
+      }
+      return tokens;
+    } catch (IOException malformed) {
+      return tokens;
+    }
+  }
+
+  private static boolean tryHold(Budget budget, long bytes, Consumer<Runnable> atEnd) {
     if (bytes <= SMALL_BYTES) {
       return true;
     }

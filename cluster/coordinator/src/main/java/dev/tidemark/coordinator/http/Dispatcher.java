@@ -52,6 +52,7 @@ final class Dispatcher extends Handler.Abstract {
 
   private static final Set<Right> STREAMERS = Set.of(Right.WORK, Right.REPLICATE);
 
+  private final Keyring keyring;
   private final Authenticator authenticator;
   private final String ownUrl;
   private final Executor quick;
@@ -71,6 +72,7 @@ final class Dispatcher extends Handler.Abstract {
       Bodies bodies,
       Consumer<IOException> onDiskFailure) {
     this.bodies = bodies;
+    this.keyring = keyring;
     authenticator = new Authenticator(keyring);
     ownUrl = config.self().url();
     this.quick = quick;
@@ -118,22 +120,10 @@ final class Dispatcher extends Handler.Abstract {
     for (Route route : routes) {
       List<String> parts = route.match(request.getMethod(), path);
       if (parts != null) {
-        Origin origin = origin(request);
-        Caller caller =
-            route.anyOf().isEmpty()
-                ? Caller.NOBODY
-                : admit(request.getHeaders().get(HttpHeader.AUTHORIZATION), origin, route);
-        Map<String, String> query = query(request);
-        // A long action is not an idle connection; a stalled read or write still times out.
-        request.addIdleTimeoutListener(timeout -> false);
-        return BodyReader.read(request, bodies, atEnd)
-            .thenCompose(
-                body ->
-                    act(
-                        route,
-                        request,
-                        origin,
-                        new Exchange(parts, query, body, caller, origin.address())));
+        String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+        return route.anyOf().isEmpty() || !authenticator.mayBeNew(authorization)
+            ? follow(route, parts, request, atEnd)
+            : keyring.catchUp().thenCompose(current -> follow(route, parts, request, atEnd));
       }
     }
     if (Dashboard.wantsPage(request)) {
@@ -148,6 +138,32 @@ final class Dispatcher extends Handler.Abstract {
             + "; this coordinator serves /v1");
   }
 
+  private CompletableFuture<Object> follow(
+      Route route, List<String> parts, Request request, Consumer<Runnable> atEnd) {
+    Origin origin = origin(request);
+    String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
+    Caller caller = route.anyOf().isEmpty() ? Caller.NOBODY : admit(authorization, origin, route);
+    Map<String, String> query = query(request);
+    // A long action is not an idle connection; a stalled read or write still times out.
+    request.addIdleTimeoutListener(timeout -> false);
+    return BodyReader.read(request, bodies, atEnd)
+        .thenCompose(
+            body ->
+                act(
+                    route,
+                    request,
+                    origin,
+                    new Exchange(parts, query, body, caller, origin.address())))
+        .thenApply(
+            value -> {
+              // The read's barrier may have brought a revocation with it.
+              if (route.method().equals("GET") && !route.anyOf().isEmpty()) {
+                authenticator.admit(authorization, origin, route.anyOf());
+              }
+              return value;
+            });
+  }
+
   private CompletableFuture<Object> act(
       Route route, Request request, Origin origin, Exchange exchange) {
     return act(route, exchange, Runnable::run)
@@ -155,10 +171,21 @@ final class Dispatcher extends Handler.Abstract {
             failure -> requireNonNull(relay).retry(request, origin, exchange, failure));
   }
 
+  @SuppressWarnings("FutureReturnValueIgnored") // Giving memory back cannot fail.
   private CompletableFuture<Object> act(Route route, Exchange exchange, Executor unlessSlow) {
+    CompletableFuture<Boolean> acted = new CompletableFuture<>();
     return CompletableFuture.supplyAsync(
-            () -> route.action().apply(exchange), route.slow() ? slow : unlessSlow)
-        .thenCompose(Dispatcher::settle);
+            () -> {
+              if (route.method().equals("POST")
+                  && !bodies.mayParse(exchange.body(), acted::thenRun)) {
+                throw new ApiException(
+                    ApiError.Code.OVERLOADED, "Too many large requests are being served");
+              }
+              return route.action().apply(exchange);
+            },
+            route.slow() ? slow : unlessSlow)
+        .thenCompose(Dispatcher::settle)
+        .whenComplete((value, failure) -> acted.complete(true));
   }
 
   /** Carries out a call that came on a stream. On a coordinator's stream it is a worker's. */

@@ -82,7 +82,8 @@ public final class AccessService {
   }
 
   public Object trustOnly(Issuer issuer) {
-    return change((saved, rules) -> saved.with(List.of(), rules.trustOnly(issuer)));
+    return change(
+        (saved, rules) -> saved.with(List.of(), rules.trustOnly(issuer, saved.authorities())));
   }
 
   private Object change(BiFunction<Credentials, CredentialRules, Credentials> edit) {

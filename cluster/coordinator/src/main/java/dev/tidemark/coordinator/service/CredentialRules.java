@@ -24,7 +24,9 @@ record CredentialRules(Credentials all) {
   private static final int AUTHORITIES = 500;
   private static final int CERTIFICATE_CHARACTERS = 4_000;
   private static final List<String> RIGHTS =
-      Stream.of(Right.READ, Right.SUBMIT, Right.ADMINISTER).map(Right::toString).toList();
+      Stream.of(Right.READ, Right.SUBMIT, Right.ADMINISTER, Right.METRICS)
+          .map(Right::toString)
+          .toList();
 
   static void checkName(String what, @Nullable String name) {
     SubmissionRules.require(
@@ -91,10 +93,20 @@ record CredentialRules(Credentials all) {
     return Stream.concat(all.authorities().stream(), Stream.of(issuer)).toList();
   }
 
-  List<Issuer> trustOnly(Issuer kept) {
+  /**
+   * @param logged the authorities in the order in which the log got them
+   */
+  List<Issuer> trustOnly(Issuer kept, List<Issuer> logged) {
     refuseIf(
         !isTrusted(kept),
         "The cluster does not trust the authority that is to stay. Rotate first.");
+    refuseIf(
+        logged.stream()
+            .filter(other -> other.signs() == kept.signs() && !other.retired())
+            .reduce((older, newer) -> newer)
+            .filter(newest -> !isSame(newest, kept))
+            .isPresent(),
+        "The cluster has a newer authority than the one that is to stay. Use the authority.yaml that the last 'rotate' wrote, or rotate again.");
     return all.authorities().stream()
         .filter(other -> other.signs() == kept.signs() && !other.retired() && !isSame(other, kept))
         .map(Issuer::asRetired)

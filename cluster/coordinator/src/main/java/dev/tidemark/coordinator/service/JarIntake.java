@@ -72,7 +72,9 @@ public final class JarIntake {
         Math.max(0, given.uploadMillis()) + Leadership.monotonicMillis() - startMillis;
 
     return new Command.Submit(
-        tested.withJars(tested.jars(), uploadMillis), epoch, System.currentTimeMillis());
+        queries.pastExpiredLabels(tested.withJars(tested.jars(), uploadMillis)),
+        epoch,
+        System.currentTimeMillis());
   }
 
   private List<Jar> checked(Submission given) {

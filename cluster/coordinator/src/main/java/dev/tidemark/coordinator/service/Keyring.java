@@ -6,13 +6,17 @@ import dev.tidemark.coordinator.setup.Grant;
 import dev.tidemark.coordinator.state.Credentials;
 import dev.tidemark.coordinator.state.Effects;
 import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.security.ChangingTrust;
 import dev.tidemark.protocol.security.Tls;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
 import javax.security.auth.x500.X500Principal;
@@ -24,13 +28,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Keyring {
   private record View(
-      Credentials all, Map<String, Caller> byDigest, Map<X500Principal, Caller> byIssuer) {}
+      Credentials all,
+      Set<String> digests,
+      Map<String, Caller> byDigest,
+      Map<X500Principal, Caller> byIssuer) {}
 
   private final String cluster;
   private final Credentials ofFile;
   private long revision;
   private volatile View view;
-  private volatile BooleanSupplier current = () -> false;
+  private volatile Supplier<CompletableFuture<?>> barrier =
+      () ->
+          CompletableFuture.failedFuture(
+              new ApiException(ApiError.Code.UNAVAILABLE, "This coordinator is starting"));
 
   public Keyring(CoordinatorConfig config) {
     cluster = config.cluster();
@@ -67,11 +77,11 @@ public final class Keyring {
   }
 
   /**
-   * @param upToDate whether the node follows a leader, and has applied all that it was told of
+   * @param readBarrier completes once the state holds all that any coordinator has shown to anyone
    */
-  public void start(Queries queries, BooleanSupplier upToDate) {
+  public void start(Queries queries, Supplier<CompletableFuture<?>> readBarrier) {
     read(queries);
-    current = upToDate;
+    barrier = readBarrier;
   }
 
   /** A state that is being filled again brings no revoked token back. */
@@ -84,7 +94,8 @@ public final class Keyring {
   }
 
   private View viewWith(Credentials saved) {
-    View next = new View(with(saved), new HashMap<>(), new HashMap<>());
+    View next = new View(with(saved), new HashSet<>(), new HashMap<>(), new HashMap<>());
+    next.all.tokens().forEach(token -> next.digests.add(token.sha256()));
     next.all.tokens().stream()
         .filter(token -> !token.revoked())
         .forEach(token -> next.byDigest.put(token.sha256(), Caller.of(token)));
@@ -110,9 +121,16 @@ public final class Keyring {
     return ofFile.with(saved.tokens(), saved.authorities());
   }
 
-  /** If not, a token that this node does not know may be a new one. */
-  public boolean isCurrent() {
-    return current.getAsBoolean();
+  /**
+   * Completes once a token that this node has not heard of does not exist. Only a leader can tell.
+   */
+  public CompletableFuture<?> catchUp() {
+    return barrier.get();
+  }
+
+  /** Also if it is revoked, which is for good. */
+  public boolean hasHeardOf(String secret) {
+    return view.digests.contains(Grant.digest(secret));
   }
 
   public @Nullable Caller byToken(String secret) {

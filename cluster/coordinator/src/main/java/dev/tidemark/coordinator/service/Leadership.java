@@ -107,7 +107,9 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
         long elapsedMillis = clock.monotonicMillis() - agedAtMillis;
         if (elapsedMillis >= epochMillis()) {
           agedAtMillis += elapsedMillis;
-          proposer.propose(new Command.Tick(elapsedMillis, retentionMillis()));
+          // A leader that was frozen for longer led nothing meanwhile.
+          long ledMillis = Math.min(elapsedMillis, 2 * Math.max(epochMillis(), TICK_MILLIS));
+          proposer.propose(new Command.Tick(ledMillis, retentionMillis()));
         }
       }
     } catch (RuntimeException e) {

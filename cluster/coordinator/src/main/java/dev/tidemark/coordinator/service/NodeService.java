@@ -124,7 +124,7 @@ public final class NodeService {
     byte[] bytes = localOnly ? localChunks.readLocal(sha256) : localChunks.read(sha256);
     if (bytes == null) {
       if (!localOnly) {
-        proposer.requireLeader();
+        proposer.catchUp();
       }
       throw new ApiException(
           ApiError.Code.NOT_FOUND,

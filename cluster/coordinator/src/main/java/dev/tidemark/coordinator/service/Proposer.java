@@ -5,6 +5,7 @@ import dev.tidemark.consensus.UnavailableException;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
@@ -55,6 +56,11 @@ public final class Proposer {
   /** Reads once the local state holds all that any coordinator has shown to anyone. */
   public <T> CompletableFuture<T> read(Supplier<T> query) {
     return log.readBarrier().thenApplyAsync(nothing -> query.get(), executor);
+  }
+
+  /** Blocks until the local state is fit for a final answer, as for {@link #read}. */
+  public void catchUp() {
+    Threads.await(read(() -> true));
   }
 
   /** Only a shortcut that turns callers away early; safety never rests on it. */

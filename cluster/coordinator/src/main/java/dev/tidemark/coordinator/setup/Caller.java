@@ -14,6 +14,13 @@ public record Caller(String name, String team, Set<Right> rights) {
   public static final Caller WORKER =
       new Caller("a worker's certificate", Team.DEFAULT, Set.of(Right.WORK));
 
+  public Caller with(Right more) {
+    return new Caller(
+        name,
+        team,
+        Stream.concat(rights.stream(), Stream.of(more)).collect(Collectors.toUnmodifiableSet()));
+  }
+
   public static Caller of(Token token) {
     return new Caller(
         token.name(),

@@ -9,6 +9,8 @@ public enum Right {
   SUBMIT,
   WORK,
   ADMINISTER,
+  /** Scraping {@code /metrics}, which {@link #READ} allows too. */
+  METRICS,
   /** Copying chunks between coordinators. Only a coordinator's certificate carries it. */
   REPLICATE;
 

@@ -8,9 +8,12 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -34,9 +37,22 @@ final class Deployments {
     return all;
   }
 
-  static boolean isDeployed(Rows rows, String pipeline, String commit) {
+  /** The deployed commit, and the kept ones of its revision's other sizes. */
+  static Set<String> commitsOf(Rows rows, String pipeline) {
     Deployment deployment = of(rows, pipeline);
-    return deployment != null && deployment.commitId().equals(commit);
+    if (deployment == null) {
+      return Set.of();
+    }
+    Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
+    if (RetentionRule.followsUse(rows)) {
+      for (String label :
+          Labels.ofRevision(rows, pipeline, Commit.revisionOf(deployment.commit()))) {
+        if (Labels.book(rows, pipeline, label).isPresent()) {
+          commits.add(requireNonNull(Labels.holder(rows, pipeline, label)));
+        }
+      }
+    }
+    return commits;
   }
 
   /** Not so for the other labels that share the deployed one's verdicts. */
@@ -70,10 +86,7 @@ final class Deployments {
       if (former.commitId().equals(commit) && former.commit().equals(label)) {
         return;
       }
-      RetentionRule.renew(
-          change,
-          former.commitId(),
-          requireNonNull(change.get(Key.book(former.commitId()), Book.class)));
+      commitsOf(change, request.pipeline()).forEach(each -> RetentionRule.renew(change, each));
     }
     change.putJson(
         Key.deployment(request.pipeline()),

@@ -66,6 +66,22 @@ public final class Queries {
         .map(CommitReader.Stored::commit);
   }
 
+  /** An expired label never runs again, so content with no label of its own takes the next one. */
+  public Submission pastExpiredLabels(Submission given) {
+    if (given.label() != null) {
+      return given;
+    }
+    String first = CommitName.of(given).label();
+    String label = first;
+    for (int life = 2;
+        Labels.holder(rows, given.pipeline(), label) != null
+            && Labels.book(rows, given.pipeline(), label).isEmpty();
+        life++) {
+      label = first + "." + life;
+    }
+    return label.equals(first) ? given : given.withLabel(label);
+  }
+
   public PipelinePast pastOf(String pipeline) {
     return new PipelinePast(rows, commits, pipeline);
   }

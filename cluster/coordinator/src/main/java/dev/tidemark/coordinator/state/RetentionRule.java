@@ -5,16 +5,19 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its labels,
  * so that they can never be run again. Age is time under a leader by monotonic clocks, so a wall
- * clock that jumps expires nothing. A new run under any of its labels renews a commit, and a
- * deployed one stays.
+ * clock that jumps expires nothing. A submit under any of its labels renews a commit, and so does
+ * each tick while it runs. A deployed one stays.
  */
 final class RetentionRule {
 
@@ -25,6 +28,9 @@ final class RetentionRule {
     long ageMillis = was.ageMillis() + tick.elapsedMillis();
     change.putJson(
         Key.counters(), new Counters(was.commits(), was.runs(), was.epoch() + 1, ageMillis));
+    if (followsUse(change)) {
+      renewThoseAtWork(change);
+    }
     int most = Settings.load(change).expiriesPerTick();
     long retentionMillis = Math.max(tick.retentionMillis(), Retention.load(change).millis());
     AtomicInteger expired = new AtomicInteger();
@@ -44,6 +50,29 @@ final class RetentionRule {
           }
           return expired.get() < most;
         });
+  }
+
+  /**
+   * Older entries of the log renew a commit only when a run begins, and spare one deployed size.
+   */
+  static boolean followsUse(Rows rows) {
+    return Versions.load(rows).isAtLeast(new ClusterVersion(0, 8));
+  }
+
+  private static void renewThoseAtWork(Change change) {
+    Set<String> commits = new TreeSet<>();
+    change.scan(
+        Key.activeRuns(),
+        Key.activeRuns(),
+        (key, nothing) -> {
+          commits.add(requireNonNull(Run.load(change, Key.lastNumber(key))).plan.commit());
+          return true;
+        });
+    commits.forEach(commit -> renew(change, commit));
+  }
+
+  static void renew(Change change, String id) {
+    renew(change, id, requireNonNull(change.get(Key.book(id), Book.class)));
   }
 
   /**
@@ -73,9 +102,9 @@ final class RetentionRule {
 
   private static void expire(Change change, String id, Book book) {
     Commit commit = requireNonNull(change.get(Key.commit(id), Commit.class));
-    if (Deployments.isDeployed(change, commit.pipeline(), id)
-        || othersOfContent(change, id, book).stream()
-            .anyMatch(other -> Deployments.isDeployed(change, commit.pipeline(), other))) {
+    Set<String> deployed = Deployments.commitsOf(change, commit.pipeline());
+    if (deployed.contains(id)
+        || othersOfContent(change, id, book).stream().anyMatch(deployed::contains)) {
       return;
     }
     Jar.digests(commit.jars()).forEach(sha256 -> addUsers(change, sha256, -1));

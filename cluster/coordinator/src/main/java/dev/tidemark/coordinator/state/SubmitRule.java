@@ -88,6 +88,9 @@ final class SubmitRule {
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
     }
+    if (RetentionRule.followsUse(change)) {
+      RetentionRule.renew(change, plan.commit());
+    }
     Kin.join(change, plan.commit(), submission);
     keepFailuresOfKin(plan.commit());
     return plan.id();
@@ -96,7 +99,7 @@ final class SubmitRule {
   private void keepFailuresOfKin(String commit) {
     for (String other : Kin.of(change, commit)) {
       if (Sharing.runsOf(change, other).anyMatch(Run::hasFailure)) {
-        RetentionRule.renew(change, other, requireNonNull(change.get(Key.book(other), Book.class)));
+        RetentionRule.renew(change, other);
       }
     }
   }

@@ -8,10 +8,13 @@ import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.FindingKind;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -71,6 +74,51 @@ class DeploymentsTest {
     assertThat(state.queries.pipelines().latest())
         .singleElement()
         .matches(RunPage.Summary::deployed);
+  }
+
+  @Test
+  void aCommitIsKeptForTheRetentionAfterItsLastGate() {
+    String run = passing("gated").run();
+    for (int gate = 0; gate < 5; gate++) {
+      assertThat(keptAfter(KEPT_MILLIS - 1)).containsExactly("gated");
+      assertThat(state.submit("gated", ONE).run()).isEqualTo(run);
+    }
+    assertThat(keptAfter(KEPT_MILLIS)).isEmpty();
+  }
+
+  @Test
+  void aLongRunIsKeptForTheRetentionAfterItsEnd() {
+    RunStatus soak = state.submit("soak", ONE);
+    keptAfter(5 * KEPT_MILLIS);
+    state.save(soak, Stubs.pass(0), 1);
+
+    assertThat(keptAfter(KEPT_MILLIS - 1)).containsExactly("soak");
+    assertThat(keptAfter(1)).isEmpty();
+  }
+
+  @Test
+  void everySizeOfADeployedRevisionIsKeptAndThenOutlastsItsSuccessorsMark() {
+    List.of("v1@pr", "v1@weekly", "v10@pr").forEach(this::passing);
+    deploy("v1", "1");
+    assertThat(keptAfter(5 * KEPT_MILLIS)).containsExactly("v1@weekly", "v1@pr");
+
+    passing("v2");
+    deploy("v2", "2");
+    assertThat(keptAfter(KEPT_MILLIS - 1)).containsExactly("v2", "v1@weekly", "v1@pr");
+    assertThat(keptAfter(1)).containsExactly("v2");
+  }
+
+  @Test
+  void expiredContentWithNoLabelIsGatedAgain() {
+    Submission bare = LedgerFixture.submission(null, "content", ONE);
+    Set<String> labels = new HashSet<>();
+    for (int life = 0; life < 3; life++) {
+      RunStatus run = state.submit(state.queries.pastExpiredLabels(bare));
+      state.save(run, Stubs.pass(0), 1);
+      assertThat(state.submit(state.queries.pastExpiredLabels(bare)).run()).isEqualTo(run.run());
+      assertThat(labels.add(run.commit())).isTrue();
+      assertThat(keptAfter(KEPT_MILLIS)).isEmpty();
+    }
   }
 
   @Test

@@ -71,6 +71,11 @@ public record Submission(
         pipeline, label, harness, spec, uploaded, options, tookMillis, id, build, restamped);
   }
 
+  public Submission withLabel(String other) {
+    return new Submission(
+        pipeline, other, harness, spec, jars, options, uploadMillis, id, build, restamped);
+  }
+
   public Submission withOptions(RunOptions other) {
     return new Submission(
         pipeline, label, harness, spec, jars, other, uploadMillis, id, build, restamped);

@@ -65,6 +65,10 @@ public record ClusterFile(
     return new ClusterFile(version, urls, authority, token, identity, workerAuthority);
   }
 
+  public ClusterFile withIdentity(Identity own) {
+    return new ClusterFile(version, coordinators, authority, token, own, workerAuthority);
+  }
+
   @Override
   public String toString() {
     return "ClusterFile" + coordinators;
