@@ -50,9 +50,11 @@ import org.junit.jupiter.params.provider.ValueSource;
  * one, with real verdicts that were reported by hand. Its folder ends with a reason that stopped
  * that release, and that every list of runs reads. That of 0.6.0, made in the same way, holds
  * rechecks, failures, an untested run, a label that a refused commit gave up, and a cancelled run.
+ * That of 0.7.0 is the same folder after an upgrade, with a team, a revoked token, a deployed
+ * commit, and two labels of one content, of which the second superseded the first.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0"})
+@ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
 @Timeout(300)
 class ReleasedDataTest {
   private static final List<String> PHASES =

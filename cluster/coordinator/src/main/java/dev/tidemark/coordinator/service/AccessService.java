@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Credentials;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Team;
@@ -99,7 +100,7 @@ public final class AccessService {
 
   private void requireUpgraded() {
     proposer.requireLeader();
-    versions.require(Command.OnAccess.SINCE);
+    versions.require(ClusterVersion.PREVIOUS);
   }
 
   /**

@@ -14,7 +14,6 @@ import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.SubmissionRules;
-import dev.tidemark.protocol.message.Team;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,16 +46,8 @@ public final class RunService {
 
   /** Takes what {@link JarIntake} has admitted. */
   public CompletableFuture<RunStatus> submit(Command.Submit admitted, Caller caller) {
-    if (admitted.submission().options().background() && !proposer.allows(Command.OnAccess.SINCE)) {
-      throw Command.OnAccess.SINCE.awaited("not every coordinator knows background runs");
-    }
-    return change(as(caller, admitted.submission().pipeline(), accepting(admitted)));
-  }
-
-  /** No verdicts are shared until every coordinator knows how. */
-  private Command accepting(Command.Submit admitted) {
-    Command.Share share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
-    return proposer.allows(share.needs()) ? share : share.accept();
+    Command share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
+    return change(as(caller, admitted.submission().pipeline(), share));
   }
 
   public CompletableFuture<RunStatus> cancel(String run, Caller caller) {
@@ -71,11 +62,8 @@ public final class RunService {
     return change(administers ? stop : as(caller, null, stop));
   }
 
-  /** Until every coordinator knows teams, all tokens and pipelines are the default team's. */
-  private Command as(Caller caller, @Nullable String pipeline, Command command) {
-    return caller.team().equals(Team.DEFAULT) && !proposer.allows(Command.OnAccess.SINCE)
-        ? command
-        : new Command.OfTeam(caller.team(), pipeline, command);
+  private static Command as(Caller caller, @Nullable String pipeline, Command command) {
+    return new Command.OfTeam(caller.team(), pipeline, command);
   }
 
   public CompletableFuture<Deployment> deploy(Deployment.Request request, Caller caller) {

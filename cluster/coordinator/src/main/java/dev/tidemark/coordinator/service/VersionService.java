@@ -56,7 +56,7 @@ public final class VersionService implements AutoCloseable {
     }
     if (!proposer.allows(needed) && !Threads.await(proposer.read(() -> proposer.allows(needed)))) {
       // No older release has used a blank cluster, so one that is founded waits for nobody.
-      if (proposer.allows(ClusterVersion.PREVIOUS) || queries.counters().runs() > 0) {
+      if (!queries.version().equals(ClusterVersion.NONE) || queries.counters().runs() > 0) {
         requireSupport(node.settledMembers(), node.statuses());
       }
       Threads.await(proposer.propose(new Command.Raise(ClusterVersion.CURRENT)));

@@ -72,12 +72,7 @@ public sealed interface Command {
   record Accept(Submit submit, int sliceBytes) implements Command {}
 
   /** An {@link Accept} whose label, if it is new, shares a commit that has the same content. */
-  record Share(Accept accept) implements Command {
-    @Override
-    public ClusterVersion needs() {
-      return new ClusterVersion(0, 7);
-    }
-  }
+  record Share(Accept accept) implements Command {}
 
   /** Has a run count the next slice of the verdicts that were saved before it. */
   record Count(long run, int sliceBytes, long nowMillis) implements Command {}
@@ -140,35 +135,20 @@ public sealed interface Command {
   }
 
   /** Marks a commit as its pipeline's release in production. */
-  record Deploy(Deployment.Request request, long nowMillis) implements Command {
-    @Override
-    public ClusterVersion needs() {
-      return new ClusterVersion(0, 7);
-    }
-  }
-
-  /** The commands that know of teams. */
-  sealed interface OnAccess extends Command {
-    ClusterVersion SINCE = new ClusterVersion(0, 7);
-
-    @Override
-    default ClusterVersion needs() {
-      return SINCE;
-    }
-  }
+  record Deploy(Deployment.Request request, long nowMillis) implements Command {}
 
   /**
    * Applies a command unless another team owns the pipeline. A new pipeline becomes this team's.
    *
    * @param pipeline null for a {@link Stop}, whose run names it
    */
-  record OfTeam(String team, @Nullable String pipeline, Command inner) implements OnAccess {}
+  record OfTeam(String team, @Nullable String pipeline, Command inner) implements Command {}
 
   /** Makes or changes a team. */
-  record SetTeam(Team.Request request) implements OnAccess {}
+  record SetTeam(Team.Request request) implements Command {}
 
   /** Replaces a cluster's tokens and authorities, unless they have changed since they were read. */
-  record SetCredentials(String cluster, Credentials credentials) implements OnAccess {}
+  record SetCredentials(String cluster, Credentials credentials) implements Command {}
 
   /** In older logs only: every member knew these words. */
   record Agree(List<String> words) implements Command {}

@@ -37,7 +37,7 @@ final class Deployments {
     return all;
   }
 
-  /** The deployed commit, and the kept ones of its revision's other sizes. */
+  /** The deployed commit, its {@link Kin}, and the kept ones of its revision's other sizes. */
   static Set<String> commitsOf(Rows rows, String pipeline) {
     Deployment deployment = of(rows, pipeline);
     if (deployment == null) {
@@ -45,6 +45,7 @@ final class Deployments {
     }
     Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
     if (RetentionRule.followsUse(rows)) {
+      commits.addAll(Kin.of(rows, deployment.commitId()));
       for (String label :
           Labels.ofRevision(rows, pipeline, Commit.revisionOf(deployment.commit()))) {
         if (Labels.book(rows, pipeline, label).isPresent()) {

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** The {@link ClusterVersion} that the state holds, and what releases before it agreed on. */
 final class Versions {
+  /** The version that a {@link Command.Seal} began. */
+  private static final ClusterVersion SEALED = new ClusterVersion(0, 6);
+
   private Versions() {}
 
   static ClusterVersion load(Rows rows) {
@@ -22,7 +25,7 @@ final class Versions {
       return raised;
     }
     return Arrays.equals(rows.get(Key.format()), Database.SEALED_FORMAT.getBytes(UTF_8))
-        ? ClusterVersion.PREVIOUS
+        ? SEALED
         : ClusterVersion.NONE;
   }
 

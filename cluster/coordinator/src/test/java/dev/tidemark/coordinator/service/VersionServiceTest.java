@@ -1,12 +1,8 @@
 package dev.tidemark.coordinator.service;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.protocol.message.ClusterVersion;
-import dev.tidemark.protocol.message.Heartbeat;
-import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.verdict.Json;
@@ -32,20 +28,10 @@ class VersionServiceTest {
   void onlyAMemberOfAnOlderReleaseHoldsTheVersionBack() {
     askWith(Map.of("supports", "0.100"));
     askWith(Map.of("supports", ClusterVersion.CURRENT));
+    assertThatThrownBy(() -> askWith(Map.of("supports", ClusterVersion.PREVIOUS)))
+        .hasMessageContaining("b runs an older release");
 
     assertThatThrownBy(() -> askWith(Map.of("words", List.of("agree-2"))))
         .hasMessageContaining("b runs an older release");
-  }
-
-  @Test
-  void whatThePreviousReleaseReadsIsStillSaid() {
-    JsonNode reply = Json.MAPPER.valueToTree(new Heartbeat.Reply(List.of(), null, List.of()));
-    JsonNode kept = Json.MAPPER.valueToTree(new KeptHarness.Versions(List.of("0.6.0+1")));
-    JsonNode node = Json.MAPPER.valueToTree(status(Map.of()));
-
-    assertThat(reply.path("typedResults").asBoolean()).isTrue();
-    assertThat(reply.path("words")).hasSize(5);
-    assertThat(kept.path("running")).hasToString("[]");
-    assertThat(node.path("words")).hasSize(24);
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
@@ -30,6 +31,7 @@ class DeploymentsTest {
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
     state = new LedgerFixture(folder);
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
   }
 
   @AfterEach

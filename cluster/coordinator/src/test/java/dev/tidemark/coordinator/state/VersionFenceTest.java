@@ -24,7 +24,7 @@ class VersionFenceTest {
       state.apply(new Command.Agree(List.of("agree-1")));
       assertThat(state.queries.version()).isEqualTo(ClusterVersion.NONE);
       state.apply(new Command.Seal(new Command.Agree(List.of("agree-2"))));
-      assertThat(state.queries.version()).isEqualTo(ClusterVersion.PREVIOUS);
+      assertThat(state.queries.version()).isEqualTo(new ClusterVersion(0, 6));
       state.apply(new Command.Raise(ClusterVersion.CURRENT));
       state.apply(new Command.Raise(ClusterVersion.PREVIOUS));
       assertThat(state.queries.version()).isEqualTo(ClusterVersion.CURRENT);

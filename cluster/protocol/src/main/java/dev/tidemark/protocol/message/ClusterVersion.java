@@ -11,10 +11,10 @@ import java.util.regex.Pattern;
  * adds no command, and no field, kind or ending of a verdict.
  */
 public record ClusterVersion(int major, int minor) implements Comparable<ClusterVersion> {
-  /** Of a state that is blank, or older than {@link #PREVIOUS}. Nothing is written under it. */
+  /** Of a state that is blank, or older than 0.6. */
   public static final ClusterVersion NONE = new ClusterVersion(0, 0);
 
-  /** The oldest whose nodes run beside this release's. */
+  /** The oldest whose nodes run beside this release's. Nothing is written under an older one. */
   public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 7);
 
   public static final ClusterVersion CURRENT = new ClusterVersion(0, 8);

@@ -1,7 +1,6 @@
 package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,17 +52,6 @@ public record Heartbeat(
 
     public Reply withInquests(boolean waiting) {
       return new Reply(drop, setAside, upcoming, waiting);
-    }
-
-    /** For workers of the {@link PreviousRelease}. */
-    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-    boolean typedResults() {
-      return true;
-    }
-
-    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-    List<String> words() {
-      return PreviousRelease.VERDICT_WORDS;
     }
   }
 }

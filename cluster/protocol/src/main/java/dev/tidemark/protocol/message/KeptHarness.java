@@ -1,6 +1,5 @@
 package dev.tidemark.protocol.message;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 
 /**
@@ -12,11 +11,5 @@ import java.util.List;
 public record KeptHarness(String version, Jar archive) {
 
   /** The versions that a cluster keeps. */
-  public record Versions(List<String> kept) {
-    /** Workers of the {@link PreviousRelease} start the releases that it names. */
-    @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-    List<String> running() {
-      return List.of();
-    }
-  }
+  public record Versions(List<String> kept) {}
 }

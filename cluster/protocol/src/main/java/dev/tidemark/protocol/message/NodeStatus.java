@@ -1,6 +1,5 @@
 package dev.tidemark.protocol.message;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param detail what it is waiting for, or why it took itself out
  * @param leader the URL of the leader that it knows of
  * @param chunkBytesSent artifact bytes sent to workers, clients and coordinators since it started
- * @param supports the newest cluster version that its release knows; null from the previous release
+ * @param supports the newest cluster version that its release knows; null before 0.7.0
  * @param start a random number that it draws at each start
  * @param upMillis the time since that start
  * @param landmark from the leader only: a value for that key of the coordinators' files
@@ -35,11 +34,5 @@ public record NodeStatus(
 
   public boolean knows(ClusterVersion version) {
     return supports != null && supports.isAtLeast(version);
-  }
-
-  /** For a leader of the {@link PreviousRelease}. */
-  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
-  List<String> words() {
-    return PreviousRelease.ALL_WORDS;
   }
 }
