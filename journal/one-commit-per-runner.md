@@ -16,3 +16,13 @@ So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, 
 **The exception.** `strength`, `bugs`, `soak` and the generator's sweep try hundreds of variants, for a few trials each, and save nothing. They share runners, through `Slot.forVariants`.
 
 **Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bug-flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
+
+**Cost.** Four commits of `flink-json` in a row, scaled down to 8 trials of 5,000 events, on a worker with one runner and two cores. This was measured once, with both releases side by side on a busy machine, so it is rough.
+
+| Seconds for | The first commit | The second | The third | The fourth |
+|---|---|---|---|---|
+| 0.7.0 | 19.9 | 5.0 | 3.7 | 4.2 |
+| Now | 19.1 | 14.5 | 9.7 | 10.1 |
+
+So a small run on a warm worker takes about two and a half times as long. A large run also compiles Flink again in each runner, which has not been measured.
+The tests pay for one more cold JVM for each kind of finding in a failing run, and for each further commit on a worker. Their total has not been timed.

@@ -44,9 +44,9 @@ class PlantedMistakesTest {
         Promise.ONE_VERDICT_PER_SEED, "coordinator/state/Sharing", "commit == null ||", "true ||"),
     SHARING_A_PASS_BUT_NOT_ITS_LATER_ALARM(
         Promise.NO_FALSE_PASS,
-        "coordinator/state/Run",
-        "tally = origin.tally;",
-        "tally = origin.tally; tally.alarms.trials = 0;"),
+        "coordinator/state/GateRule",
+        "String alarm =",
+        "if (run.echoOf != null) return Optional.empty(); String alarm ="),
     ENDING_A_RUN_BEFORE_ITS_RECHECKS(
         Promise.NO_FALSE_PASS,
         "coordinator/state/Run",
