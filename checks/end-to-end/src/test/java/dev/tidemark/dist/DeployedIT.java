@@ -4,8 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.dist.flink.Releases;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -59,9 +63,9 @@ class DeployedIT {
                     "other",
                     FLAG,
                     "--set=contract.inputs.events.fields.amount=long 1..9")
-                .expect(0)
+                .expect(1)
                 .out())
-        .contains("has another contract");
+        .contains("(uid \"minute\")");
 
     // A label's verdict stands only for the release that it followed.
     deploy("pr", "main-2").expect(0);
@@ -86,6 +90,41 @@ class DeployedIT {
                 .expect(1)
                 .out())
         .contains("(uid \"minute\")");
+  }
+
+  @Test
+  void aGateUpgradesFromTheDeployedCommitAtItsOwnSize() throws Exception {
+    Path spec = releases.spec("uid-from-environment", false);
+    String sizes =
+        "--set=run.sizes={pr: {pipeline.environment.UID: a}, nightly: {pipeline.environment.UID: b}}";
+    gate("sized", spec, "one", sizes, "--size=pr", "--trials=1");
+    gate("sized", spec, "one", sizes, "--size=nightly", "--trials=1");
+    deploy("sized", "one").expect(0);
+
+    assertThat(
+            gate("sized", spec, "two", sizes, "--size=pr", FLAG, "--set=pipeline.parallelism=2")
+                .expect(0)
+                .err())
+        .contains("Upgrading from one@pr");
+  }
+
+  @Test
+  void aBuildWithAnotherStampIsNotTheDeployedOne() throws Exception {
+    gate("stamped", stamped(41), "one", "--trials=1");
+    deploy("stamped", "one").expect(0);
+
+    assertThat(gate("stamped", stamped(42), "two", FLAG).expect(0).out())
+        .contains("with-upgrade-from-previous");
+  }
+
+  private static Path stamped(int build) throws Exception {
+    try (var jar = new ZipOutputStream(Files.newOutputStream(folder.resolve("stamp.jar")))) {
+      jar.putNextEntry(new ZipEntry("build.properties"));
+      jar.write(("build.number=" + build + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+    return Files.writeString(
+        folder.resolve("stamped.yaml"),
+        Files.readString(first).replace("jars: [", "jars: [stamp.jar, "));
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.spec.Fault;
+import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
@@ -98,7 +99,11 @@ public final class Harness implements AutoCloseable {
             new Surroundings(then.environment(), JvmOptions.of(then).properties(), files(then)));
       }
       List<String> description = new ArrayList<>();
-      Harness harness = new Harness(spec, own, engines, sandbox, description, writers);
+      EngineProvider hosts =
+          spec.pipeline().formerTerms() == null
+              ? engines
+              : OneRelease.own(engines, spec.pipeline());
+      Harness harness = new Harness(spec, own, hosts, sandbox, description, writers);
       writers.open(spec, files);
       description.addAll(harness.check());
       description.addAll(writers.describe(spec));
@@ -272,6 +277,23 @@ public final class Harness implements AutoCloseable {
       }
       rehearsal = Rehearsal.of(spec(), seen);
     }
+    commit.sandbox().takeOpenedResources();
+    FormerTerms former = reading.spec().pipeline().formerTerms();
+    Verdict verdict =
+        former == null
+            ? judge(reading, withDigits, seed, progress, recording)
+            : new Succession(
+                    reading,
+                    former,
+                    progress,
+                    (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
+                .run(new BareRestore(executor(reading, seed, progress), former), recording);
+    List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());
+    return stamps.isEmpty() ? verdict : verdict.withCells(stamps);
+  }
+
+  private Verdict judge(
+      Commit reading, boolean withDigits, long seed, Progress progress, Recording recording) {
     Executor executor = executor(reading, seed, progress);
     Decision.Terms terms =
         new Decision.Terms(
@@ -281,10 +303,7 @@ public final class Harness implements AutoCloseable {
             trusted,
             copiesTimes && withDigits,
             plan -> executor.oneOfEachKind(plan).isPresent());
-    commit.sandbox().takeOpenedResources();
-    Verdict verdict = unlessEventsVary(Trial.run(terms, executor, recording), progress);
-    List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());
-    return stamps.isEmpty() ? verdict : verdict.withCells(stamps);
+    return unlessEventsVary(Trial.run(terms, executor, recording), progress);
   }
 
   /** The job is not to blame if the oracle was shown other events than it was. */

@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Dataflow.Edge;
 import dev.tidemark.sim.spi.Dataflow.Stage;
 import dev.tidemark.sim.spi.Engine;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -19,6 +20,9 @@ import java.util.stream.Stream;
 final class Deployment {
   private final Engine engine;
   private final int consumerCount;
+
+  /** The versions that this trial can move between, oldest first. */
+  private final List<Integer> ladder;
 
   /** The consumer version of each process; a wider job takes them round and round. */
   private final int[] consumers;
@@ -37,6 +41,7 @@ final class Deployment {
     consumerCount = spec.pipeline().consumers().size();
     consumers = new int[engine.mixesConsumers() ? widest(engine.dataflow()) : 1];
     int first = Simulation.firstConsumer(spec, seed);
+    ladder = ladder(spec.pipeline(), first);
     Arrays.setAll(consumers, process -> (first + process) % consumerCount);
   }
 
@@ -158,16 +163,31 @@ final class Deployment {
   }
 
   boolean canShift(int direction) {
-    return Arrays.stream(consumers)
-        .anyMatch(each -> each + direction >= 0 && each + direction < consumerCount);
+    return Arrays.stream(consumers).anyMatch(each -> neighbour(each, direction) != each);
+  }
+
+  /** The version above or below, or itself if there is none. */
+  private int neighbour(int version, int direction) {
+    int place = ladder.indexOf(version) + direction;
+    return place >= 0 && place < ladder.size() ? ladder.get(place) : version;
+  }
+
+  /** A previous release lies just below its successor, and so is no step from older versions. */
+  private static List<Integer> ladder(PipelineSpec pipeline, int first) {
+    List<PipelineSpec.Consumer> versions = pipeline.consumers();
+    int successor = versions.indexOf(pipeline.counterpartOf(versions.get(0)));
+    return IntStream.range(0, versions.size())
+        .filter(each -> successor <= 1 || each >= successor || (each == 0) == (first == 0))
+        .boxed()
+        .toList();
   }
 
   /** Moves one process up or down a version, starting the search for one at the given subtask. */
   boolean shiftConsumer(int subtask, int direction) {
     for (int tried = 0; tried < consumers.length; tried++) {
       int process = (subtask + tried) % consumers.length;
-      int shifted = consumers[process] + direction;
-      if (shifted >= 0 && shifted < consumerCount) {
+      int shifted = neighbour(consumers[process], direction);
+      if (shifted != consumers[process]) {
         consumers[process] = shifted;
         restartCoordinator();
         return true;

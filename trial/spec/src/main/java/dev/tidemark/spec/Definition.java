@@ -45,6 +45,7 @@ final class Definition {
           optional("entry-point", CLASS, "Its main class, if that is another."),
           optional("options", TEXTS, "Options that it adds to the pipeline's, or changes."),
           optional("arguments", new ListOf(TEXT), "Its arguments, in the place of the pipeline's."),
+          optional("parallelism", PARALLELISM, "Its parallelism, if that is another."),
           optional("configuration", TEXTS, "Flink's settings that it adds, or changes."),
           optional("environment", TEXTS, "Its variables, in the place of the pipeline's."),
           optional("files", TEXTS, "Its files, in the place of the pipeline's."));

@@ -107,7 +107,16 @@ final class PipelineReader {
         node.at("arguments").given() ? node.at("arguments").list(Node::text) : current.arguments(),
         configuration,
         node.at("environment").given() ? node.at("environment").map(Node::text) : null,
-        files);
+        files,
+        node.at("parallelism").given()
+            ? new PipelineSpec.Wiring(
+                node.at("parallelism").asInt(),
+                current.bindings(),
+                current.stubs(),
+                current.tables(),
+                current.job())
+            : null,
+        null);
   }
 
   static void checkTopics(Node node, Contract contract) {

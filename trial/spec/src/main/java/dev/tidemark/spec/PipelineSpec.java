@@ -87,8 +87,7 @@ public record PipelineSpec(
   public PipelineSpec withSetting(String key, String value) {
     Map<String, String> settings = new LinkedHashMap<>(configuration);
     settings.put(key, value);
-    Release changed = new Release(0, entryPoint, options, arguments, settings, environment, files);
-    return with(changed, parallelism, consumers, previous, whyNoPrevious);
+    return with(release(options, settings), parallelism, consumers, previous, whyNoPrevious);
   }
 
   /** The same pipeline after this release, in the place of any other. */
@@ -104,7 +103,9 @@ public record PipelineSpec(
             release.arguments,
             release.configuration,
             environment.equals(release.environment) ? null : release.environment,
-            files.equals(release.files) ? null : release.files);
+            files.equals(release.files) ? null : release.files,
+            wiring().equals(release.wiring) ? null : release.wiring,
+            release.terms);
     return with(current(), parallelism, List.copyOf(versions), stored, null);
   }
 
@@ -117,7 +118,10 @@ public record PipelineSpec(
   /** The previous release with all its settings, also those that it shares with this one. */
   public Release wholePrevious() {
     Release release = Objects.requireNonNull(previous);
-    return with(release, parallelism, consumers, null, null).current().withJars(release.jars);
+    return submittedAs(new Consumer(PREVIOUS, Map.of()))
+        .current()
+        .withJars(release.jars)
+        .under(release.terms);
   }
 
   /** The same, and that no release could be found for it to follow. */
@@ -129,18 +133,77 @@ public record PipelineSpec(
   public Release asRelease(Consumer version) {
     Map<String, String> all = new LinkedHashMap<>(options);
     all.putAll(version.options);
-    return new Release(0, entryPoint, all, arguments, configuration, environment, files);
+    return release(all, configuration);
   }
 
   /** With the entry point and the settings that one of its versions is submitted with. */
   public PipelineSpec submittedAs(Consumer version) {
-    return previous != null && runsPreviousRelease(version)
-        ? with(previous, parallelism, consumers, previous, null)
-        : this;
+    if (previous == null || !runsPreviousRelease(version)) {
+      return this;
+    }
+    return with(previous, wiringOf(previous).parallelism, consumers, previous, null);
+  }
+
+  /** Null unless the previous release had a spec of its own. */
+  public @Nullable FormerTerms formerTerms() {
+    return previous == null ? null : previous.terms;
+  }
+
+  /** The version itself, or for a release with terms of its own, its successor. */
+  public Consumer counterpartOf(Consumer version) {
+    FormerTerms terms = formerTerms();
+    if (terms == null || !runsPreviousRelease(version)) {
+      return version;
+    }
+    return consumers.stream()
+        .filter(each -> each.name.equals(terms.successor()))
+        .findFirst()
+        .orElse(consumers.get(consumers.size() - 1));
+  }
+
+  public PipelineSpec withConsumers(List<Consumer> versions) {
+    return with(current(), parallelism, versions, previous, whyNoPrevious);
+  }
+
+  /** The same, with the bindings that only the previous release has. Both use the same topics. */
+  public PipelineSpec withFormerBindings(Contract contract) {
+    Map<String, String> all = new LinkedHashMap<>(bindings);
+    if (previous != null) {
+      wiringOf(previous).bindings.forEach(all::putIfAbsent);
+      all.values()
+          .removeIf(
+              name ->
+                  !contract.inputs().containsKey(name) && !contract.outputs().containsKey(name));
+    }
+    return rewired(new Wiring(parallelism, all, stubs, tables, job));
+  }
+
+  public PipelineSpec withTables(Map<String, String> others) {
+    return rewired(new Wiring(parallelism, bindings, stubs, others.isEmpty() ? null : others, job));
+  }
+
+  private PipelineSpec rewired(Wiring other) {
+    Release own =
+        new Release(
+            0, entryPoint, options, arguments, configuration, environment, files, other, null);
+    return with(own, parallelism, consumers, previous, whyNoPrevious);
   }
 
   private Release current() {
-    return new Release(0, entryPoint, options, arguments, configuration, environment, files);
+    return release(options, configuration);
+  }
+
+  private Release release(Map<String, String> given, Map<String, String> settings) {
+    return new Release(
+        0, entryPoint, given, arguments, settings, environment, files, wiring(), null);
+  }
+
+  private Wiring wiring() {
+    return new Wiring(parallelism, bindings, stubs, tables, job);
+  }
+
+  private Wiring wiringOf(Release release) {
+    return Objects.requireNonNullElse(release.wiring, wiring());
   }
 
   private PipelineSpec with(
@@ -149,6 +212,7 @@ public record PipelineSpec(
       List<Consumer> versions,
       @Nullable Release before,
       @Nullable String why) {
+    Wiring wired = wiringOf(submitted);
     return new PipelineSpec(
         name,
         engine,
@@ -162,14 +226,14 @@ public record PipelineSpec(
         submitted.configuration,
         Objects.requireNonNullElse(submitted.environment, environment),
         Objects.requireNonNullElse(submitted.files, files),
-        bindings,
-        stubs,
+        wired.bindings,
+        wired.stubs,
         fromSavepoint,
         bounded,
-        tables,
+        wired.tables,
         before,
         why,
-        job);
+        wired.job);
   }
 
   /**
@@ -178,6 +242,8 @@ public record PipelineSpec(
    * @param jars how many of the commit's jars are its own
    * @param environment null if it is the pipeline's
    * @param files null if they are the pipeline's
+   * @param wiring null if it is the pipeline's
+   * @param terms null if it must keep the pipeline's contract
    */
   public record Release(
       int jars,
@@ -186,12 +252,28 @@ public record PipelineSpec(
       List<String> arguments,
       Map<String, String> configuration,
       @Nullable Map<String, String> environment,
-      @Nullable Map<String, String> files) {
+      @Nullable Map<String, String> files,
+      @Nullable Wiring wiring,
+      @Nullable FormerTerms terms) {
 
     Release withJars(int count) {
-      return new Release(count, entryPoint, options, arguments, configuration, environment, files);
+      return new Release(
+          count, entryPoint, options, arguments, configuration, environment, files, wiring, terms);
+    }
+
+    public Release under(@Nullable FormerTerms its) {
+      return new Release(
+          jars, entryPoint, options, arguments, configuration, environment, files, wiring, its);
     }
   }
+
+  /** The settings of a pipeline that shape its graph, and tie it to the contract. */
+  public record Wiring(
+      int parallelism,
+      Map<String, String> bindings,
+      @Nullable Map<String, String> stubs,
+      @Nullable Map<String, String> tables,
+      @Nullable Integer job) {}
 
   /** What the pipeline is written on. */
   public enum Engine {

@@ -16,7 +16,6 @@ import java.util.stream.Stream;
  * spelling of numbers leave no mark, and nor does the {@code run} section, which changes no trial.
  */
 public final class SpecJson {
-  private static final String MAX_DELAY = "maxDelayMillis";
   private static final ObjectMapper MAPPER =
       Json.MAPPER
           .rebuild()
@@ -80,66 +79,6 @@ public final class SpecJson {
             grid.latenessMillis(),
             Contract.DROPPED,
             Contract.LineageCheck.VALUES_ONLY));
-  }
-
-  /** Whether two specs hold a job to one contract, or the later only lets rows come more freely. */
-  public static boolean sameContract(Spec earlier, Spec later) {
-    JsonNode then = terms(earlier);
-    JsonNode now = terms(later);
-    for (var output : now.path("outputs").properties()) {
-      if (output.getValue() instanceof ObjectNode is
-          && then.path("outputs").path(output.getKey()) instanceof ObjectNode was) {
-        if (is.path("order").asText().equalsIgnoreCase("any")) {
-          List.of(is, was).forEach(each -> each.remove("order"));
-        }
-        if (is.path(MAX_DELAY).asLong() >= was.path(MAX_DELAY).asLong()) {
-          List.of(is, was).forEach(each -> each.remove(MAX_DELAY));
-        }
-      }
-    }
-    return then.equals(now);
-  }
-
-  /**
-   * The same, for specs that two harness versions stored. Those infer and store the generated
-   * values and the formats differently, so only a term that both spell out can differ.
-   */
-  public static boolean mayBeSameContract(Spec one, Spec other) {
-    return agreeWhereBothSpeak(outline(one), outline(other));
-  }
-
-  private static JsonNode outline(Spec spec) {
-    JsonNode contract = MAPPER.valueToTree(spec.contract());
-    contract
-        .path("inputs")
-        .forEach(each -> ((ObjectNode) each).remove(List.of("fields", "versions")));
-    contract.path("outputs").forEach(each -> ((ObjectNode) each).remove("wire"));
-    return contract;
-  }
-
-  private static boolean agreeWhereBothSpeak(JsonNode one, JsonNode other) {
-    if (isSilent(one) || isSilent(other)) {
-      return true;
-    }
-    return one.isObject()
-        ? one.properties().stream()
-            .allMatch(term -> agreeWhereBothSpeak(term.getValue(), other.path(term.getKey())))
-        : one.equals(other);
-  }
-
-  private static boolean isSilent(JsonNode term) {
-    return term.isMissingNode() || term.isNull() || term.asText().equals(Cell.IGNORED);
-  }
-
-  /** How many numbered strings a field has is no term: for a key, it is {@code workload.keys}. */
-  private static JsonNode terms(Spec spec) {
-    JsonNode contract = MAPPER.valueToTree(spec.contract());
-    for (JsonNode field : contract.findParents("pattern")) {
-      if (field.has("draw") && !field.path("pattern").asText().isEmpty()) {
-        ((ObjectNode) field).remove("max");
-      }
-    }
-    return contract;
   }
 
   /** The inverse of {@link #write}, with the default {@code run} section. */

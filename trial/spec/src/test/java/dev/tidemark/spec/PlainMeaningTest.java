@@ -81,32 +81,6 @@ class PlainMeaningTest {
   }
 
   @Test
-  void aContractThatOnlyLetsRowsComeMoreFreelyStillFitsTheEarlierBuild() {
-    String output = "contract.outputs.totals.";
-    for (String looser : new String[] {"order=any", "max-delay=10m"}) {
-      assertThat(SpecJson.sameContract(parse(SPEC), parse(SPEC, output + looser))).isTrue();
-      assertThat(SpecJson.sameContract(parse(SPEC, output + looser), parse(SPEC))).isFalse();
-    }
-  }
-
-  @Test
-  void theNumberOfKeysIsNoPartOfTheContract() {
-    assertThat(SpecJson.sameContract(parse(SPEC, "workload.keys=7"), parse(SPEC))).isTrue();
-    assertThat(SpecJson.sameContract(parse(SPEC.replace("1m", "2m")), parse(SPEC))).isFalse();
-  }
-
-  @Test
-  void whatAnotherVersionInferredOrStoredOtherwiseIsNoPartOfTheContract() {
-    Spec now = parse(SPEC);
-    Spec then = SpecJson.read(SpecJson.write(now).replaceAll("\"alphabet\":\"[^\"]*\",", ""));
-
-    assertThat(SpecJson.sameContract(then, now)).isFalse();
-    assertThat(SpecJson.mayBeSameContract(then, now)).isTrue();
-    assertThat(SpecJson.mayBeSameContract(then, parse(SPEC.replace("1m", "2m")))).isFalse();
-    assertThat(SpecJson.mayBeSameContract(then, parse(SPEC.replace("sum(", "max(")))).isFalse();
-  }
-
-  @Test
   void aReleaseKeepsItsOwnEnvironmentAndStoresItOnlyIfItDiffers() {
     PipelineSpec old = parse(SPEC).pipeline();
     PipelineSpec.Release release = old.asRelease(old.consumers().get(0));

@@ -2,19 +2,25 @@ package dev.tidemark.cli.run;
 
 import dev.tidemark.cli.support.Builds;
 import dev.tidemark.cli.support.Console;
+import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
+import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
-import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -24,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  * @param folder takes that commit's jars
  */
 record DeployedRelease(ClusterClient client, Path folder) {
+  private static final int RUNS_PER_PAGE = 100;
 
-  LoadedSpec before(LoadedSpec current, @Nullable String label) throws IOException {
+  LoadedSpec before(LoadedSpec current, @Nullable String revision, SpecOptions changes)
+      throws IOException {
     PipelineSpec pipeline = current.spec().pipeline();
     if (pipeline.engine() != PipelineSpec.Engine.FLINK || pipeline.previous() != null) {
       throw new BadInputException(
@@ -38,19 +46,71 @@ record DeployedRelease(ClusterClient client, Path folder) {
           "No commit of " + pipeline.name() + " is marked as deployed, so no upgrade is tested.");
       return alone(current, "no commit of the pipeline was marked by 'tidemark deployed'");
     }
-    Commit deployed = client.commit(mark.get().commitId()).under(mark.get().commit());
-    if (deployed.label().equals(label)) {
+    Commit deployed = atTheSameSize(mark.get(), changes);
+    if (deployed.label().equals(changes.sized(revision))) {
       return asBefore(current, deployed);
     }
+    requireOneFlink(deployed, pipeline);
     return isItself(deployed, current)
         ? alone(current, "this very build is the deployed one")
         : after(current, deployed);
   }
 
+  /** A size may change any setting, and a step between sizes is no upgrade that anyone makes. */
+  private Commit atTheSameSize(Deployment mark, SpecOptions changes) {
+    String wanted = Objects.requireNonNull(changes.sized(Commit.revisionOf(mark.commit())));
+    Optional<RunPage.Summary> run =
+        wanted.equals(mark.commit()) ? Optional.empty() : newestRun(mark.pipeline(), wanted);
+    try {
+      if (run.isPresent()) {
+        return client.commit(client.status(run.get().run()).commitId()).under(wanted);
+      }
+    } catch (ApiException e) {
+      if (e.code() != ApiError.Code.EXPIRED) {
+        throw e;
+      }
+    }
+    return client.commit(mark.commitId()).under(mark.commit());
+  }
+
+  private Optional<RunPage.Summary> newestRun(String pipeline, String label) {
+    String before = null;
+    do {
+      RunPage page = client.runs(pipeline, before, RUNS_PER_PAGE);
+      for (RunPage.Summary run : page.runs()) {
+        if (run.commit().equals(label) && run.state() != RunStatus.State.REFUSED) {
+          return Optional.of(run);
+        }
+      }
+      before = page.next();
+    } while (before != null);
+    return Optional.empty();
+  }
+
+  /** A job may read its build's stamps, so they count. */
   private boolean isItself(Commit deployed, LoadedSpec current) throws IOException {
     PipelineSpec old = SpecJson.read(deployed.spec()).pipeline();
+    List<Path> jars = classPathOf(deployed);
     return Builds.submittedAlike(old, current.spec().pipeline())
-        && Builds.sameJars(classPathOf(deployed), current.classPath());
+        && Builds.sameJars(jars, current.classPath())
+        && Builds.changedStamps(jars, current.classPath()).isEmpty();
+  }
+
+  /** A trial runs one Flink, and another writes other state, and plans SQL otherwise. */
+  private static void requireOneFlink(Commit deployed, PipelineSpec next) {
+    String then = SpecJson.read(deployed.spec()).pipeline().flinkVersion();
+    String now = next.flinkVersion();
+    if (then != null && now != null && !withoutPatch(then).equals(withoutPatch(now))) {
+      throw new BadInputException(
+          ("The deployed commit, %s, runs on Flink %s, and this one on %s. No trial moves between"
+                  + " two Flinks. Try that savepoint on a cluster, and gate this commit without"
+                  + " --upgrade-from-deployed.")
+              .formatted(deployed.label(), then, now));
+    }
+  }
+
+  private static String withoutPatch(String version) {
+    return version.replaceFirst("^(\\d+\\.\\d+).*", "$1");
   }
 
   private List<Path> classPathOf(Commit commit) throws IOException {
@@ -74,27 +134,11 @@ record DeployedRelease(ClusterClient client, Path folder) {
     return alone(current, saved.whyNoPrevious());
   }
 
-  /** The old jar is held to today's contract, so it would fail a commit that changes that. */
   private LoadedSpec after(LoadedSpec current, Commit deployed) throws IOException {
-    Spec old = SpecJson.read(deployed.spec());
-    if (!Builds.sameContract(deployed, current.spec(), Harness.version())) {
-      return alone(current, "the deployed commit, " + deployed.label() + ", has another contract");
-    }
-    Optional<PipelineSpec.Consumer> version =
-        old.pipeline().consumers().stream()
-            .filter(each -> !old.pipeline().runsPreviousRelease(each) && readsAll(old, each))
-            .reduce((older, newer) -> newer);
-    if (version.isEmpty()) {
-      return alone(current, "no consumer of " + deployed.label() + " reads every version");
-    }
     Console.note("Upgrading from " + deployed.label() + ", the deployed commit.");
-    return current.after(old.pipeline().asRelease(version.get()), classPathOf(deployed));
-  }
-
-  private static boolean readsAll(Spec spec, PipelineSpec.Consumer consumer) {
-    return spec.contract().inputs().values().stream()
-        .flatMap(input -> input.versions().stream())
-        .noneMatch(version -> version.unreadableBy().contains(consumer.name()));
+    return current.after(
+        FormerTerms.releaseOf(SpecJson.read(deployed.spec()), current.spec()),
+        classPathOf(deployed));
   }
 
   private static LoadedSpec alone(LoadedSpec current, String why) {

@@ -257,7 +257,7 @@ public final class RunCommand implements Callable<Integer> {
         scratch == null
             ? own
             : new DeployedRelease(client, Files.createTempDirectory(scratch.resolve(""), "jars"))
-                .before(own, changes.sized(label));
+                .before(own, label, changes);
     Subject subject = Subject.of(loaded);
     if (detach) {
       checkHere(subject);

@@ -4,12 +4,10 @@ import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.jar.StampReaders;
-import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
-import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
@@ -40,14 +38,6 @@ public final class Builds {
         previous == null
             ? null
             : Digests.of(List.of(Json.MAPPER.valueToTree(previous).toString())));
-  }
-
-  /** Whether a commit was held to the contract of a spec that some harness version has read. */
-  public static boolean sameContract(Commit commit, Spec spec, String harness) {
-    Spec then = SpecJson.read(commit.spec());
-    return commit.harness().equals(harness)
-        ? SpecJson.sameContract(then, spec)
-        : SpecJson.mayBeSameContract(then, spec);
   }
 
   /** The same spec, which says so if its previous release is the very build under test. */

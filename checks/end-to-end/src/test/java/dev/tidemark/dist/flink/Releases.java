@@ -84,6 +84,9 @@ public final class Releases {
   private static final String WITH_MAP =
       "events = events.keyBy(row -> row.key).map(new Noting()).uid(\"noting\");";
 
+  private static final String RELAY =
+      "var notes = Topics.read(flink, \"notes\", false); notes.getTransformation().setUid(\"notes\"); Topics.write(notes, \"copies\").uid(\"copies\");";
+
   private static Map<String, String> byCard(String constant) {
     return Map.of(
         "events.keyBy(row -> row.key), ", "events.keyBy(Card::of), ",
@@ -130,6 +133,20 @@ public final class Releases {
               Map.of(
                   "/*field*/",
                   "static Object open() { return new org.apache.kafka.clients.producer.KafkaProducer<>(java.util.Map.of()); }")),
+          Map.entry("doubled", Map.of("+= row.amount;", "+= 2 * row.amount;")),
+          Map.entry(
+              "doubled-uid",
+              Map.of(
+                  "+= row.amount;", "+= 2 * row.amount;", "uid(\"minute\")", "uid(\"by-minute\")")),
+          Map.entry("longer", Map.of("ofMinutes(1)", "ofMinutes(2)")),
+          Map.entry(
+              "longer-uid",
+              Map.of("ofMinutes(1)", "ofMinutes(2)", "uid(\"minute\")", "uid(\"by-minute\")")),
+          Map.entry("relaying", Map.of("/*after*/", RELAY)),
+          Map.entry(
+              "relaying-uid", Map.of("/*after*/", RELAY, "uid(\"minute\")", "uid(\"by-minute\")")),
+          Map.entry("chained", Map.of(".uid(\"minute\")", ".map(Row::copy).setParallelism(3)")),
+          Map.entry("map-by-option", Map.of("/*before*/", "if (arguments.length > 0) " + WITH_MAP)),
           Map.entry("source-uid", Map.of("setUid(\"events\")", "setUid(\"kafka\")")),
           Map.entry("field-type", Map.of("public long amount;", "public int amount;")));
 

@@ -109,7 +109,8 @@ public final class FlinkEngineProvider implements EngineProvider {
   }
 
   private List<Binding> bindings(Spec spec, ClassLoader userCode, long seed) {
-    return providers.stream().map(provider -> provider.open(spec, userCode, seed)).toList();
+    Spec shared = spec.withPipeline(spec.pipeline().withFormerBindings(spec.contract()));
+    return providers.stream().map(provider -> provider.open(shared, userCode, seed)).toList();
   }
 
   @Override

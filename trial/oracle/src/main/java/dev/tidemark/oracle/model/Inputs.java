@@ -12,6 +12,7 @@ import dev.tidemark.workload.Lineage;
 import dev.tidemark.workload.Scenario;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The contract's inputs: which events exist, and which consumer can read which version. */
 public final class Inputs {
@@ -71,11 +72,18 @@ public final class Inputs {
   /** By input. */
   private final List<List<Unknown>> unknown = new ArrayList<>();
 
+  /** By consumer, the name under which the contract says what it cannot read. */
+  private final List<String> readsAs;
+
   public Inputs(Spec spec, Scenario scenario) {
     this.scenario = scenario;
     names = List.copyOf(spec.contract().inputs().keySet());
     inputs = List.copyOf(spec.contract().inputs().values());
     consumers = spec.pipeline().consumers().stream().map(PipelineSpec.Consumer::name).toList();
+    readsAs =
+        spec.pipeline().consumers().stream()
+            .map(each -> spec.pipeline().counterpartOf(each).name())
+            .toList();
     lineage = scenario.lineage();
     readers = new Reader[inputs.size() * Long.SIZE];
     lengths = new int[EventIds.MAX_INPUTS][0];
@@ -94,10 +102,14 @@ public final class Inputs {
 
   private long mask(Contract.Version version) {
     return version.unreadableBy().stream()
-        .filter(consumers::contains)
+        .flatMapToInt(this::readingAs)
         .distinct()
-        .mapToLong(name -> 1L << consumers.indexOf(name))
+        .mapToLong(place -> 1L << place)
         .sum();
+  }
+
+  private IntStream readingAs(String name) {
+    return IntStream.range(0, readsAs.size()).filter(place -> readsAs.get(place).equals(name));
   }
 
   private List<Unknown> unknownIn(Contract.Input input, Contract contract) {
@@ -106,12 +118,14 @@ public final class Inputs {
       for (String entry : input.versions().get(version).unreadableBy()) {
         UnknownSymbol named = UnknownSymbol.parse(entry).orElse(null);
         if (named != null) {
-          found.add(
-              new Unknown(
-                  version,
-                  consumers.indexOf(named.consumer()),
-                  input.indexOf(named.field()),
-                  new Texts(contract).intern(named.symbol())));
+          for (int consumer : readingAs(named.consumer()).toArray()) {
+            found.add(
+                new Unknown(
+                    version,
+                    consumer,
+                    input.indexOf(named.field()),
+                    new Texts(contract).intern(named.symbol())));
+          }
         }
       }
     }

@@ -7,6 +7,7 @@ import dev.tidemark.flink.internals.JobGraphs;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Role;
 import dev.tidemark.spec.Spec;
@@ -112,7 +113,9 @@ public final class Planner {
     stubs.install(operators, notes);
     Operators.checkSupport(operators, userCode, blockers);
     TableChecks.apply(spec, operators, connectors, blockers);
-    checkInputs(spec.contract(), connectors.sources().values(), blockers);
+    if (!FormerTerms.isShared(spec)) {
+      checkInputs(spec.contract(), connectors.sources().values(), blockers);
+    }
     if (connectors.sources().values().stream().anyMatch(BoundSource::endsInProduction)
         && !operators.isEnableCheckpointsAfterTasksFinish()) {
       blockers.add(

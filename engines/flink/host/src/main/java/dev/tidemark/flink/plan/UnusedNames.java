@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -36,14 +37,16 @@ public final class UnusedNames {
     Blockers blockers = new Blockers();
     PipelineSpec pipeline = spec.pipeline();
     for (Map.Entry<String, String> binding : pipeline.bindings().entrySet()) {
-      if (!mayBeUsed(binding.getKey(), binding.getValue())) {
+      if (!mayBeUsed(binding.getKey(), binding.getValue())
+          && !wasDeployed(binding.getKey(), then -> keys(then.bindings()))) {
         blockers.add(
             "pipeline.bindings has \"%s\", which is no topic that the job reads or writes, and no name, uid or class of a source or sink. Correct it, or remove it."
                 .formatted(binding.getKey()));
       }
     }
     for (String key : keys(pipeline.stubs())) {
-      if (!any(names -> names.lookups.contains(key))) {
+      if (!any(names -> names.lookups.contains(key))
+          && !wasDeployed(key, then -> keys(then.stubs()))) {
         blockers.add(
             "pipeline.stubs has \"%s\", which is no name, uid or class of an asynchronous operator. Correct it, or remove it."
                 .formatted(key));
@@ -58,6 +61,14 @@ public final class UnusedNames {
       }
     }
     blockers.refuseIfAny();
+  }
+
+  /** The deployed release is not planned here, and may be what a name is for. */
+  private boolean wasDeployed(String key, Function<PipelineSpec, Set<String>> names) {
+    PipelineSpec pipeline = spec.pipeline();
+    var former = new PipelineSpec.Consumer(PipelineSpec.PREVIOUS, Map.of());
+    return pipeline.formerTerms() != null
+        && names.apply(pipeline.submittedAs(former)).contains(key);
   }
 
   private static Set<String> keys(@Nullable Map<String, String> section) {

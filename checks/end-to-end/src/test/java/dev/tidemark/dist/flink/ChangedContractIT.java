@@ -1,0 +1,135 @@
+package dev.tidemark.dist.flink;
+
+import static dev.tidemark.verdict.Outcome.FAIL;
+import static dev.tidemark.verdict.Outcome.PASS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.spec.FormerTerms;
+import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.SpecJson;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.verdict.RestoreCells;
+import dev.tidemark.verdict.Verdict;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A commit follows a deployed release whose spec was another. */
+class ChangedContractIT {
+  private static final String AMOUNT = "contract.outputs.results.fields.amount=";
+  private static final String DOUBLED = AMOUNT + "2 * sum(amount)";
+  private static final String SKIP_UNCLAIMED =
+      "pipeline.configuration.execution.state-recovery.ignore-unclaimed-state=true";
+  private static final String[] RELAYING = {
+    "contract.inputs.notes={key: key, time: time, fields: {amount: long 1..9}, watermarks: {disorder: 5s, idleness: 2m}}",
+    "contract.outputs.copies={holds: unchecked}"
+  };
+
+  @TempDir Path folder;
+
+  static Stream<Arguments> changes() {
+    return Stream.of(
+        Arguments.of("doubled", new String[] {DOUBLED}),
+        Arguments.of("longer", new String[] {"contract.window.tumbling=2m"}),
+        Arguments.of("relaying", RELAYING));
+  }
+
+  @ParameterizedTest
+  @MethodSource("changes")
+  void aChangeOfContractPassesOnlyIfTheStateFits(String release, String[] sets) throws Exception {
+    LoadedSpec first = load("first");
+
+    assertUpgrades(run(first, load(release, sets)));
+    assertFails(run(first, load(release + "-uid", sets)), "(uid \"minute\")");
+  }
+
+  @Test
+  void aRemovedInputLeavesStateThatMustBeSkipped() throws Exception {
+    LoadedSpec deployed = load("relaying", RELAYING);
+
+    assertFails(run(deployed, load("first")), "holds state");
+    assertUpgrades(run(deployed, load("first", SKIP_UNCLAIMED)));
+  }
+
+  @Test
+  void rowsAreJudgedAcrossTheUpgradeHoweverTheContractIsSpelled() throws Exception {
+    assertThat(run(load("first"), load("window-uid", SKIP_UNCLAIMED, AMOUNT + "0 + sum( amount )")))
+        .anyMatch(verdict -> verdict.outcome() == FAIL);
+  }
+
+  @Test
+  void stateThatIsDroppedUnderAnotherContractGoesUnseen() throws Exception {
+    assertThat(run(load("first"), load("doubled-uid", SKIP_UNCLAIMED, DOUBLED)))
+        .as("expected to fail: changed-contract-hides-lost-state")
+        .allMatch(verdict -> verdict.outcome() == PASS);
+  }
+
+  @Test
+  void theFixOfADeployedBugPassesAndANewBugFails() throws Exception {
+    LoadedSpec right = load("first");
+    LoadedSpec wrong = load("wrong");
+
+    assertUpgrades(run(wrong, right));
+    assertThat(run(right, wrong)).allMatch(verdict -> verdict.outcome() == FAIL);
+    assertThat(run(wrong, wrong)).allMatch(verdict -> verdict.outcome() == FAIL);
+  }
+
+  @Test
+  void theDeployedReleaseHasItsOwnParallelism() throws Exception {
+    assertFails(run(load("chained"), load("chained", "pipeline.parallelism=2")), "(no uid)");
+    assertUpgrades(run(load("first"), load("first", "pipeline.parallelism=2")));
+  }
+
+  @Test
+  void theNewestConsumerIsNotUpgradedToTheOldest() throws Exception {
+    LoadedSpec both =
+        load(
+            "map-by-option",
+            "pipeline.consumers={old: {}, new: {map: true}}",
+            "faults.exclude=[rollback]");
+
+    assertUpgrades(run(both, both));
+  }
+
+  private static void assertUpgrades(List<Verdict> verdicts) {
+    assertThat(verdicts)
+        .allMatch(verdict -> verdict.outcome() == PASS)
+        .anyMatch(ChangedContractIT::restored)
+        .allMatch(verdict -> restored(verdict) != owesTheUpgrade(verdict));
+  }
+
+  private static void assertFails(List<Verdict> verdicts, String reason) {
+    assertThat(verdicts)
+        .anyMatch(
+            verdict ->
+                verdict.outcome() == FAIL && String.valueOf(verdict.reason()).contains(reason))
+        .allMatch(verdict -> verdict.outcome() == FAIL || owesTheUpgrade(verdict));
+  }
+
+  private static boolean restored(Verdict verdict) {
+    return verdict.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS);
+  }
+
+  private static boolean owesTheUpgrade(Verdict verdict) {
+    return verdict.notChecked().stream()
+        .anyMatch(gap -> gap.required() && gap.what().contains("previous release"));
+  }
+
+  private LoadedSpec load(String release, String... sets) throws Exception {
+    return SpecFile.load(new Releases(folder, "2.3").spec(release, false), List.of(sets));
+  }
+
+  private static List<Verdict> run(LoadedSpec deployed, LoadedSpec next) {
+    LoadedSpec both =
+        next.after(FormerTerms.releaseOf(deployed.spec(), next.spec()), deployed.classPath());
+    try (Harness harness = Harness.open(SpecJson.read(SpecJson.write(both.spec())), both.jars())) {
+      return Examples.verdicts(harness, 11).toList();
+    }
+  }
+}
