@@ -9,6 +9,7 @@ import dev.tidemark.verdict.Scope.Gap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -147,6 +148,15 @@ class AgreedTablesTest {
   void aLookupMayDeclareSomeOfTheAgreedColumns() throws IOException {
     PipelineSpec fewer = load(SCRIPT.replace("city STRING, ", ""), COPY);
     assertThat(Lookup.among(fewer.files()).get(0).valuesOf("rate")).containsExactly("0.0125");
+  }
+
+  @Test
+  void withoutTheFileAnyTopicPasses() {
+    Map<String, String> files = new HashMap<>();
+    new Script("job.sql", SCRIPT.replace("risk.totals", "staging.totals")).addTo(files);
+    assertThat(AgreedTables.gapsAmong(files, Map.of()))
+        .as("expected to fail: script-without-agreed-tables-passes")
+        .isEmpty();
   }
 
   private boolean mayPass(String script) throws IOException {
