@@ -289,7 +289,7 @@ final class TrialScope {
 
   private void rows(Seen seen) {
     boolean anyResult = false; // A mended job may rightly write nothing for an incident.
-    boolean owed = !spec.restsOnARecording();
+    boolean owed = !(spec.restsOnARecording() && spec.followsALog());
     for (var entry : contract.outputs().entrySet()) {
       String name = entry.getKey();
       Holds holds = entry.getValue().holds();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.SpecJson;
@@ -72,6 +73,23 @@ class TrialScopeTest {
     assertThat(under.apply("unchecked: true").shortfall()).contains("prove nothing");
     assertThat(under.apply("filter: unknown").shortfall()).contains("prove nothing");
     assertThat(under.apply("filter: t > 0").shortfall()).isNull();
+  }
+
+  @Test
+  void aRecordedSideInputExcusesNoEmptyOutput() {
+    for (String recorded : List.of("events", "side")) {
+      Logs.Recorded file = new Logs.Recorded("file", 0, 1, false, null);
+      var spec =
+          SpecFile.parse(
+                  SPEC, Path.of(""), List.of("contract.inputs.side={key: k, watermarks: 1s}"))
+              .withLogs(new Logs(Map.of(recorded, file), Map.of(), List.of()));
+      Seen noResult =
+          new Seen(200_000, true, Set.of("late"), true, true, false, List.of(), Map.of());
+
+      assertThat(TrialScope.of(spec, hazards, noResult).notChecked())
+          .filteredOn(Scope.Gap::required)
+          .hasSize(recorded.equals("side") ? 1 : 0);
+    }
   }
 
   @Test
