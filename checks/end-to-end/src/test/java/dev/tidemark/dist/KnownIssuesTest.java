@@ -42,7 +42,7 @@ class KnownIssuesTest {
           @Override
           public FileVisitResult visitFile(Path file, BasicFileAttributes unused)
               throws IOException {
-            if (file.toString().matches(".*(Test|IT)\\.java")) {
+            if (file.toString().matches(".*(Test|IT)\\.java") || file.endsWith("repro")) {
               MARK.matcher(Files.readString(file))
                   .results()
                   .forEach(mark -> shown.add(mark.group(1)));

@@ -34,7 +34,7 @@ public final class FakeWorld implements BackingStore {
             (proxy, method, arguments) ->
                 switch (method.getName()) {
                   case "localStore" -> this;
-                  case "nowMillis", "transactionClockMillis" -> nowMillis;
+                  case "nowMillis", "epochNowMillis", "transactionClockMillis" -> nowMillis;
                   case "reaches" -> outlasts((long) arguments[1]);
                   case "wake" -> null;
                   case "jobId" -> jobId;
