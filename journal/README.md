@@ -202,9 +202,228 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Known problems](known-problems.md)
 - [What a main method may do](what-main-may-do.md)
 
+## Decisions and checks of 0.8.0
+
+- [A query knows its script's tables](a-query-knows-its-tables.md)
+- [A script is held to its tables](a-script-is-held-to-its-tables.md)
+- [A finding is confirmed before it is saved](confirming-findings.md)
+- [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
+- [What is left over, and has no test yet](left-over-in-0.8.0.md)
+- [A runner serves one commit](one-commit-per-runner.md)
+- [One rule decides what is green](one-rule-for-green.md)
+- [When recorded records come, and where the faults fall](recorded-arrivals.md)
+- [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
+- [Where the host alters a job](what-the-host-alters.md)
+
 ## Bugs that are open
 
+- [Any wait flushes a producer](bug-any-wait-flushes-the-producer.md)
+- [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
+- [No well-formed record has a bad value](bug-bad-time-in-sound-json-passes.md)
+- [A join's bound is counted by the input's key, not the join's](bug-bound-counted-by-input-key.md)
+- [Rows may go to a bound topic's other name](bug-bound-topic-keeps-its-old-name.md)
+- [A saved case replays the old script after it is mended](bug-case-keeps-the-old-script.md)
+- [State that is lost quietly goes unseen if the contract changes too](bug-changed-contract-hides-lost-state.md)
+- [Processing time never moves within a call](bug-clock-never-ticks-within-a-call.md)
+- [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
+- [An endless job with no `finish()` fails at the input's end](bug-end-of-input-fails-endless-job.md)
+- [A data folder that already exists stays readable to all](bug-existing-data-folder-stays-readable.md)
+- [`explain` blames `hashCode` for a wrong key](bug-explain-blames-hashcode-for-wrong-key.md)
+- [Exports lack the records' keys](bug-exports-lack-record-keys.md)
+- [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
+- [A gate waits for a long run of the same content](bug-gate-waits-for-long-run-of-same-content.md)
+- [A replacement that was given up removes a member later](bug-given-up-replace-removes-member-later.md)
+- [No two keys read alike when their parts are joined](bug-glued-key-passes.md)
+- [The guard misses a shift back in time that leaves some records ahead](bug-guard-misses-small-shift-of-time.md)
+- [An Iceberg changelog without upsert mode never passes](bug-iceberg-changelog-never-passes.md)
+- [A repeated Iceberg upsert is read as a delete](bug-iceberg-idempotent-upsert-fails.md)
+- [Generated ids always rise](bug-ids-always-rise.md)
+- [A SQL join may never find a partner](bug-join-never-finds-partner.md)
+- [JUnit finds no Table API in a folder of classes](bug-junit-finds-no-table-api-in-classes.md)
+- [A job whose rows Kafka 4 refuses passes](bug-kafka-4-refuses-future-timestamps.md)
+- [A leader behind a slow link keeps the lead](bug-leader-behind-slow-link-keeps-the-lead.md)
+- [A library's deep recursion can pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
+- [A lone node forgets verdicts if its log is cut](bug-lone-node-forgets-cut-log.md)
+- [A lookup may never find a row](bug-lookup-ids-never-asked-for.md)
+- [A bad escape or tag in a spec crashes the command](bug-malformed-input-crashes-the-command.md)
+- [A member that has restarted can still count as stopped](bug-may-stop-outlives-restart.md)
+- [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
+- [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
+- [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
+- [No kill cuts a sink's own commit of a file in two](bug-own-file-commit-is-never-cut.md)
+- [Rows that a sink glues together in its own file pass](bug-own-file-lines-end-with-the-stream.md)
+- [A sink can write into a folder that does not exist](bug-own-file-sink-needs-no-folder.md)
+- [Protobuf files pass with no delimiters, and fail with them](bug-protobuf-files-are-split-by-the-writer.md)
+- [Some racy static fields are taken for safe](bug-racy-statics-taken-for-safe.md)
+- [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
+- [A run of rechecks gets no share of the fleet](bug-rechecks-get-no-share.md)
+- [The registry takes a schema that breaks its subject](bug-registry-takes-schema-that-breaks-the-subject.md)
+- [A jar with a repeated entry is called damaged](bug-repeated-entry-is-called-damage.md)
+- [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
+- [After a restore, a lost run's id is given to another](bug-restore-gives-lost-run-id-to-another.md)
+- [A restored cluster serves while its jars are on one disk](bug-restored-jars-on-one-disk.md)
+- [A roll-up may count an extended session twice](bug-roll-up-counts-superseded-total.md)
+- [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
+- [A bound under a minute may never be reached](bug-short-bound-never-owed.md)
+- [Very short runs are charged to no team](bug-short-runs-are-not-charged.md)
+- [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
+- [A sleep moves the system's clock and not Flink's](bug-sleeps-part-the-two-clocks.md)
+- [A small disk keeps no release to replay with](bug-small-disk-keeps-no-release.md)
+- [A sparse input's events are always late](bug-sparse-input-always-late.md)
+- [A test of a text function may never come out true](bug-text-function-test-unlisted.md)
+- [No generated text is empty or has a separator](bug-text-is-never-empty-or-tabbed.md)
+- [A top-N's limit may never be reached](bug-top-n-limit-never-reached.md)
+- [A transactional flush throws the errors that a job ignores](bug-transactional-flush-throws-for-the-job.md)
 - [A job that is wrong exactly on a limit passes, if its model hides the limit](bug-unseen-limit-of-a-model-passes.md)
+- [An upsert may keep a row that has left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
+
+## Bugs that were fixed in 0.8.0
+
+- [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
+- [An asynchronous appender broke replay](bug-async-logging-breaks-replay.md)
+- [Asynchronous state never expired](bug-async-state-ttl-ignored.md)
+- [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
+- [A command that could not be parsed left green reports](bug-bad-flag-leaves-green-reports.md)
+- [A mirror that writes in batches fails as a split update](bug-batched-mirror-fails-as-split-update.md)
+- [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
+- [A saved case passed while its bug was still there](bug-case-passes-with-its-bug.md)
+- [A catch that swallowed a chained `FileSink`'s errors passed](bug-catch-around-file-sink-passes.md)
+- [A chain hid the aborted rows of a transactional upsert topic](bug-chain-hides-aborted-upserts.md)
+- [A topic that was keyed by another field spread the reader's keys unseen](bug-chain-keyed-by-another-field-passes.md)
+- [A right chain over lines of text failed](bug-chain-of-text-lines-fails.md)
+- [A chain passed although its writer had renamed the column that its reader sums](bug-chain-renamed-column-passes.md)
+- [The deployed jar was held to the new commit's model](bug-changed-model-fails-the-deployed-jar.md)
+- [Rows that are not in their schema's format pass under compare](bug-compare-passes-unreadable-rows.md)
+- [A query took any computed event time for an alias](bug-computed-event-time-misread.md)
+- [A query's `CONCAT_WS` left a separator before a last null](bug-concat-ws-trailing-null.md)
+- [An empty text in CSV files failed a right script](bug-csv-empty-string-fails.md)
+- [A leader that is cut off denies a commit](bug-cut-off-leader-denies-a-commit.md)
+- [A daily log file shifted the job's random numbers](bug-daily-log-file-breaks-replay.md)
+- [A damaged Avro record is a sound one of an older version](bug-damaged-avro-is-an-older-version.md)
+- [A damaged JDK patch refused a right job](bug-damaged-patch-refuses-right-job.md)
+- [A damaged spill file failed a right job for good](bug-damaged-spill-fails-right-job.md)
+- [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
+- [A deployed revision loses its other sizes](bug-deployed-commit-loses-other-sizes.md)
+- [A gate upgraded from whichever size sorted first](bug-deployed-picks-first-size-by-name.md)
+- [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
+- [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
+- [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
+- [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
+- [A failed commit passed in the middle of an upgrade](bug-failed-commit-passes-mid-upgrade.md)
+- [Content that had failed ran out of runs](bug-failed-content-runs-out-of-runs.md)
+- [A failure from before the upgrade did not reach a new label](bug-failure-from-before-upgrade-is-not-shared.md)
+- [Right watermarks fail before a ChangelogNormalize](bug-false-bad-watermark.md)
+- [Rows that were left in `_temporary` counted as committed](bug-file-in-hidden-folder-counts-as-committed.md)
+- [A `FileSink`'s folders were no columns](bug-file-sink-folder-unchecked.md)
+- [A generated text was too long for its column](bug-filler-text-too-long.md)
+- [A filter inside the window's function fails](bug-filter-in-window-function-fails.md)
+- [One pipeline's time zone reached another's verdict](bug-flinks-commons-leak-between-pipelines.md)
+- [Tasks got the date parser that main made in 2003](bug-flinks-date-format-keeps-mains-century.md)
+- [Flink's Guava kept an enum of an earlier trial](bug-flinks-guava-keeps-old-enum.md)
+- [Flink's Jackson ignored the trial's locale](bug-flinks-jackson-ignores-the-locale.md)
+- [A jar that had lost its folders got the earlier build's pass](bug-folder-entries-are-no-content.md)
+- [A frozen coordinator's time counts towards retention](bug-frozen-time-counts-as-retention.md)
+- [A commit expires seconds after its gate passed](bug-gated-commit-expires-for-good.md)
+- [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
+- [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
+- [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
+- [A right copy failed on a text that ends in half an emoji](bug-half-an-emoji-fails.md)
+- [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
+- [State that Flink refuses to restore is restored](bug-incompatible-avro-state-restores.md)
+- [`init`'s draft sent no null](bug-init-drops-null.md)
+- [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
+- [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
+- [JSON in UTF-16, or with a member twice, passes](bug-json-in-utf16-passes.md)
+- [A list's items were never found in a recorded or chained record](bug-json-list-items-not-read.md)
+- [In parallel, JUnit failed a right job](bug-junit-parallel-fails-right-job.md)
+- [A rerun in JUnit passed a spec that no trial had tested](bug-junit-rerun-passes-untested-spec.md)
+- [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
+- [Late rows with negated amounts pass](bug-late-output-values-not-compared.md)
+- [A join that releases several records at once never passes](bug-latest-join-that-waits-never-passes.md)
+- [A leak that spared the first seed passed a wrong job](bug-leak-spares-first-seed.md)
+- [A pipeline behind a link was skipped](bug-linked-pipeline-is-skipped.md)
+- [A listed kind of finding hid a new bug](bug-listed-kind-hides-new-bug.md)
+- [A listed problem hid a failure that another run had saved](bug-listed-problem-hides-saved-failure.md)
+- [A listed problem hid that no trial could finish](bug-listed-problem-hides-unfinished-trials.md)
+- [A listed problem that only another run had met exited with 1](bug-listed-problem-in-other-run-exits-1.md)
+- [A listed problem upstream let a job through that never ran](bug-listed-upstream-problem-leaves-job-unrun.md)
+- [A query in a local zone was not refused](bug-local-zone-not-refused.md)
+- [Sixteen long lists at once kill the leader](bug-long-lists-kill-coordinators.md)
+- [A long run expires as it ends](bug-long-run-expires-as-it-ends.md)
+- [The manual left out that a new retention needs a restart](bug-longer-retention-waits-for-restart.md)
+- [`max-ahead` was measured against the same wrong clock](bug-max-ahead-trusts-producers-stamp.md)
+- [Mini-batches beside a window fail as bad watermarks](bug-mini-batch-fails-as-bad-watermark.md)
+- [Rows that come 15 minutes before their model's timer pass](bug-model-early-timer-passes.md)
+- [A mirror that reorders its changelog passes under a model](bug-model-is-given-reordered-changelog.md)
+- [A closed MySQL statement still wrote](bug-mysql-closed-statement-still-writes.md)
+- [A duplicate's message named another key than MySQL does](bug-mysql-duplicate-names-another-key.md)
+- [MySQL's errors were not of the driver's classes](bug-mysql-exceptions-are-not-the-drivers.md)
+- [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
+- [A script that narrowed a type passed](bug-narrowed-type-passes.md)
+- [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
+- [A null amount and a time in seconds pass where an output lists no fields](bug-null-value-passes.md)
+- [An older version's compatible rows fail](bug-older-output-schema-fails.md)
+- [One future timestamp held back the rest of its partition](bug-one-future-stamp-holds-its-partition.md)
+- [One old timestamp drew every fault away from a recording](bug-one-old-stamp-draws-faults-away.md)
+- [An open tie in a frame failed a right script](bug-open-tie-in-over-fails.md)
+- [A replay on another JDK raised an alarm, and did not say why](bug-other-jdk-does-not-replay.md)
+- [A leader that was paused refuses a new token](bug-paused-leader-refuses-new-token.md)
+- [The dashboard was green for a broken commit](bug-pipelines-page-is-green-for-broken-commit.md)
+- [A sink that lost a row at each restart of PostgreSQL passed](bug-postgres-restart-has-another-state.md)
+- [The printed replay command changed a value](bug-printed-replay-indents-a-value.md)
+- [A producer took settings that Kafka refuses](bug-producer-takes-settings-that-kafka-refuses.md)
+- [A query did not know a script's types](bug-query-lacks-declared-types.md)
+- [`'now()'` in quotes read the machine's clock](bug-quoted-now-reads-machines-clock.md)
+- [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
+- [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
+- [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
+- [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
+- [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
+- [The repeat of a refused submit started a second run](bug-repeat-of-refused-twin-starts-a-run.md)
+- [Repeated headers, and those with a null value, were not played](bug-repeated-headers-dropped.md)
+- [A repeated mark undid a later deployment](bug-repeated-mark-undoes-a-later-one.md)
+- [A report overwrote a spec, whose job then never ran](bug-report-overwrites-a-spec.md)
+- [Rescales were counted that changed nothing](bug-rescale-counted-but-not-made.md)
+- [A job fails for keeping the resend that came first](bug-resend-overtakes-original-fails.md)
+- [A contract in another spelling turned the upgrade off](bug-respelled-contract-skips-upgrade.md)
+- [A job that gives up at its eleventh failure passed](bug-restart-limit-never-reached-passes.md)
+- [`retire` keeps the leaked authority](bug-retire-keeps-leaked-authority.md)
+- [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
+- [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
+- [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
+- [A query's `ROW` became the address of an array](bug-row-column-in-query.md)
+- [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
+- [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
+- [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
+- [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
+- [A time to live counted as tested though nothing had expired](bug-short-ttl-passes-as-tested.md)
+- [A sink whose keys changed their format passed](bug-sink-key-format-changed.md)
+- [A slow start of PostgreSQL was blamed on the job](bug-slow-postgres-start-blamed-on-job.md)
+- [A watermark that waits a minute for five seconds passes](bug-slow-watermark-passes.md)
+- [A wrong job passed in a small heap](bug-small-heap-passes-wrong-job.md)
+- [A sorter that releases all that is due fails as a stage](bug-stage-model-draining-timer-fails.md)
+- [Combined updates fail under stages](bug-stages-combined-updates-fail.md)
+- [Totals that come half an hour late pass under stages](bug-stages-late-firing-passes.md)
+- [A window that writes every final total twice passes under stages](bug-stages-repeated-firing-passes.md)
+- [A window's side output fails at the next stage](bug-stages-window-side-output-fails.md)
+- [`strength` counted a changed uid as killed, though the gate passed it](bug-strength-counts-uid-as-killed.md)
+- [`strength` planted mistakes in the model's helper](bug-strength-mutates-models-helper.md)
+- [`strength` scored a job whose run could not pass](bug-strength-scores-job-that-cannot-pass.md)
+- [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
+- [Sinks on two Kafka clusters fenced each other](bug-two-clusters-share-transactional-ids.md)
+- [Two consumers passed though no trial moved from one to the other](bug-two-consumers-pass-without-an-upgrade.md)
+- [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
+- [A transaction that was never prepared outlived its task](bug-unprepared-transaction-survives.md)
+- [Rows that no consumer can read pass](bug-unreadable-output-schema-passes.md)
+- [An upgrade that adds a shuffle fails under two stages](bug-upgrade-of-two-stages-fails.md)
+- [The deployed release ran at the new commit's parallelism](bug-upgrade-runs-deployed-at-new-parallelism.md)
+- [A build with another stamp was taken for the deployed one](bug-upgrade-skipped-for-stamp-that-job-reads.md)
+- [An output that was split over two folders passed](bug-upgrade-to-another-folder-passes.md)
+- [An upgrade to another Kafka cluster passed](bug-upgrade-to-another-kafka-cluster-passes.md)
+- [With two consumers, the upgrade was a rollback](bug-upgrade-with-consumers-is-a-rollback.md)
+- [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
+- [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
+- [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)
 
 ## Bugs that were fixed in 0.7.0
 

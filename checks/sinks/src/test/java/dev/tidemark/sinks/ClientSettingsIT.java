@@ -3,6 +3,7 @@ package dev.tidemark.sinks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.verdict.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,6 +30,15 @@ class ClientSettingsIT {
     try (Job job = Job.open("relay", "partitions=3", "ahead=" + millis)) {
       assertThat(job.run(1).scope().assumed().toString().contains("message.timestamp.after.max.ms"))
           .isEqualTo(needs);
+    }
+  }
+
+  @Test
+  void recordsThatAStockKafka4RefusesStillPass() {
+    try (Job job = Job.open("relay", "partitions=3", "ahead=4000000")) {
+      assertThat(job.run(1).outcome())
+          .as("expected to fail: kafka-4-refuses-future-timestamps")
+          .isEqualTo(Outcome.PASS);
     }
   }
 }
