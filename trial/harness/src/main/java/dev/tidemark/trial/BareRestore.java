@@ -54,7 +54,7 @@ record BareRestore(Executor own, FormerTerms terms) {
         List.of(
             OneRelease.previous(both.engines(), both.spec().pipeline()), own.commit.engines())) {
       if (!trouble.isEmpty()) {
-        trouble.removeAll(troubleIn(execute(OneRelease.hosting(both, one), Recording.NOTHING)));
+        trouble.removeAll(troubleIn(execute(both.hostedBy(one), Recording.NOTHING)));
       }
     }
     return trouble;

@@ -53,6 +53,10 @@ record Commit(
         settled, played, queries, fineTimes, durations.under(settled), engines, sandbox, given);
   }
 
+  Commit hostedBy(EngineProvider other) {
+    return new Commit(spec, scenarios, queries, fineTimes, durations, other, sandbox, logs);
+  }
+
   Scenarios scenariosOf(Plan plan) {
     Spec applied = plan.appliedTo(spec);
     return applied.workload().equals(spec.workload())

@@ -25,18 +25,6 @@ record OneRelease(EngineProvider engines, UnaryOperator<Consumer> standIn)
     return engines instanceof OneRelease one ? one.engines : engines;
   }
 
-  static Commit hosting(Commit commit, EngineProvider engines) {
-    return new Commit(
-        commit.spec(),
-        commit.scenarios(),
-        commit.queries(),
-        commit.fineTimes(),
-        commit.durations(),
-        engines,
-        commit.sandbox(),
-        commit.logs());
-  }
-
   private Spec hosted(Spec spec) {
     PipelineSpec pipeline = spec.pipeline();
     return spec.withPipeline(

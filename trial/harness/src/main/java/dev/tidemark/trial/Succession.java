@@ -43,7 +43,7 @@ record Succession(
 
   private Verdict decide(BareRestore restore, Recording recording) {
     if (terms.mayKeepContract()) {
-      Verdict both = judged.apply(OneRelease.hosting(own, engines()), recording);
+      Verdict both = judged.apply(own.hostedBy(engines()), recording);
       if (stands(both)) {
         return both.coverage().isEmpty()
                 || both.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS)
@@ -79,7 +79,7 @@ record Succession(
         && own.spec().contract().basis() == Contract.Basis.FAULT_FREE) {
       return false;
     }
-    Commit former = OneRelease.hosting(own, OneRelease.previous(engines(), own.spec().pipeline()));
+    Commit former = own.hostedBy(OneRelease.previous(engines(), own.spec().pipeline()));
     Verdict control = judged.apply(former, Recording.NOTHING);
     progress.show(Optional.empty());
     return BareRestore.repeatable(control).outcome() == Outcome.PASS

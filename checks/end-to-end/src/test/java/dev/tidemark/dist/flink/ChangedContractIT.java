@@ -71,6 +71,17 @@ class ChangedContractIT {
   }
 
   @Test
+  void anInputThatNoJarOfTheCommitCanWriteLeavesTheUpgradeUndecided() throws Exception {
+    LoadedSpec deployed =
+        load("relaying", RELAYING[0], RELAYING[1], "contract.inputs.notes.codec=a.Deleted");
+
+    assertThat(run(deployed, load("first", SKIP_UNCLAIMED)))
+        .as("expected to fail: releases-with-no-common-world")
+        .allMatch(
+            verdict -> String.valueOf(verdict.reason()).contains("the upgrade cannot be tested"));
+  }
+
+  @Test
   void theFixOfADeployedBugPassesAndANewBugFails() throws Exception {
     LoadedSpec right = load("first");
     LoadedSpec wrong = load("wrong");
