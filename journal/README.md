@@ -258,6 +258,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
 - [A run of rechecks gets no share of the fleet](bug-rechecks-get-no-share.md)
 - [The registry takes a schema that breaks its subject](bug-registry-takes-schema-that-breaks-the-subject.md)
+- [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
 - [A jar with a repeated entry is called damaged](bug-repeated-entry-is-called-damage.md)
 - [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
 - [After a restore, a lost run's id is given to another](bug-restore-gives-lost-run-id-to-another.md)
