@@ -7,4 +7,6 @@ than the job's disorder, one record that is ahead ends the doubt. Those that are
 
 Such records look just like the too-late ones that the guard exists to drop. Only distrusting every new release would keep them, and that reopens windows at each deployment. Reset the guard in such a release.
 
+Behind session windows it sees no shift of any size, since [a record of any age may belong to an open session](bug-guard-stops-job-that-drops-nothing.md).
+
 **Test.** `FirstRecordsTest`, expected to fail.

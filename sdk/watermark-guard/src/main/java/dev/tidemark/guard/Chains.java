@@ -2,13 +2,16 @@ package dev.tidemark.guard;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.configuration.PipelineOptions;
+import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
@@ -16,6 +19,7 @@ import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 
 /**
@@ -54,7 +58,16 @@ final class Chains {
     cutAllIfAsked(job, steps);
     for (Transformation<?> step : steps) {
       guardOf(step).ifPresent(guard -> join(job, guard, step, steps));
+      operatorOf(step).ifPresent(guard -> guard.protects(Lateness.of(readers(step, steps))));
     }
+  }
+
+  private static List<StreamOperatorFactory<?>> readers(
+      Transformation<?> guard, Set<Transformation<?>> steps) {
+    return steps.stream()
+        .filter(step -> guardOf(step).filter(guard::equals).isPresent())
+        .<StreamOperatorFactory<?>>map(step -> factory(step).orElseThrow())
+        .collect(Collectors.toList());
   }
 
   private static Set<Transformation<?>> steps(StreamExecutionEnvironment job) {
@@ -117,7 +130,6 @@ final class Chains {
       }
       steps.stream().filter(step -> reads(step, reader)).forEach(Chains::cutBefore);
     }
-    operatorOf(guard).orElseThrow().protects(Lateness.of(factory(reader).orElseThrow()));
     ((PhysicalTransformation<?>) guard).setChainingStrategy(ChainingStrategy.HEAD);
     ((PhysicalTransformation<?>) reader).setChainingStrategy(ChainingStrategy.ALWAYS);
   }
@@ -126,14 +138,17 @@ final class Chains {
   private static void refuseOtherKeyGroups(
       StreamExecutionEnvironment job, Transformation<?> guard, Transformation<?> reader) {
     int wanted = maxParallelism(job, reader);
-    if (wanted != maxParallelism(job, guard)
-        && (wanted != job.getMaxParallelism()
-            || !job.isChainingOfOperatorsWithDifferentMaxParallelismEnabled())) {
+    int given = maxParallelism(job, guard);
+    int byDefault =
+        KeyGroupRangeAssignment.computeDefaultMaxParallelism(Math.max(1, guard.getParallelism()));
+    boolean content = wanted == job.getMaxParallelism() || (given <= 0 && wanted == byDefault);
+    if (wanted != given
+        && !(content && job.isChainingOfOperatorsWithDifferentMaxParallelismEnabled())) {
       throw apart(
           reader,
           "Give both the same maximum parallelism: WatermarkGuard.of(keyed, guard ->"
               + " guard.setMaxParallelism(...)). A savepoint that was taken with a guard in that"
-              + " task has the guard's, so to restore one, change the other operator's");
+              + " task has the guard's, so to restore one, give both that number");
     }
   }
 
@@ -186,7 +201,10 @@ final class Chains {
     }
   }
 
-  private static boolean neverChains(Transformation<?> step) {
+  static boolean neverChains(Transformation<?> step) {
+    if (step instanceof SinkTransformation) {
+      return ((SinkTransformation<?, ?>) step).getChainingStrategy() == ChainingStrategy.NEVER;
+    }
     return factory(step)
         .filter(factory -> factory.getChainingStrategy() == ChainingStrategy.NEVER)
         .isPresent();

@@ -30,8 +30,7 @@ final class FirstRecords {
   void check(Object value, long time, long received) {
     inDoubt &= time <= restored;
     if (inDoubt
-        && lateness.isTooLate(value, time, restored)
-        && !lateness.isTooLate(value, time, received)
+        && lateness.isTooLateOnlyBy(restored, received, value, time)
         && ++behind > MOST_BEHIND) {
       throw new SuppressRestartsException(
           new IllegalStateException(

@@ -3,47 +3,73 @@ package dev.tidemark.guard;
 import static dev.tidemark.guard.Fields.field;
 
 import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
+import org.apache.flink.streaming.api.windowing.assigners.MergingWindowAssigner;
 import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
-import org.jspecify.annotations.Nullable;
 
-/** When the operator behind a guard takes a record for too late. */
+/** When the operators behind a guard take a record for too late. Its windows decide, if any. */
 final class Lateness implements Serializable {
-  /** Of an operator that is no window: as soon as the record is behind the watermark. */
-  static final Lateness NONE = new Lateness(null, 0);
+  /** Where no window reads the guard: as soon as the record is behind the watermark. */
+  static final Lateness NONE = new Lateness();
 
-  private static final long serialVersionUID = 1;
+  private static final long serialVersionUID = 2;
 
-  private final @Nullable WindowAssigner<Object, ?> assigner;
-  private final long allowedMillis;
+  private final ArrayList<Windows> readers = new ArrayList<>();
 
-  private Lateness(@Nullable WindowAssigner<Object, ?> assigner, long allowedMillis) {
-    this.assigner = assigner;
-    this.allowedMillis = allowedMillis;
-  }
+  private Lateness() {}
 
   /** Flink's window operators and their factories have no common type, but these two fields. */
   @SuppressWarnings("unchecked")
-  static Lateness of(StreamOperatorFactory<?> factory) {
-    Object window =
-        factory instanceof SimpleOperatorFactory
-            ? ((SimpleOperatorFactory<?>) factory).getOperator()
-            : factory;
-    Object assigner = field(window, "windowAssigner");
-    Object allowed = field(window, "allowedLateness");
-    return assigner instanceof WindowAssigner && allowed instanceof Long
-        ? new Lateness((WindowAssigner<Object, ?>) assigner, (Long) allowed)
-        : NONE;
+  static Lateness of(List<StreamOperatorFactory<?>> factories) {
+    Lateness lateness = new Lateness();
+    for (StreamOperatorFactory<?> factory : factories) {
+      Object window =
+          factory instanceof SimpleOperatorFactory
+              ? ((SimpleOperatorFactory<?>) factory).getOperator()
+              : factory;
+      Object assigner = field(window, "windowAssigner");
+      Object allowed = field(window, "allowedLateness");
+      if (assigner instanceof WindowAssigner && allowed instanceof Long) {
+        lateness.readers.add(new Windows((WindowAssigner<Object, ?>) assigner, (Long) allowed));
+      }
+    }
+    return lateness;
   }
 
-  boolean isTooLate(Object value, long time, long watermark) {
-    if (assigner == null) {
-      return time <= watermark;
+  /** Whether a reader drops the record by the restored watermark, and not by the received one. */
+  boolean isTooLateOnlyBy(long restored, long received, Object value, long time) {
+    if (readers.isEmpty()) {
+      return time <= restored && time > received;
     }
-    return assigner.isEventTime()
-        && assigner.assignWindows(value, time, new Clock()).stream()
-            .allMatch(window -> (double) window.maxTimestamp() + allowedMillis <= watermark);
+    return readers.stream()
+        .anyMatch(
+            reader ->
+                reader.surelyDrop(value, time, restored)
+                    && !reader.surelyDrop(value, time, received));
+  }
+
+  /** The windows of one operator. */
+  private static final class Windows implements Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final WindowAssigner<Object, ?> assigner;
+    private final long allowedMillis;
+
+    Windows(WindowAssigner<Object, ?> assigner, long allowedMillis) {
+      this.assigner = assigner;
+      this.allowedMillis = allowedMillis;
+    }
+
+    /** A record of any age can merge into a session that is still open. */
+    boolean surelyDrop(Object value, long time, long watermark) {
+      return assigner.isEventTime()
+          && !(assigner instanceof MergingWindowAssigner)
+          && assigner.assignWindows(value, time, new Clock()).stream()
+              .allMatch(window -> (double) window.maxTimestamp() + allowedMillis <= watermark);
+    }
   }
 
   private static final class Clock extends WindowAssigner.WindowAssignerContext {

@@ -4,9 +4,13 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPostCommitTopology;
+import org.apache.flink.streaming.api.connector.sink2.SupportsPreWriteTopology;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
+import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 
 /**
@@ -24,10 +28,13 @@ final class UnsureIds {
       steps.stream()
           .filter(input -> input.getParallelism() == step.getParallelism() && forwards(input, step))
           .forEach(input -> spread(input, steps, unsure));
+      if (becomesSeveralOperators(step) && !Chains.neverChains(step)) {
+        spread(step, steps, unsure);
+      }
     }
     List<String> names =
         unsure.stream()
-            .filter(step -> step.getUserProvidedNodeHash() == null)
+            .filter(step -> !isPinned(step))
             .map(Transformation::getName)
             .collect(Collectors.toList());
     if (!names.isEmpty()) {
@@ -36,9 +43,30 @@ final class UnsureIds {
               + names
               + ". Chaining is off in this job, and the guard of 0.7.0 gave them other ids than"
               + " Flink does, so they could lose their saved state. In a new job, give each a uid."
-              + " In a running one, pin each one's present id with setUidHash. Flink's web UI shows"
-              + " it as the id of the task that the operator begins.");
+              + " In a running one, pin each one's present id with setUidHash, or those of a sink's"
+              + " writer and committers with sinkTo(sink, CustomSinkOperatorUidHashes). Flink's"
+              + " metrics report each id as operator_id.");
     }
+  }
+
+  private static boolean becomesSeveralOperators(Transformation<?> step) {
+    return isSink(step, SupportsCommitter.class) || isSink(step, SupportsPreWriteTopology.class);
+  }
+
+  private static boolean isSink(Transformation<?> step, Class<?> kind) {
+    return step instanceof SinkTransformation
+        && kind.isInstance(((SinkTransformation<?, ?>) step).getSink());
+  }
+
+  private static boolean isPinned(Transformation<?> step) {
+    if (!(step instanceof SinkTransformation)) {
+      return step.getUserProvidedNodeHash() != null;
+    }
+    var ids = ((SinkTransformation<?, ?>) step).getSinkOperatorsUidHashes();
+    return ids.getWriterUidHash() != null
+        && (ids.getCommitterUidHash() != null || !isSink(step, SupportsCommitter.class))
+        && (ids.getGlobalCommitterUidHash() != null
+            || !isSink(step, SupportsPostCommitTopology.class));
   }
 
   private static Set<Transformation<?>> besideTheFirstGuard(List<Transformation<?>> defined) {

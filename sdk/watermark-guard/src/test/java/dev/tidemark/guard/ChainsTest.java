@@ -11,9 +11,13 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import org.apache.flink.api.common.serialization.SimpleStringEncoder;
 import org.apache.flink.api.common.typeinfo.Types;
+import org.apache.flink.connector.file.sink.FileSink;
+import org.apache.flink.core.fs.Path;
 import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.runtime.jobgraph.OperatorID;
+import org.apache.flink.streaming.api.datastream.CustomSinkOperatorUidHashes;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
@@ -141,5 +145,45 @@ class ChainsTest {
     var flink = new StreamExecutionEnvironment();
     step(WatermarkGuard.of(keyed(flink.fromSequence(0, 9)), settings)).setMaxParallelism(720);
     return tasks(flink).get(1).getMaxParallelism();
+  }
+
+  @Test
+  void theNextOperatorMayAskForTheGuardsDefaultMaximumParallelism() {
+    var flink = new StreamExecutionEnvironment();
+    step(WatermarkGuard.of(keyed(flink.fromSequence(0, 9)))).setMaxParallelism(128);
+
+    assertThat(tasks(flink)).hasSize(2);
+  }
+
+  @Test
+  void anEarlierSinkWithACommitterNeedsFixedIdsUnlessItNeverChained() {
+    assertThatThrownBy(() -> aboveAGuard(events -> events.sinkTo(files()).name("archive")))
+        .hasMessageContainingAll("[archive]", "CustomSinkOperatorUidHashes");
+    assertThat(aboveAGuard(events -> events.sinkTo(files()).uid("archive"))).hasSize(4);
+    assertThat(aboveAGuard(events -> events.sinkTo(files()).disableChaining())).hasSize(4);
+  }
+
+  @Test
+  void aSinkIsPinnedOnceItsWriterAndItsCommitterAre() {
+    var ids = CustomSinkOperatorUidHashes.builder().setWriterUidHash("b".repeat(32));
+    Consumer<DataStream<Long>> archive =
+        events -> step(events).setUidHash("a".repeat(32)).sinkTo(files(), ids.build());
+    assertThatThrownBy(() -> aboveAGuard(archive)).hasMessageContaining("needs fixed ids");
+
+    ids.setCommitterUidHash("c".repeat(32));
+    assertThat(aboveAGuard(archive)).hasSize(5);
+  }
+
+  private static FileSink<Long> files() {
+    return FileSink.forRowFormat(new Path("file:///archive"), new SimpleStringEncoder<Long>())
+        .build();
+  }
+
+  private static List<JobVertex> aboveAGuard(Consumer<DataStream<Long>> branch) {
+    StreamExecutionEnvironment flink = unchained();
+    var events = flink.fromSequence(0, 9).uid("events");
+    branch.accept(events);
+    step(WatermarkGuard.of(keyed(events), "guard"));
+    return tasks(flink);
   }
 }
