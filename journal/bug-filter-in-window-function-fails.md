@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A row's lineage is that of all that the window holds, and the oracle's pane has only what counts.
 
-**Fix.** `Passengers` keeps the events that reach the window though the contract leaves them out. A row's lineage may also hold those that had come by then, in their order. A job that counts them still has wrong values.
+**Fix.** `Passengers` keeps the events that reach the window though the contract leaves them out. A row's lineage may also hold those that had come by then, in their order. A job that counts them still has wrong values, [unless a field is ignored](bug-forgotten-dedup-passes.md).
 
 **Dropped.** Judging such a trial again by its values alone costs an execution, and no longer sees two lost events that cancel.
 

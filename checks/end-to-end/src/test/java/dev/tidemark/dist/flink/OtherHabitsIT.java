@@ -20,6 +20,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 class OtherHabitsIT {
   private static final String JOB = "pipeline.entry-point=" + HabitsJob.class.getName();
   private static final String OUTPUT = "contract.outputs.results.";
+  private static final String FILTER = "contract.inputs.events.filter=amount > 10";
 
   @TempDir Path folder;
 
@@ -43,7 +44,16 @@ class OtherHabitsIT {
   @Test
   void aWindowsFunctionMayFilter() throws Exception {
     assertOnlyTheRightOnePasses(
-        "filters", Basis.WINDOW, "contract.inputs.events.filter=amount > 10");
+        "filters", Basis.WINDOW, FILTER, fields("window.start", "sum(amount)"));
+  }
+
+  @Test
+  void aForgottenFilterFailsThoughTheTotalIsIgnored() throws Exception {
+    assertThat(
+            run("filters", true, Basis.WINDOW, FILTER, fields("window.start", "ignored"))
+                .verdicts())
+        .map(Verdict::outcome)
+        .contains(Outcome.FAIL);
   }
 
   @ParameterizedTest

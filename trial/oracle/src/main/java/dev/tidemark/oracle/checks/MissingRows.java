@@ -9,7 +9,6 @@ import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners.Partner;
 import dev.tidemark.oracle.model.Total;
 import dev.tidemark.oracle.model.Windows;
-import dev.tidemark.spec.Cell;
 import dev.tidemark.taps.Invariant;
 import dev.tidemark.taps.Rows;
 import java.util.HashMap;
@@ -85,8 +84,7 @@ final class MissingRows {
 
   /** An upsert need not write a row again, unless a field that is ignored may have changed. */
   private boolean maySkipUnchanged() {
-    return context.contract.upserts()
-        && !context.outputs.get(row.output).fields().containsValue(Cell.IGNORED);
+    return context.contract.upserts() && !row.ignoresFields;
   }
 
   private boolean lastRowLooksLike(Pane pane, Total due, Partner partner) {

@@ -6,6 +6,7 @@ import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners;
 import dev.tidemark.oracle.model.Partners.Partner;
 import dev.tidemark.oracle.model.Total;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Event;
@@ -27,6 +28,9 @@ final class ResultRow {
   final boolean mayHavePartnerLineage;
   final boolean interval;
 
+  /** Whether a row can be wrong though each value that is compared is right. */
+  final boolean ignoresFields;
+
   private final boolean filtered;
   private final CheckContext context;
   private final RowFacts facts = new RowFacts();
@@ -45,6 +49,7 @@ final class ResultRow {
             .toList()
             .indexOf(Contract.Holds.RESULTS);
     shape = context.scenario.rows().get(output);
+    ignoresFields = context.outputs.get(output).fields().containsValue(Cell.IGNORED);
     filtered = context.outputs.get(output).filter() != null;
     Contract.Join join = context.contract.join();
     windowLineage =
@@ -85,12 +90,17 @@ final class ResultRow {
 
   /** What the row's lineage says of its window, if this is its partner. */
   long windowPart(Pane pane, long rowLineage, Partner partner) {
-    long whole = context.passengers.takenFrom(rowLineage, pane);
+    long whole = withoutPassengers(rowLineage, pane);
     if (!mayHavePartnerLineage) {
       return whole;
     }
-    long rest = context.passengers.takenFrom(rowLineage - partner.lineage(), pane);
+    long rest = withoutPassengers(rowLineage - partner.lineage(), pane);
     return partnerLineage || pane.hasTotal(rest) ? rest : whole;
+  }
+
+  /** Only its values show that a row has not counted them, so all must be compared. */
+  private long withoutPassengers(long lineage, Pane pane) {
+    return ignoresFields ? lineage : context.passengers.takenFrom(lineage, pane);
   }
 
   long slot(Partner partner) {
