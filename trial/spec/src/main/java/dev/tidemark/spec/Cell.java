@@ -14,7 +14,10 @@ public record Cell(String name, Value value, Style style, Use use) {
   /** After a formula: a row may lack the field. */
   static final String IF_WRITTEN = " if written";
 
-  /** After a formula, and before {@link #IF_WRITTEN}: any spelling will do that loses nothing. */
+  /** Just before {@link #IF_WRITTEN}: a null counts as not written. */
+  static final String UNLESS_NULL = " unless null";
+
+  /** After a formula, and before the other marks: any spelling will do that loses nothing. */
   static final String ANY_SPELLING = " in any spelling";
 
   /** Whether an output's fields oblige a row to have none of them. */

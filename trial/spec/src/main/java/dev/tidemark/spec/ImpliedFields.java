@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -92,7 +91,7 @@ final class ImpliedFields {
     for (Slot slot :
         layout.slots().stream().filter(any -> isComputed(any) || isCopied(any)).toList()) {
       fields.putIfAbsent(
-          slot.name(), anyCopyOf(slot) + (owed.contains(slot.name()) ? "" : Cell.IF_WRITTEN));
+          slot.name(), anyCopyOf(slot) + (owed.contains(slot.name()) ? "" : ifWritten(slot)));
     }
     fields.put(Cell.OTHERS, Cell.IGNORED);
     return fields;
@@ -136,19 +135,30 @@ final class ImpliedFields {
     return input != null
         && input.indexOf(slot.name()) >= 0
         && (isTime(input, slot)
-            || newestMapping(input, slot)
-                .filter(each -> each.column().equals(slot.name()) && each.times() != each.per())
-                .isEmpty());
+            || mappings(input, slot).stream()
+                .noneMatch(
+                    each -> each.column().equals(slot.name()) && each.times() != each.per()));
+  }
+
+  /** A job that only copies a field writes null where a version's records lack it. */
+  private String ifWritten(Slot slot) {
+    Contract.Input input = contract.inputs().get(slot.maker());
+    boolean lacked =
+        input != null
+            && input.versions().stream().anyMatch(each -> each.defaults().containsKey(slot.name()));
+    return (lacked ? Cell.UNLESS_NULL : "") + Cell.IF_WRITTEN;
   }
 
   private static boolean isTime(Contract.Input input, Slot slot) {
     return input.fields().get(input.indexOf(slot.name())).draw() == Field.Draw.TIME;
   }
 
-  private static Optional<Mapping> newestMapping(Contract.Input input, Slot slot) {
-    return input.versions().get(input.versions().size() - 1).mappings().stream()
+  /** Oldest first. */
+  private static List<Mapping> mappings(Contract.Input input, Slot slot) {
+    return input.versions().stream()
+        .flatMap(version -> version.mappings().stream())
         .filter(each -> each.field().equals(slot.name()))
-        .findFirst();
+        .toList();
   }
 
   /** A job that has parsed a time, or a number in a text, may write it back in another way. */
@@ -157,7 +167,13 @@ final class ImpliedFields {
     if (input == null || input.indexOf(slot.name()) < 0) {
       return copyOf(slot);
     }
-    Style style = newestMapping(input, slot).map(Mapping::style).orElse(Style.PLAIN);
+    Style style =
+        mappings(input, slot).stream()
+            .map(Mapping::style)
+            .reduce(
+                Style.PLAIN,
+                (older, newer) ->
+                    newer.equals(Style.PLAIN) && !isTime(input, slot) ? older : newer);
     return copyOf(slot)
         + (style.equals(Style.PLAIN) && !isTime(input, slot)
             ? ""

@@ -26,6 +26,7 @@ public final class StreamRowFormula {
   private final List<List<Integer>> reads = new ArrayList<>();
   private final List<@Nullable String> copies = new ArrayList<>();
   private final BitSet optional = new BitSet();
+  private final BitSet nullable = new BitSet();
   private final List<@Nullable Style> usualStyles = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final Map<String, String> opaque = new LinkedHashMap<>();
@@ -68,8 +69,10 @@ public final class StreamRowFormula {
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
       optional.set(cells.size(), text.endsWith(Cell.IF_WRITTEN));
+      nullable.set(cells.size(), text.endsWith(Cell.UNLESS_NULL + Cell.IF_WRITTEN));
       boolean anyhow =
-          text.endsWith(Cell.ANY_SPELLING) || text.endsWith(Cell.ANY_SPELLING + Cell.IF_WRITTEN);
+          Stream.of("", Cell.IF_WRITTEN, Cell.UNLESS_NULL + Cell.IF_WRITTEN)
+              .anyMatch(rest -> text.endsWith(Cell.ANY_SPELLING + rest));
       usualStyles.add(anyhow ? style : null);
       cells.add(new Cell(name, value, anyhow ? Style.PLAIN : style, Cell.Use.OTHER));
       copies.add(
@@ -108,6 +111,11 @@ public final class StreamRowFormula {
   /** Whether a row need not have a cell's field. */
   public boolean mayLack(int cell) {
     return optional.get(cell);
+  }
+
+  /** Whether a row may have null for a cell, whatever its formula gives. */
+  public boolean mayBeNull(int cell) {
+    return nullable.get(cell);
   }
 
   /** If a cell may have any spelling, the one that its input has. Otherwise null. */

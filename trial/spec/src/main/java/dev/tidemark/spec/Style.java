@@ -36,7 +36,7 @@ public record Style(Form form, String pattern) {
   record Styled(String formula, Style style) {}
 
   static Styled split(String text) {
-    for (String mark : List.of(Cell.IF_WRITTEN, Cell.ANY_SPELLING)) {
+    for (String mark : List.of(Cell.IF_WRITTEN, Cell.UNLESS_NULL, Cell.ANY_SPELLING)) {
       if (text.endsWith(mark)) {
         return split(text.substring(0, text.length() - mark.length()));
       }

@@ -118,6 +118,7 @@ public final class StreamRows extends UnreadRows {
   private boolean differs(int cell, long[] expected) {
     return !row.agrees(cell, expected[registers[cell]])
         && !(formula.mayLack(cell) && row.lacks(cell))
+        && !(formula.mayBeNull(cell) && row.actual(cell) == null)
         && !isRespelled(cell, expected[registers[cell]]);
   }
 

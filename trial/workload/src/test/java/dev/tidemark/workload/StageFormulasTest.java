@@ -118,6 +118,34 @@ class StageFormulasTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          {fields: {x: x * 10}} | {"account": 7, "x": 70}   | true
+          {fields: {x: x * 10}} | {"account": 8, "x": 70}   | false
+          {defaults: {x: 7}}    | {"account": 7, "x": null} | true
+          {defaults: {x: 7}}    | {"account": 7, "x": 8}    | false
+          {defaults: {x: 7}}    | {"account": null, "x": 7} | false
+          """)
+  void aCopyMayBeAsAnOlderVersionWroteIt(String older, String row, boolean right) {
+    Scenario scenario =
+        scenario(
+            "contract.inputs.trades.fields.x=long 1..99",
+            "contract.inputs.trades.versions={v1: " + older + ", v2: {}}",
+            "contract.outputs.copy.from=trades");
+    long[] record =
+        Objects.requireNonNull(scenario.stages()).code().layoutOf("trades").names().stream()
+            .mapToLong(name -> 7)
+            .toArray();
+    StreamRows rows = (StreamRows) scenario.rows().get(1);
+    byte[] bytes = row.getBytes(UTF_8);
+
+    assertThat(rows.read(bytes, 0, bytes.length)).isTrue();
+    assertThat(rows.firstDifference(record) < 0).isEqualTo(right);
+  }
+
   @Test
   void aFieldThatRowsMayLackIsTracedLikeAnyOther() {
     assertThat(new CopiedTimes(spec().contract()).in("out")).isEmpty();
