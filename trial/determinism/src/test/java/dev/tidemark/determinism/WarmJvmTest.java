@@ -23,6 +23,11 @@ class WarmJvmTest {
       }
       public static Object shallow() { return hiding(() -> length(15_000)); }
       public static Object deep() { return hiding(() -> length(30_000)); }
+      static int size(int node) {
+        return 1 + java.util.stream.IntStream.range(Math.max(0, node - 1), node).boxed()
+            .filter(java.util.Objects::nonNull).distinct().mapToInt(Job::size).sum();
+      }
+      public static Object streams() { return hiding(() -> size(3_000)); }
       public static Object regex() { return hiding(() -> "ab".repeat(3_000).matches("(a|b)*")); }
       public static Object reflected() throws Exception {
         try {
@@ -58,6 +63,20 @@ class WarmJvmTest {
 
     assertThat(ChildJvm.run(folder, List.of(mode), WarmJvmTest.class, job.toString()))
         .containsExactly("[15000]", "[overflow]", "[overflow]", "1 wording");
+  }
+
+  @Test
+  void fewCallsWithManyFramesEachOverflow(@TempDir Path folder) throws Exception {
+    Path job = Compiled.jar(folder, "com.example.Job", JOB);
+
+    try (Sandbox sandbox = Sandbox.open(List.of(job), Probes.jdkOnly())) {
+      String answer =
+          sandbox.runTrial(1, () -> 0, loader -> Probes.call(loader, "com.example.Job.streams"));
+      assertThat(answer).isEqualTo("hidden");
+      assertThat(Troubles.exhaustion()).isNotNull();
+    } finally {
+      Troubles.forgetExhaustion();
+    }
   }
 
   @Test

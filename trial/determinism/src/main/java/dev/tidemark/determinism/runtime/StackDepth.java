@@ -8,8 +8,8 @@ public final class StackDepth {
   /** More than a task manager's stack of 1 MiB holds, before its code is compiled. */
   private static final int MOST_FRAMES = 20_000;
 
-  /** Counting frames costs as much as a few thousand calls. */
-  private static final int CALLS_PER_COUNT = 4_096;
+  /** Counting frames is dear, but each call may bring a dozen of the JDK's with it. */
+  private static final int CALLS_PER_COUNT = 1_024;
 
   private static int calls;
 
