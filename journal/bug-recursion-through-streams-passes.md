@@ -10,6 +10,6 @@ Status: fixed.
 
 **Dropped.** Counting the calls of streams too would mend only that one library.
 
-**Cost.** Four times as many counts in a step that makes many calls; the time was not measured. The count is still a sample: a recursion that turns back within 1,024 calls of passing the limit can be missed.
+**Cost.** Four times as many counts in a step that makes many calls. `WarmJvmTest` went from about 30 s to 110 s, so it now repeats fewer recursions under `-Xint`. Ordinary jobs were not timed. The count is still a sample: a recursion that turns back within 1,024 calls of passing the limit can be missed.
 
 **Test.** `WarmJvmTest`.

@@ -43,7 +43,9 @@ class WarmJvmTest {
     try (Sandbox sandbox = Sandbox.open(List.of(Path.of(arguments[0])), Probes.jdkOnly())) {
       for (String method : List.of("shallow", "deep", "regex", "reflected")) {
         Set<String> answers = new TreeSet<>();
-        for (int trial = 0; trial < 40; trial++) {
+        // The interpreter counts frames slowly, and only reflection warms up in it.
+        int trials = arguments[1].equals("-Xint") && !method.equals("reflected") ? 5 : 40;
+        for (int trial = 0; trial < trials; trial++) {
           Troubles.forgetExhaustion();
           String answer =
               sandbox.runTrial(
@@ -61,7 +63,7 @@ class WarmJvmTest {
   void everyTrialGivesTheSame(String mode, @TempDir Path folder) throws Exception {
     Path job = Compiled.jar(folder, "com.example.Job", JOB);
 
-    assertThat(ChildJvm.run(folder, List.of(mode), WarmJvmTest.class, job.toString()))
+    assertThat(ChildJvm.run(folder, List.of(mode), WarmJvmTest.class, job.toString(), mode))
         .containsExactly("[15000]", "[overflow]", "[overflow]", "1 wording");
   }
 
