@@ -18,11 +18,13 @@ Each needs reproducing, and then its own page.
 
 - A query differs from Flink on computed times before 1970 and on folded `FLOAT` constants. Most forms are compared with Flink 2.3 alone.
 - Very large equal collections hash apart. `compare` samples only ten reruns.
-- Skipping unchanged upserts fails for sessions, and if the output ignores a field.
+- Skipping unchanged upserts fails for sessions. That, and filtering in a window's function, fail if the output ignores a field.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send hangs.
 
 ## Production and the cluster
 
+- A guard with no window after it can stop a sound job.
+- A failure that only a leak between trials causes is dropped with no alarm. The simulation lets any run of an erratic job be abandoned.
 - With `WatermarkGuard`, a rescale from an unaligned checkpoint still loses events in a few trials of 100.
 - The shipped containers run jobs with no isolation, and only warn. An isolated job still sees other teams' cached jars.
 - A node that is cut off shows its metrics and status to a revoked token. `reader.yaml` reads the jars of the team `default`.

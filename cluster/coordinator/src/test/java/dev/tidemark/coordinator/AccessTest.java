@@ -252,6 +252,35 @@ class AccessTest {
   }
 
   @Test
+  void aFollowerAsksTheLeaderAboutATokenForACallerWhoCannot() throws Exception {
+    try (TestCluster cluster = threeReady()) {
+      ClusterFile any = cluster.file(ClusterSetup.READER);
+      ClusterFile mistyped =
+          new ClusterFile(
+              1, any.coordinators(), any.authority(), Token.PREFIX + "wrong", null, null);
+      Call call =
+          new Call(
+              "GET",
+              "/v1/runs",
+              new byte[0],
+              Call.JSON,
+              0,
+              60_000,
+              Map.of(Call.UNREACHABLE, String.join(" ", any.coordinators())));
+
+      for (Member member : cluster.members) {
+        assertThat(
+                TestCluster.await(
+                        () ->
+                            Optional.of(status(mistyped, member, call))
+                                .filter(status -> status != 503))
+                    .intValue())
+            .isEqualTo(401);
+      }
+    }
+  }
+
+  @Test
   void anOutdatedCopyOfTheKeysRetiresNothing() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
       Path keys = folder.resolve(ClusterSetup.AUTHORITY);

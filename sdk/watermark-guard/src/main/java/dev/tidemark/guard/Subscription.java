@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
@@ -66,6 +67,10 @@ final class Subscription {
         break;
       case "org.apache.flink.connector.file.src.FileSource":
         readParts(field(connector, "inputPaths"));
+        break;
+      case "org.apache.flink.streaming.api.functions.source.ContinuousFileMonitoringFunction":
+      case "org.apache.flink.streaming.api.functions.source.legacy.ContinuousFileMonitoringFunction":
+        readParts(Stream.ofNullable(field(connector, "path")).toArray());
         break;
       case "org.apache.flink.connector.base.source.hybrid.HybridSource":
         items(field(connector, "sources")).forEach(entry -> readFactory(field(entry, "factory")));

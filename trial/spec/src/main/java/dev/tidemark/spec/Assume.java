@@ -49,6 +49,11 @@ public record Assume(
     return new Assume(Math.min(longestOutageMillis, other.longestOutageMillis), both);
   }
 
+  /** Without what only a remark of the spec says, which mends no failure. */
+  public Assume unmarked() {
+    return new Assume(longestOutageMillis, taken);
+  }
+
   public boolean isCopied() {
     return Boolean.TRUE.equals(copied);
   }

@@ -120,10 +120,10 @@ final class MembershipCommands {
       }
       try (Stream<Path> beside = Files.list(cluster.file().toAbsolutePath().resolveSibling(""))) {
         return beside
-            .sorted(Comparator.comparing(folder -> folder.endsWith(name)))
             .map(folder -> folder.resolve(ClusterSetup.COORDINATOR))
             .filter(Files::exists)
-            .findFirst()
+            // A former member's file stays, and no rotation renews it.
+            .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
             .orElseThrow(
                 () ->
                     new BadInputException(

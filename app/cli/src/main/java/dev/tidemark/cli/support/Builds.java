@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
@@ -32,8 +33,9 @@ public final class Builds {
    */
   public static Submission.Build of(LoadedSpec submitted, LoadedSpec unsized) {
     PipelineSpec.Release previous = submitted.spec().pipeline().previous();
+    Spec job = unsized.alone().spec();
     return new Submission.Build(
-        Digests.of(List.of(SpecJson.write(unsized.alone().spec()))),
+        Digests.of(List.of(SpecJson.write(job.withAssume(job.assume().unmarked())))),
         submitted.alone().jars().size(),
         previous == null
             ? null

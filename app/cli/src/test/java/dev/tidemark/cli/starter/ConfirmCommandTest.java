@@ -2,7 +2,10 @@ package dev.tidemark.cli.starter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.cli.support.Builds;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.Assume;
+import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,6 +26,11 @@ class ConfirmCommandTest {
 
   @TempDir Path folder;
 
+  private static Submission.Build buildOf(Path spec) {
+    LoadedSpec loaded = new LoadedSpec(SpecFile.loadWithoutJars(spec, List.of()), List.of());
+    return Builds.of(loaded, loaded);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n"})
   void aDraftStaysOneWhileAnyLineThatChecksLessIsMarked(String lineEnd) throws IOException {
@@ -40,7 +48,9 @@ class ConfirmCommandTest {
           Files.writeString(
               folder.resolve("tidemark.yaml"), yaml.toString().strip().replace("\n", lineEnd));
 
+      var build = buildOf(command.spec);
       command.call();
+      assertThat(buildOf(command.spec)).as("whose failures count").isEqualTo(build);
       String once = Files.readString(command.spec);
       command.call();
 

@@ -89,7 +89,9 @@ class ConsumerSettingsIT {
   @ParameterizedTest
   @ValueSource(strings = {"interceptor.classes", "value.deserializer", "check.crcs"})
   void aSettingThatNoTrialHeedsBarsAPassUntilItIsAssumed(String setting) throws Exception {
-    String set = START + setting + "/dev.tidemark.dist.flink.jobs.Topics$Decrypting";
+    String value =
+        setting.equals("check.crcs") ? "false" : "dev.tidemark.dist.flink.jobs.Topics$Decrypting";
+    String set = START + setting + "/" + value;
 
     assertThat(first(job().open(TUMBLING, "", set)).reason()).contains(setting);
     assertThat(first(job().open(TUMBLING, "", set, "assume.settings=" + setting)).outcome())

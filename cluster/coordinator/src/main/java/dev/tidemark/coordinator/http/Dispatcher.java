@@ -123,7 +123,14 @@ final class Dispatcher extends Handler.Abstract {
         String authorization = request.getHeaders().get(HttpHeader.AUTHORIZATION);
         return route.anyOf().isEmpty() || !authenticator.mayBeNew(authorization)
             ? follow(route, parts, request, atEnd)
-            : keyring.catchUp().thenCompose(current -> follow(route, parts, request, atEnd));
+            : keyring
+                .catchUp()
+                .handle(
+                    (current, failure) ->
+                        failure == null
+                            ? follow(route, parts, request, atEnd)
+                            : askLeader(request, failure))
+                .thenCompose(answer -> answer);
       }
     }
     if (Dashboard.wantsPage(request)) {
@@ -136,6 +143,16 @@ final class Dispatcher extends Handler.Abstract {
             + " "
             + String.join("/", path)
             + "; this coordinator serves /v1");
+  }
+
+  /** No body is read for an unknown token, so only a request without one is passed on. */
+  private CompletableFuture<Object> askLeader(Request request, Throwable failure) {
+    Origin origin = origin(request);
+    Exchange empty =
+        new Exchange(List.of(), Map.of(), new byte[0], Caller.NOBODY, origin.address());
+    return request.getMethod().equals("GET")
+        ? requireNonNull(relay).retry(request, origin, empty, failure)
+        : CompletableFuture.failedFuture(failure);
   }
 
   private CompletableFuture<Object> follow(

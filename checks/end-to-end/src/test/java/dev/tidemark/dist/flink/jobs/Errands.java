@@ -49,7 +49,9 @@ final class Errands {
     settings.setProperty("bootstrap.servers", "kafka.invalid:9092");
     try (Admin admin = Admin.create(settings);
         Admin other = AdminClient.create(settings)) {
-      admin.createTopics(List.of(new NewTopic("audit", 1, (short) 1))).all().get();
+      if (!admin.listTopics().names().get().contains("audit")) {
+        admin.createTopics(List.of(new NewTopic("audit", 1, (short) 1))).all().get();
+      }
       checkState(
           other.listTopics().names().get().containsAll(List.of("orders", "totals", "audit")));
       checkState(

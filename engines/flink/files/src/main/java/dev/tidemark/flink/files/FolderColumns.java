@@ -17,6 +17,9 @@ import java.util.regex.Pattern;
 /** Hive, Spark and Flink read a folder such as {@code dt=2027-01-09} as a column of its rows. */
 final class FolderColumns {
   private static final Pattern FOLDER = Pattern.compile("([^/=]+)=([^/]*)/");
+  private static final Pattern BRACKETS = Pattern.compile("\\([^()]*\\)");
+  private static final Pattern SELECTED = Pattern.compile("(?is)\\bSELECT\\b(.*?)\\bFROM\\b");
+  private static final Pattern STAR = Pattern.compile("\\*\\s*(,|$)");
 
   private final Contract contract;
   private final Set<String> unnamed = new TreeSet<>();
@@ -40,9 +43,21 @@ final class FolderColumns {
   }
 
   private static boolean names(Contract.Output terms, String column) {
-    String query = Objects.requireNonNullElse(terms.query(), "");
     return terms.fields().containsKey(column)
-        || Pattern.compile("\\b" + Pattern.quote(column) + "\\b").matcher(query).find();
+        || selects(Objects.requireNonNullElse(terms.query(), ""), column);
+  }
+
+  /** Whether an item of the outermost list ends in that name. A star may bring any name along. */
+  static boolean selects(String query, String column) {
+    String outer = query;
+    while (BRACKETS.matcher(outer).find()) {
+      outer = BRACKETS.matcher(outer).replaceAll(" ");
+    }
+    String list =
+        SELECTED.matcher(outer).results().findFirst().map(found -> found.group(1)).orElse("");
+    String name = "\\b" + Pattern.quote(column) + "\\b";
+    return Pattern.compile(name + "`?\\s*(,|$)").matcher(list).find()
+        || (STAR.matcher(list).find() && Pattern.compile(name).matcher(query).find());
   }
 
   /** The row's own bytes stay as they are, since they are judged too. */

@@ -16,10 +16,13 @@ final class Clocks {
   private static final Set<String> KEYWORDS =
       Set.of("current_timestamp", "localtimestamp", "current_time", "localtime", "current_date");
 
-  /** The server skips punctuation, and takes a time of day on either side. */
+  /**
+   * The server skips punctuation, and takes a time of day on either side. A name in JSON is no
+   * time.
+   */
   private static final Pattern RELATIVE =
       Pattern.compile(
-          "(?is)[^a-z]*([ap]m\\W+)?(now|today|tomorrow|yesterday)\\W*((\\d|allballs).*)?");
+          "(?is)[^a-z]*([ap]m\\W+)?(now|today|tomorrow|yesterday)(?!\"\\s*:)\\W*((\\d|allballs).*)?");
 
   /** A request may fail anyway. These would count real time, so they are set under other names. */
   static final Set<String> TIMEOUTS =
