@@ -222,19 +222,25 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [No well-formed record has a bad value](bug-bad-time-in-sound-json-passes.md)
 - [A join's bound is counted by the input's key, not the join's](bug-bound-counted-by-input-key.md)
 - [Rows may go to a bound topic's other name](bug-bound-topic-keeps-its-old-name.md)
+- [A mended case fails under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
 - [A saved case replays the old script after it is mended](bug-case-keeps-the-old-script.md)
 - [State that is lost quietly goes unseen if the contract changes too](bug-changed-contract-hides-lost-state.md)
 - [Processing time never moves within a call](bug-clock-never-ticks-within-a-call.md)
+- [Rows that are minutes late pass if timers are rounded to seconds](bug-coalesced-hold-passes.md)
 - [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
 - [An endless job with no `finish()` fails at the input's end](bug-end-of-input-fails-endless-job.md)
 - [A data folder that already exists stays readable to all](bug-existing-data-folder-stays-readable.md)
 - [`explain` blames `hashCode` for a wrong key](bug-explain-blames-hashcode-for-wrong-key.md)
 - [Exports lack the records' keys](bug-exports-lack-record-keys.md)
+- [Flink 1.20's Commons Text does not link](bug-flinks-commons-text-does-not-link.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
 - [A gate waits for a long run of the same content](bug-gate-waits-for-long-run-of-same-content.md)
 - [A replacement that was given up removes a member later](bug-given-up-replace-removes-member-later.md)
 - [No two keys read alike when their parts are joined](bug-glued-key-passes.md)
+- [A short run misses that the guard forgets its watermark behind a topic pattern](bug-guard-behind-pattern-passes-unwarned.md)
 - [The guard misses a shift back in time that leaves some records ahead](bug-guard-misses-small-shift-of-time.md)
+- [With sessions, a fixed job id or at-least-once checkpoints, it does not stop a deployment whose events it drops](bug-guard-stop-is-off-for-some-jobs.md)
+- [Rows that stay two levels below a hidden folder count as committed](bug-hidden-folder-two-up-passes.md)
 - [An Iceberg changelog without upsert mode never passes](bug-iceberg-changelog-never-passes.md)
 - [A repeated Iceberg upsert is read as a delete](bug-iceberg-idempotent-upsert-fails.md)
 - [Generated ids always rise](bug-ids-always-rise.md)
@@ -243,13 +249,18 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A job whose rows Kafka 4 refuses passes](bug-kafka-4-refuses-future-timestamps.md)
 - [A leader behind a slow link keeps the lead](bug-leader-behind-slow-link-keeps-the-lead.md)
 - [A library's deep recursion can pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
+- [With `--known`, another size's unfinished trials are excused](bug-listed-problem-hides-crash-in-other-run.md)
+- [With `--known`, a rare listed problem may grow far worse](bug-lock-misses-far-harder-strike.md)
 - [A lone node forgets verdicts if its log is cut](bug-lone-node-forgets-cut-log.md)
 - [A lookup may never find a row](bug-lookup-ids-never-asked-for.md)
 - [A bad escape or tag in a spec crashes the command](bug-malformed-input-crashes-the-command.md)
 - [A member that has restarted can still count as stopped](bug-may-stop-outlives-restart.md)
+- [A number in MySQL's `tinyint(1)` is read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
+- [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
 - [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
 - [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
 - [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
+- [An outdated `authority.yaml` puts a retired authority back into the files](bug-outdated-keys-bring-back-retired-authority.md)
 - [No kill cuts a sink's own commit of a file in two](bug-own-file-commit-is-never-cut.md)
 - [Rows that a sink glues together in its own file pass](bug-own-file-lines-end-with-the-stream.md)
 - [A sink can write into a folder that does not exist](bug-own-file-sink-needs-no-folder.md)
@@ -281,6 +292,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 ## Bugs that were fixed in 0.8.0
 
 - [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
+- [An alarm now and then names no event](bug-alarm-loses-its-event.md)
 - [An asynchronous appender broke replay](bug-async-logging-breaks-replay.md)
 - [Asynchronous state never expired](bug-async-state-ttl-ignored.md)
 - [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
@@ -304,6 +316,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A damaged JDK patch refused a right job](bug-damaged-patch-refuses-right-job.md)
 - [A damaged spill file failed a right job for good](bug-damaged-spill-fails-right-job.md)
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
+- [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
+- [Deleting a draft's remark forgets a saved failure](bug-deleted-remark-forgets-saved-failure.md)
 - [A deployed revision loses its other sizes](bug-deployed-commit-loses-other-sizes.md)
 - [A gate upgraded from whichever size sorted first](bug-deployed-picks-first-size-by-name.md)
 - [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
@@ -323,11 +337,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Flink's Guava kept an enum of an earlier trial](bug-flinks-guava-keeps-old-enum.md)
 - [Flink's Jackson ignored the trial's locale](bug-flinks-jackson-ignores-the-locale.md)
 - [A jar that had lost its folders got the earlier build's pass](bug-folder-entries-are-no-content.md)
+- [A query that filters by a folder's column fails a right job](bug-folder-named-in-where-fails-right-job.md)
+- [A follower redirects a wrong password](bug-follower-redirects-a-wrong-password.md)
+- [A forgotten deduplication passed when the totals were ignored](bug-forgotten-dedup-passes.md)
 - [A frozen coordinator's time counts towards retention](bug-frozen-time-counts-as-retention.md)
 - [A commit expires seconds after its gate passed](bug-gated-commit-expires-for-good.md)
 - [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
 - [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
+- [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
+- [The guard stopped a job whose window would have counted every record](bug-guard-stops-job-that-drops-nothing.md)
+- [A newer guard changed the ids within an earlier sink](bug-guard-upgrade-loses-sinks-state.md)
 - [A right copy failed on a text that ends in half an emoji](bug-half-an-emoji-fails.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
 - [State that Flink refuses to restore is restored](bug-incompatible-avro-state-restores.md)
@@ -336,6 +356,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
 - [JSON in UTF-16, or with a member twice, passes](bug-json-in-utf16-passes.md)
 - [A list's items were never found in a recorded or chained record](bug-json-list-items-not-read.md)
+- [A name in JSON is taken for the machine's time](bug-json-literal-taken-for-today.md)
 - [In parallel, JUnit failed a right job](bug-junit-parallel-fails-right-job.md)
 - [A rerun in JUnit passed a spec that no trial had tested](bug-junit-rerun-passes-untested-spec.md)
 - [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
@@ -378,8 +399,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
+- [A deep recursion through streams passed](bug-recursion-through-streams-passes.md)
 - [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
 - [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
+- [A job that relays an older version's records failed](bug-relay-of-older-version-fails.md)
 - [The repeat of a refused submit started a second run](bug-repeat-of-refused-twin-starts-a-run.md)
 - [Repeated headers, and those with a null value, were not played](bug-repeated-headers-dropped.md)
 - [A repeated mark undid a later deployment](bug-repeated-mark-undoes-a-later-one.md)

@@ -10,7 +10,9 @@ import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import dev.tidemark.worker.supervision.MemoryTakenException;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,7 @@ public final class Executions {
 
   private @Nullable String openCommit;
   private int failures;
+  private final Map<Long, String> differenceBySeed = new HashMap<>();
 
   public Executions(TrialSlot slot, HeldTrials held, LongSupplier clockMillis) {
     this.slot = slot;
@@ -149,11 +152,14 @@ public final class Executions {
   private @Nullable String difference(HeldTrials.Task task) throws InterruptedException {
     TrialId id = task.trial().id();
     if (id.commit().equals(lastDiverged)) {
-      return null;
+      // The result that carried it may have been withheld for lack of a witness.
+      return differenceBySeed.get(id.seed());
     }
     lastDiverged = id.commit();
+    differenceBySeed.clear();
     try {
-      return slot.locateDivergence(task.subject(), id.seed());
+      differenceBySeed.put(id.seed(), slot.locateDivergence(task.subject(), id.seed()));
+      return differenceBySeed.get(id.seed());
     } catch (IOException | RuntimeException failure) {
       LOG.warn("Could not compare two traces of seed {}", id.seed(), failure);
       return null;

@@ -25,6 +25,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -125,12 +126,12 @@ final class Dispatcher extends Handler.Abstract {
             ? follow(route, parts, request, atEnd)
             : keyring
                 .catchUp()
-                .handle(
-                    (current, failure) ->
-                        failure == null
+                .handle((current, failure) -> Optional.ofNullable(failure))
+                .thenCompose(
+                    failure ->
+                        failure.isEmpty()
                             ? follow(route, parts, request, atEnd)
-                            : askLeader(request, failure))
-                .thenCompose(answer -> answer);
+                            : askLeader(request, failure.get()));
       }
     }
     if (Dashboard.wantsPage(request)) {
