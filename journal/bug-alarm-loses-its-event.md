@@ -8,8 +8,9 @@ Status: fixed.
 the failure three times, and each of those had a sixth execution of the seed.
 
 **Cause.** A finding now waits for a second witness. The recheck that had located the event could have another kind of finding than the saved one, and was withheld.
-A worker searches once for each commit, so its later results had no event.
+The execution that then served as its witness was saved, and had no event.
 
-**Fix.** The worker sends that event again with each disagreement of the same seed.
+**Fix.** The worker sends that event again with each later result of the same seed. A first try sent it only with a disagreement, and still failed 3 of 12:
+a witness's lease has no digests to disagree with.
 
 **Test.** The same test, which meets the case in about one run of four. None forces it yet.

@@ -39,7 +39,7 @@ public final class Executions {
 
   private @Nullable String openCommit;
   private int failures;
-  private final Map<Long, String> differenceBySeed = new HashMap<>();
+  private final Map<TrialId, String> differences = new HashMap<>();
 
   public Executions(TrialSlot slot, HeldTrials held, LongSupplier clockMillis) {
     this.slot = slot;
@@ -84,6 +84,11 @@ public final class Executions {
     Lease.Recheck recheck = task.trial().recheck();
     boolean clean = task.trial().clean() || (recheck != null && recheck.wantsNewRunner());
     Report.Result result = clean ? runClean(task) : runHere(task);
+    // The result that first carried it may have been withheld for lack of a witness.
+    String known = differences.get(task.trial().id());
+    if (known != null) {
+      return result.located(known, false);
+    }
     if (!disagrees(recheck, result.verdict())) {
       return result;
     }
@@ -152,14 +157,13 @@ public final class Executions {
   private @Nullable String difference(HeldTrials.Task task) throws InterruptedException {
     TrialId id = task.trial().id();
     if (id.commit().equals(lastDiverged)) {
-      // The result that carried it may have been withheld for lack of a witness.
-      return differenceBySeed.get(id.seed());
+      return null;
     }
     lastDiverged = id.commit();
-    differenceBySeed.clear();
+    differences.clear();
     try {
-      differenceBySeed.put(id.seed(), slot.locateDivergence(task.subject(), id.seed()));
-      return differenceBySeed.get(id.seed());
+      differences.put(id, slot.locateDivergence(task.subject(), id.seed()));
+      return differences.get(id);
     } catch (IOException | RuntimeException failure) {
       LOG.warn("Could not compare two traces of seed {}", id.seed(), failure);
       return null;
