@@ -232,6 +232,9 @@
             <includes>
               <include>GoldenDigestsIT, ReleaseLinksIT, LocalRunIT, JsonExampleIT, UpdatesAndZombiesIT</include>
             </includes>
+            <environmentVariables>
+              <TIDEMARK_ISOLATION>optional</TIDEMARK_ISOLATION>
+            </environmentVariables>
           </configuration>
           <executions>
             <execution>

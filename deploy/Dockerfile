@@ -1,4 +1,5 @@
-# The build context is an unpacked release.
+# The build context is an unpacked release. So that a worker can isolate its runners, start it with
+# --security-opt seccomp=unconfined --security-opt apparmor=unconfined --security-opt no-new-privileges --cap-drop ALL
 FROM eclipse-temurin:17-jdk
 
 COPY . /opt/tidemark

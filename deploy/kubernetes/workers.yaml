@@ -13,7 +13,12 @@ spec:
       automountServiceAccountToken: false
       # On SIGTERM a worker finishes its trials. Keep this, and --notice-seconds, within your spot machines' notice.
       terminationGracePeriodSeconds: 30
-      securityContext: {runAsNonRoot: true, fsGroup: 7420, seccompProfile: {type: RuntimeDefault}}
+      securityContext:
+        runAsNonRoot: true
+        fsGroup: 7420
+        # The default profiles forbid the namespaces and mounts that isolate runners.
+        seccompProfile: {type: Unconfined}
+        appArmorProfile: {type: Unconfined}
       containers:
         - name: worker
           image: registry.example.com/tidemark:0.8.0
@@ -37,7 +42,7 @@ spec:
         - {name: data, emptyDir: {}}
         - {name: temporary, emptyDir: {}}
 ---
-# RuntimeDefault forbids the namespaces that isolate runners, so this keeps jobs off your network.
+# Runners have no network. This is a second fence, around the whole pod.
 apiVersion: networking.k8s.io/v1
 kind: NetworkPolicy
 metadata:

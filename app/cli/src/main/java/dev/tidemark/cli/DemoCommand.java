@@ -93,7 +93,8 @@ final class DemoCommand implements Callable<Integer> {
     FolderCluster cluster = new FolderCluster(folder, true);
     scratch.own(() -> cluster.down(0));
     ClusterSetup.create(folder, ClusterSetup.loopbackMembers(COORDINATORS, first.port));
-    cluster.plan(WORKERS, List.of("--runners=" + runnersEach, "--no-warm-up"));
+    // It runs only our own example, and must work on any laptop.
+    cluster.plan(WORKERS, List.of("--runners=" + runnersEach, "--no-warm-up", "--no-isolation"));
     cluster.up();
     return cluster.connect(Duration.ofMinutes(1));
   }

@@ -122,4 +122,22 @@ class WorkerIT {
           .doesNotContain("set aside");
     }
   }
+
+  /** A user namespace that maps no user can make no further one. */
+  @Test
+  void aWorkerThatCannotIsolateDoesNotStart() throws Exception {
+    String confined = tidemark.paste("unshare --user true").exitCode() == 0 ? "unshare --user" : "";
+
+    Tidemark.Started worker =
+        tidemark.startPasted(
+            "unset TIDEMARK_ISOLATION; exec "
+                + confined
+                + " tidemark worker --cluster=c/worker.yaml --data=bare --runners=1 --stop-with-input");
+    Tidemark.await(
+        "it ends or works",
+        () -> !worker.process().isAlive() || Files.readString(worker.err()).contains("works with"));
+    worker.process().destroy();
+
+    assertThat(worker.await().expect(3).err()).contains("cannot isolate", "--no-isolation");
+  }
 }

@@ -134,6 +134,7 @@ public record Launcher(
     try {
       return new Runner(builder.start(), folder, this, heap, patch);
     } catch (IOException failure) {
+      Folders.delete(Isolation.jarsOf(folder));
       Folders.delete(folder);
       throw failure;
     }

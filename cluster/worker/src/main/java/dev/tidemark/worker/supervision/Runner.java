@@ -132,6 +132,14 @@ public final class Runner implements AutoCloseable {
     return surroundings.equals(launcher.confinement().identity());
   }
 
+  /** If it is isolated, it sees no jars but those that it was given. */
+  void give(List<String> jars) throws IOException {
+    Isolation isolation = launcher.confinement().isolation();
+    if (isolation != null) {
+      isolation.give(folder, jars);
+    }
+  }
+
   /** Brings the files that it wrote into that folder out of its own file system, if it has one. */
   void handOver(Path wanted) throws IOException {
     Path inside = folder.resolve(wanted.getRoot().relativize(wanted));
@@ -302,6 +310,7 @@ public final class Runner implements AutoCloseable {
   /** Its PostgreSQL may be removing its own files just then. */
   private void deleteFolder(int tries) {
     try {
+      Folders.delete(Isolation.jarsOf(folder));
       Folders.delete(folder);
     } catch (IOException | UncheckedIOException failure) {
       if (tries > 1) {

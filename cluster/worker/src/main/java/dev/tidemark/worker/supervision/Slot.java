@@ -348,6 +348,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
       Runner current = runnerFor(starter, heapMebibytes, subject);
       if (!subject.equals(lastSubject)) {
         filling.prepare(subject);
+        current.give(subject.jars());
       }
       shared = hasLoadedOtherThan(subject);
       othersMayBeCause = used || shared;

@@ -1,14 +1,18 @@
 #!/bin/sh
-# Usage: ROOT SHOWN... -- HIDDEN... -- COMMAND...
+# Usage: ROOT JARS [show|hide|jars PATH]... -- COMMAND...
 # Runs as root of new user, mount, network and IPC namespaces. It makes the folder ROOT the whole
 # file system, so that all that the command writes lands there, and then becomes the command.
 set -eu
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 cd -P "$1"
 root=$PWD
-shift
+given=$2
+shift 2
 mount --bind "$root" "$root"
 cd "$root"
+# The folder as it is under all that will be mounted on it.
+mkdir old
+mount --bind . old
 
 place() {
   if [ -d "$1" ]; then mkdir -p ".$1"; elif [ ! -e ".$1" ]; then mkdir -p ".${1%/*}" && : >".$1"; fi
@@ -19,22 +23,32 @@ show() {
   mount --rbind "$1" ".$1"
   mount -o remount,bind,ro "$root$1"
 }
+# A hidden folder is like any other that is not shown: it is empty, and takes the command's own files.
+hide() {
+  if [ -d ".$1" ]; then
+    mkdir -p "old$1"
+    mount --bind "old$1" ".$1"
+  elif [ -e ".$1" ]; then
+    mount --bind /dev/null ".$1"
+  fi
+}
+jars() {
+  mkdir -p ".$1"
+  mount --bind "$given" ".$1"
+  mount -o remount,bind,ro "$root$1"
+}
 
 for path in /usr /bin /sbin /lib /lib64 /sys /etc/alternatives /etc/ld.so.cache /etc/java* /etc/crypto-policies \
   /etc/ssl/certs /etc/pki/java /etc/hosts; do
   show "$path"
 done
 while [ "$1" != -- ]; do
-  show "$1"
-  shift
+  "$1" "$2"
+  shift 2
 done
 shift
-while [ "$1" != -- ]; do
-  if [ -d ".$1" ]; then mount -t tmpfs -o ro none ".$1"; elif [ -e ".$1" ]; then mount --bind /dev/null ".$1"; fi
-  shift
-done
-shift
-mkdir -p dev/shm etc tmp old
+umount old
+mkdir -p dev/shm etc tmp
 for path in /proc /dev/null /dev/zero /dev/random /dev/urandom; do
   place "$path"
   mount --rbind "$path" ".$path"

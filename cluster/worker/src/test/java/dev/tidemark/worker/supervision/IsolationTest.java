@@ -19,6 +19,7 @@ class IsolationTest {
   @TempDir Path folder;
   private Path root;
   private Path jars;
+  private Path cached;
   private Isolation isolation;
 
   @BeforeEach
@@ -28,7 +29,11 @@ class IsolationTest {
     Files.writeString(jars.resolve("job.jar"), "classes");
     Files.writeString(jars.resolve("worker.yaml"), "secret");
     Files.writeString(folder.resolve("admin.yaml"), "secret");
-    isolation = new Isolation(List.of(jars), List.of(jars.resolve("worker.yaml")));
+    cached = Files.createDirectories(jars.resolve("data/cached"));
+    Files.writeString(jars.resolve("data/chunk"), "secret");
+    isolation =
+        new Isolation(
+            List.of(jars), List.of(jars.resolve("worker.yaml"), jars.resolve("data")), cached);
     assumeThat(run(List.of(), "unshare -rmn mount --bind . . && echo allowed")).contains("allowed");
   }
 
@@ -49,7 +54,7 @@ class IsolationTest {
 
   @Test
   void itReadsItsJarsAndNoCredentials() throws Exception {
-    String script = "cat \"$1\"/admin.yaml \"$1\"/*jars/*";
+    String script = "cat \"$1\"/admin.yaml \"$1\"/*jars/*.*";
 
     assertThat(run(List.of(), script)).isEqualTo("secretclassessecret");
     assertThat(run(isolation.prefix(root), script)).contains("classes").doesNotContain("secret");
@@ -73,5 +78,28 @@ class IsolationTest {
       assertThat(run(List.of(), script)).contains("got-in");
       assertThat(run(isolation.prefix(root), script)).contains("kept-out");
     }
+  }
+
+  @Test
+  void ofTheWorkersDataItSeesOnlyTheJarsThatItWasGiven_andCannotSpoilThose() throws Exception {
+    Path own = Files.writeString(Files.createDirectory(cached.resolve("a")).resolve("a.jar"), "");
+    Files.writeString(Files.createDirectory(cached.resolve("b")).resolve("b.jar"), "secret");
+    List<String> prefix = isolation.prefix(root);
+    isolation.give(root, List.of(own.toString()));
+    Files.writeString(own, "filled later");
+
+    assertThat(run(prefix, "grep -r . \"$1\"; echo spoilt >'" + own + "'"))
+        .contains("filled later")
+        .doesNotContain("secret", "/b.jar");
+    assertThat(own).hasContent("filled later");
+  }
+
+  @Test
+  void itMaySignalItsSupervisor() throws Exception {
+    String script = "kill -0 " + ProcessHandle.current().pid() + " && echo allowed";
+
+    assertThat(run(isolation.prefix(root), script))
+        .as("expected to fail: job-can-signal-its-worker")
+        .contains("allowed");
   }
 }
