@@ -1,20 +1,11 @@
-# A mended case fails under faults that its spec turns off
+# A mended case failed under faults that its spec turns off
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the gate.
+Found by a model, testing the fixes to the gate. A spec had `faults.search: none`. Its bug was mended and `run` passed, but the case failed, by a restart that neither had.
 
-**Kind:** false fail.
+**Cause.** [The trials near a passing case](bug-case-passes-with-its-bug.md) always had the search. The case's own spec cannot tell whether they should, since shrinking pins the faults and turns the search off.
 
-**Promise:** a case exits with 1 until the bug is fixed. A spec has faults.search: none, to test only logic. A case is saved of a row written twice, and the bug is
-mended.
+**Fix.** A case notes the search of the spec that it was shrunk from, and hands it on if it is shrunk again. With none, the trials near it get other events and no other faults. A case of an earlier release has no such note, and is searched as 0.7.0 searched it.
 
-**Expected:** the case passes, as run does.
-
-**Happens:** exit 1, by a restart that neither the spec nor the case has.
-
-**Cause:** CaseFile.trialOn now always tries Neighbours.searched, and FaultSpec.searched forces the search on.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run gate-fixes/case-fails-under-faults-that-spec-turns-off` shows it on the packaged product.
+**Test.** `CaseFileTest.aCaseThatPassesGivesWayToANearbyTrialWithItsFinding`, and `MendedCaseIT`.

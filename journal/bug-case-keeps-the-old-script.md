@@ -1,19 +1,12 @@
-# A saved case replays the old script after it is mended
+# A saved case replayed the old script after it was mended
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+Found by a model, testing the clients and connectors. `replay CASE`, as `shrink` prints it, failed for ever for a SQL job.
 
-**Kind:** false fail.
+**Cause.** A case points at jars, but a script is part of the stored spec.
 
-**Promise:** a case exits with 1 "until the bug is fixed". A SQL script has a bug, and shrink saves a case. The script is mended in place, and `run` passes.
+**Fix.** The case also points at the script, and `replay` puts that file's text in place of the copy. A missing file is refused, as a missing jar is. Pointing at the spec was dropped: it may name a recording that the case is meant to outlive.
+A case from a cluster or an earlier release keeps its copy, and needs `--spec`. So does a mend in a file of `pipeline.files`.
 
-**Expected:** `replay CASE`, the command that shrink prints, passes, as it does once a jar is rebuilt.
-
-**Happens:** it fails for ever.
-
-**Cause:** the script's text is in the case's spec (pipeline.files), and CaseFile.load looks up only the jars anew.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/case-keeps-the-old-script` shows it on the packaged product.
+**Test.** `MendedCaseIT`.

@@ -1,20 +1,11 @@
-# Exports lack the records' keys
+# Exports lacked the records' keys
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+Found by a model, testing the clients and connectors. An upsert with the wrong record key failed, but its exported rows were those of the right job. Nobody could check the finding.
 
-**Kind:** broken promise.
+**Cause.** `FolderRecording` wrote a row's value and not its envelope.
 
-**Promises:** docs/exports.md ("--out writes all that the oracle saw, so you need not take its word for a finding"). An upsert to Kafka uses the id as its record key
-(right), or the card (wrong: a compacted topic keeps one payment of each card).
+**Fix.** A row's line has its partition, key and headers, or its row in a table, and says whether it deletes.
 
-**Expected:** the failing trial's export has the record keys, which are all that the finding is about.
-
-**Happens:** outputs.jsonl has no key and no partition. The failing trial's rows are the passing trial's.
-
-**Cause:** FolderRecording.writeRows leaves a row's Envelope out.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/exports-lack-record-keys` shows it on the packaged product.
+**Test.** `MendedCaseIT` holds each exported key to its row.

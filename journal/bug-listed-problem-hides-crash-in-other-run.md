@@ -1,20 +1,11 @@
-# With `--known`, another size's unfinished trials are excused
+# With `--known`, another size's unfinished trials were excused
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the gate.
+Found by a model, testing the fixes to the gate. Duplicates were listed. At the nightly size the job also called `System.exit`, and that gate gave 1. The same commit at a small size counted those trials as known, and gave 4.
 
-**Kind:** false pass.
+**Cause.** `KnownOption` asked whether failed trials had finished only of the gate's own run, though it took findings from all.
 
-**Promises:** docs/cli.md (every trial must finish; a failure counts at all sizes). Duplicates are listed. At the size "nightly" the job also calls System.exit, and that
-gate gives 1, OPEN. The same commit at the size "pr" is too short to reach the exit.
+**Fix.** It asks that of every run whose failure counts.
 
-**Expected:** 1, as the list cannot excuse the nightly run's failed trials, which count against this one.
-
-**Happens:** 4, and they are counted as known.
-
-**Cause:** KnownOption.examine takes Sightings.unfinished only of its own run ("own && ..."), and no other run's doubt.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run gate-fixes/listed-problem-hides-crash-in-other-run` shows it on the packaged product.
+**Test.** `KnownOptionTest.onlyATrialThatFinishedIsExcused` gives each ending to the run itself and to another, and expects one exit code.

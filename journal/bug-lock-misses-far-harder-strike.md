@@ -1,20 +1,12 @@
-# With `--known`, a rare listed problem may grow far worse
+# With `--known`, a rare listed problem could grow far worse
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the gate.
+Found by a model, testing the fixes to the gate. A listed bug spoiled one total in 100 after a third restart. A commit made it spoil them all, and still exited with 4.
 
-**Kind:** false pass.
+**Cause.** `Extent` only counted the trials that were worse than the worst known one, and asked that the count be beyond chance at 1 in 10,000. With seven struck trials or fewer in each run, no count is.
 
-**Promise:** docs/cli.md (the lock notes how hard a problem strikes, and "a clear rise gives 1"). A listed bug spoils one total in 100 after a third restart. A commit
-makes it spoil every total then.
+**Fix.** The size counts too. A run is worse if its mean struck trial exceeds the worst known one by a factor that depends on how many were seen: 50 for one or two, 10 for four, and 4 from seven on. Between those bounds it is the factor that evenly spread sizes reach once in 10,000.
+The median was tried first, and missed a hundredfold rise in the test's runs of few trials. The largest trial would trip on a long tail.
 
-**Expected:** 1, WORSE.
-
-**Happens:** 4.
-
-**Cause:** Extent.growthIn only counts the trials above 1.25 x most, and asks for p < 1e-4. With 7 or fewer struck trials in each run, no rise of any size reaches that.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run gate-fixes/lock-misses-far-harder-strike` shows it on the packaged product.
+**Test.** `KnownOptionTest.aRareProblemMayNotStrikeFarHarder`, with 350 synthetic sequences of runs.

@@ -1,18 +1,13 @@
-# A bad escape or tag in a spec crashes the command
+# A bad escape or tag in a spec crashed the command
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing large and odd input.
+Found by a model, testing large and odd input. `"\UFFFFFFFF"` and `!<%20>` gave "Tidemark itself failed". A value of 16 million characters was not refused within 20 s.
 
-**Kind:** crash, and hang. Promises a mistake in the input stops with its file and line, and exit 3.
+**Cause.** SnakeYAML throws a plain `IllegalArgumentException` for some mistakes. It also copies a token once for each 1,024 characters of it.
 
-**Expected:** each file is refused with exit 3 within 20 s.
+**Fix.** `YamlReader` runs the library's parser over a reader that it keeps, so such a mistake gets that reader's line. A line holds at most a million characters.
 
-**Happens:** a bad escape or tag in a spec gives "Tidemark itself failed" and exit 2. A spec under the limit of 16 MiB with one very long value takes time that grows with
-the square of its length.
+**Cost.** Each text is parsed twice, where only those with a `!` were.
 
-**Cause:** YamlReader.read catches only YAMLException, and lifts SnakeYAML's limit on size, whose StreamReader copies a token for each 1,024 characters.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run stress/malformed-input-crashes-the-command` shows it on the packaged product.
+**Test.** `YamlReaderTest` also joins pieces of YAML's syntax into 30,000 seeded texts, each of which must be read or refused as bad input.

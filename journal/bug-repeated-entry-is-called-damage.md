@@ -1,22 +1,11 @@
-# A jar with a repeated entry is called damaged
+# A jar with a repeated entry was called damaged
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the gate.
+Found by a model, testing the gate. A fat jar held a class twice with other bytes, as Gradle can leave it. It was refused as "cut short or damaged", except by runners that remembered those classes.
 
-**Kind:** false fail.
+**Cause.** `NamedFlinkClasses` read each listed entry. `ZipFile` finds the bytes by name, so the later entry's were held to the earlier one's checksum.
 
-**Promises:** the deployed jar runs unchanged. A fat jar holds one of the job's class names twice, with other bytes, as Gradle's DuplicatesStrategy.INCLUDE or WARN leaves
-it. Java loads the later one, and SplitJar takes care to keep that order.
+**Fix.** The entry is looked up by name too, as the class loader does. The other readers of `PartialJars` already did.
 
-**Expected:** the later class is tested, or a refusal names the repeated entry.
-
-**Happens:** "is not a readable jar: it is cut short or damaged ... Build or copy it again". On a cluster, runners that met those classes in earlier commits pass its
-trials, and new runners call them inconclusive.
-
-**Cause:** NamedFlinkClasses.in reads every listed entry. ZipFile finds it by name, so PartialJars.readPresent holds the later entry's bytes to the earlier one's
-checksum. Entries that namedBy remembers are not read.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run gate/repeated-entry-is-called-damage` shows it on the packaged product.
+**Test.** `NamedFlinkClassesTest.ofARepeatedEntryTheLaterOneCountsAsForJava`.

@@ -7,6 +7,7 @@ import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
@@ -64,7 +65,7 @@ record BareRestore(Executor own, FormerTerms terms) {
     Set<String> trouble = new TreeSet<>();
     verdict.notChecked().stream()
         .map(Scope.Gap::what)
-        .filter(what -> what.startsWith("hazard "))
+        .filter(what -> what.startsWith("hazard ") || what.startsWith(RestoreCells.LOSS_OF))
         .forEach(trouble::add);
     if (!SOUND.contains(verdict.ending())) {
       trouble.add(verdict.ending().toString());
@@ -73,7 +74,7 @@ record BareRestore(Executor own, FormerTerms terms) {
   }
 
   private Verdict blamed(Commit both, Verdict verdict, Set<String> trouble, Recording recording) {
-    if (verdict.outcome() != Outcome.FAIL) {
+    if (verdict.outcome() == Outcome.INCONCLUSIVE) {
       return verdict;
     }
     if (verdict.ending().ranToEnd()) {

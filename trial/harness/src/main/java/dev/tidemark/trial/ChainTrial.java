@@ -13,7 +13,6 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
-import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.UndecidedCells;
 import dev.tidemark.verdict.Verdict;
@@ -253,9 +252,9 @@ final class ChainTrial implements AutoCloseable {
   }
 
   private static Verdict blamingATopic(Verdict own, List<Finding> findings, Ending ending) {
-    Map<FindingKind, Finding> byKind = new LinkedHashMap<>();
+    Map<String, Finding> byKind = new LinkedHashMap<>();
     Stream.concat(findings.stream(), own.findings().stream())
-        .forEach(each -> byKind.putIfAbsent(each.kind(), each));
+        .forEach(each -> byKind.putIfAbsent(each.kind() + " " + each.output(), each));
     return own.traceSha256() == null
         ? own
         : Answers.revised(own, List.copyOf(byKind.values()), ending, false, own.faults());

@@ -16,6 +16,7 @@ import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Names;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Lineage;
@@ -206,6 +207,10 @@ final class FolderRecording implements Recording, Closeable {
         line.put("values", shape.actual());
       } else {
         line.put("base64", Arrays.copyOfRange(rows.bytes(), rows.start(row), rows.start(row + 1)));
+      }
+      Envelope record = rows.envelope(row);
+      if (record != null) {
+        line.putAll(record.exported());
       }
       writeLine(file, line);
     }

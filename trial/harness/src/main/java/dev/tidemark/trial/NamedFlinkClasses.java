@@ -4,15 +4,16 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidemark.determinism.load.PartialJars;
 import dev.tidemark.verdict.UnreadableJar;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -62,13 +63,22 @@ final class NamedFlinkClasses {
 
   private Set<String> in(List<Path> jars, List<String> folders) throws IOException {
     Set<String> named = new HashSet<>();
+    Predicate<String> wanted =
+        name -> name.endsWith(".class") && folders.stream().anyMatch(name::startsWith);
+    for (Path classes : jars.stream().filter(Files::isDirectory).toList()) {
+      try (Stream<Path> files = Files.walk(classes)) {
+        for (Path file : files.toList()) {
+          if (wanted.test(classes.relativize(file).toString().replace(File.separatorChar, '/'))) {
+            named.addAll(namedBy(Files.readAllBytes(file)));
+          }
+        }
+      }
+    }
     for (Path jar : jars.stream().filter(Files::isRegularFile).toList()) {
       try (ZipFile zip = new ZipFile(jar.toFile())) {
-        for (ZipEntry entry : Collections.list(zip.entries())) {
-          String name = entry.getName();
-          if (name.endsWith(".class") && folders.stream().anyMatch(name::startsWith)) {
-            named.addAll(namedBy(zip, entry));
-          }
+        // By name, as Java finds them: a fat jar may hold a name twice.
+        for (String name : zip.stream().map(ZipEntry::getName).filter(wanted).toList()) {
+          named.addAll(namedBy(zip, zip.getEntry(name)));
         }
       } catch (ZipException e) {
         throw UnreadableJar.refusal(jar, e);
@@ -81,18 +91,21 @@ final class NamedFlinkClasses {
     ClassFile file = new ClassFile(entry.getName(), entry.getSize(), entry.getCrc());
     List<String> names = remembered.get(file);
     if (names == null) {
-      names =
-          FLINK_CLASS
-              .matcher(new String(PartialJars.read(zip, entry), ISO_8859_1))
-              .results()
-              .map(match -> (match.group() + ".class").intern())
-              .distinct()
-              .toList();
+      names = namedBy(PartialJars.read(zip, entry));
       if (remembered.size() == MOST_REMEMBERED) {
         remembered.clear();
       }
       remembered.put(file, names);
     }
     return names;
+  }
+
+  private static List<String> namedBy(byte[] classFile) {
+    return FLINK_CLASS
+        .matcher(new String(classFile, ISO_8859_1))
+        .results()
+        .map(match -> (match.group() + ".class").intern())
+        .distinct()
+        .toList();
   }
 }

@@ -64,9 +64,9 @@ final class ScriptReader {
       throw sql.error("'" + sql.key() + "' names one file");
     }
     Path file = sql.attempt(() -> folder.resolve(sql.text()));
-    String text = sql.attempt(() -> SpecFolder.text(file)).replace("\r\n", "\n");
+    String text = sql.attempt(() -> SpecFolder.text(file));
     Map<String, String> values = new LinkedHashMap<>();
     environment.keys().forEach(name -> values.put(name, environment.at(name).text()));
-    return new Script(String.valueOf(file.getFileName()), text).with(values);
+    return Script.of(file, text).with(values);
   }
 }

@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -102,6 +103,13 @@ public final class SpecFile {
     return size.entries().entrySet().stream()
         .map(setting -> setting.getKey() + "=" + setting.getValue().text())
         .toList();
+  }
+
+  /** The file that {@code pipeline.sql} names, if it does. */
+  public static Optional<Path> script(Path yaml, List<String> sets) {
+    Node root = document(text(yaml), yaml.toString(), sets, folderOf(yaml)).root;
+    return Optional.ofNullable(root.at("pipeline").at("sql").textOrNull())
+        .map(folderOf(yaml)::resolve);
   }
 
   /** The file's text, decoded as for {@link #load}. */

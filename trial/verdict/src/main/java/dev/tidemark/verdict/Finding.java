@@ -3,9 +3,9 @@ package dev.tidemark.verdict;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first disagreement of one kind in a trial.
+ * The first disagreement of one kind in one output of a trial, or in none.
  *
- * @param count how many disagreements of this kind the trial had
+ * @param count how many disagreements of this kind it had there
  * @param atMillis the simulated time at which the offending row was committed or the fault was seen
  * @param message one or two plain sentences about the first of them, for people only
  * @param key the key as the records spell it

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param traceSha256 lower-case hex; present on every pass and fail
  * @param outputSha256 lower-case hex; present on every pass and fail
- * @param findings one for each kind that was seen, the most telling first
+ * @param findings one for each kind and output, the most telling first
  * @param reason its ending in words, unless it simply finished
  * @param faults the faults, exceptions and restores of a trial that did not pass; empty on a pass
  * @param coverage the sorted names of the cells that the trial hit, from a small vocabulary: {@code

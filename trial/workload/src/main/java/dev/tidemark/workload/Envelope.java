@@ -4,7 +4,9 @@ import dev.tidemark.spec.RecordFields;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -82,6 +84,31 @@ public record Envelope(
       return isTableRow() || key == null ? null : text(key);
     }
     return fields().get(name);
+  }
+
+  /** Its part of a line of a trial's exports. */
+  public Map<String, Object> exported() {
+    Map<String, Object> line = new LinkedHashMap<>();
+    if (!isTableRow()) {
+      line.put("partition", partition);
+    }
+    if (key != null) {
+      line.putAll(
+          isTableRow()
+              ? Map.of("tableRow", ByteBuffer.wrap(key).getLong())
+              : Map.of("key", text(key)));
+    }
+    if (!headers.isEmpty()) {
+      line.put(
+          "headers",
+          headers.stream()
+              .map(each -> Arrays.asList(each.name, each.value == null ? null : text(each.value)))
+              .toList());
+    }
+    if (tombstone) {
+      line.put("deletes", true);
+    }
+    return line;
   }
 
   private static void put(Map<String, String> fields, String name, byte @Nullable [] bytes) {

@@ -89,6 +89,7 @@ final class InquiryOptions {
                             kind,
                             ChainVerdicts.findingsOfOneJob(verdict).stream()
                                 .map(Finding::kind)
+                                .distinct()
                                 .toList())));
   }
 

@@ -83,7 +83,8 @@ public final class ShrinkCommand implements Callable<Integer> {
       } else {
         needed.addAll(own);
       }
-      CaseFile.write(file, shrunk, found.history(), needed);
+      CaseFile.write(
+          file, shrunk, found.history(), needed, options.trial.origin(opened.inquiry().spec()));
       print(found, file);
       return ExitCode.PASS;
     }

@@ -20,6 +20,9 @@ record Extent(int trials, int struck, long most) {
   /** A harmless change of timing moves a rate a little, which a long run would notice. */
   private static final double LEAST_RISE = 1.25;
 
+  private static final double SURE_RISE_OF_ONE = 50;
+  private static final double SURE_RISE_OF_MANY = 4;
+
   /** So few seeds may have been picked by hand. */
   private static final int FEWEST_TRIALS = 3;
 
@@ -48,10 +51,20 @@ record Extent(int trials, int struck, long most) {
           "%d of %d trials have it, and %d of %d had".formatted(hit, now.trials, struck, trials));
     }
     int harder = (int) now.counts.stream().filter(count -> count > LEAST_RISE * most).count();
-    return rose(0, struck, harder, hit)
+    return rose(0, struck, harder, hit) || isFarHarder(now)
         ? Optional.of(
             "a trial has it up to %d times, and had it up to %d".formatted(now.extent().most, most))
         : Optional.empty();
+  }
+
+  /**
+   * Whether its mean trial has outgrown the worst one by far. Among few trials no count of them is
+   * beyond chance, but a size can be: the fewer were seen, the more it takes.
+   */
+  private boolean isFarHarder(Sample now) {
+    double times =
+        Math.max(SURE_RISE_OF_MANY, Math.min(SURE_RISE_OF_ONE, Math.pow(BY_CHANCE, -1.0 / struck)));
+    return now.counts.stream().mapToLong(count -> count).average().orElse(0) > times * most;
   }
 
   private static boolean rose(int was, int ofThen, int is, int ofNow) {

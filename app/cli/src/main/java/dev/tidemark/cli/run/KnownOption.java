@@ -67,7 +67,7 @@ final class KnownOption {
       boolean own = failed.run().equals(run.run());
       Sightings seen = new Sightings(own ? run : statuses.apply(failed.run()));
       verdicts.accept(failed.run(), saved -> seen.add(saved, failed));
-      doubt = own && doubt == null ? seen.unfinished() : doubt;
+      doubt = doubt == null ? seen.unfinished() : doubt;
       all.add(seen);
     }
     List<Remark> found = about(all, known, extents);

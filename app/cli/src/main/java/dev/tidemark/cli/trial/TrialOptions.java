@@ -5,7 +5,9 @@ import dev.tidemark.cli.support.ClusterOptions;
 import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.explain.shrink.CaseFile;
+import dev.tidemark.explain.shrink.CaseOrigin;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.worker.runner.Subject;
@@ -13,6 +15,7 @@ import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -79,6 +82,24 @@ public final class TrialOptions {
     try (ClusterClient client = cluster.connect()) {
       return ofRun(client, String.valueOf(run), seed, scratch);
     }
+  }
+
+  /**
+   * Where the job with this spec came from. In a chain, it may be one upstream of the named one.
+   */
+  public CaseOrigin origin(dev.tidemark.spec.Spec job) {
+    if (file == null) {
+      return new CaseOrigin(job.faults().search(), null);
+    }
+    boolean isCase = CaseFile.isCase(file);
+    CaseOrigin saved =
+        isCase ? CaseFile.read(file).origin(file) : new CaseOrigin(job.faults().search(), null);
+    Path spec = isCase ? current : file;
+    Optional<Path> script =
+        spec == null ? Optional.ofNullable(saved.script()) : SpecFile.script(spec, changes.sets());
+    return new CaseOrigin(
+        saved.search(),
+        script.filter(own -> CaseOrigin.isScriptOf(job.pipeline(), own)).orElse(null));
   }
 
   private Replay ofRun(ClusterClient client, String id, long seed, Scratch scratch)

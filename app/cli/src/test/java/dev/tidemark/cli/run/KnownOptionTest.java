@@ -114,7 +114,9 @@ class KnownOptionTest {
   @EnumSource
   void onlyATrialThatFinishedIsExcused(Ending.Kind ending) throws IOException {
     assertThat(gate(List.of(listed().endedBy(new Ending(ending, "So")))))
-        .isEqualTo(Set.of(Ending.Kind.FINISHED, Ending.Kind.UNRESOLVED).contains(ending) ? 4 : 1);
+        .isEqualTo(Set.of(Ending.Kind.FINISHED, Ending.Kind.UNRESOLVED).contains(ending) ? 4 : 1)
+        .isEqualTo(
+            gate(List.of(), List.of(listed().endedBy(new Ending(ending, "So"))), false, null));
   }
 
   @Test
@@ -149,6 +151,27 @@ class KnownOptionTest {
 
     Files.delete(folder.resolve("known.yaml.lock"));
     assertThat(gate(losses(0, 0.5, 20))).isEqualTo(4);
+  }
+
+  @Test
+  void aRareProblemMayNotStrikeFarHarder() throws IOException {
+    for (long seed = 0; seed < 50; seed++) {
+      for (int struck = 1; struck < 8; struck++) {
+        Files.deleteIfExists(folder.resolve("known.yaml.lock"));
+        assertThat(gate(rareLosses(seed, struck, 1))).isEqualTo(4);
+        assertThat(gate(rareLosses(seed + 50, struck, 1))).isEqualTo(4);
+        assertThat(gate(rareLosses(seed, struck, 100))).isEqualTo(1);
+      }
+    }
+  }
+
+  private static List<Verdict> rareLosses(long seed, int struck, int times) {
+    SplittableRandom random = new SplittableRandom(seed);
+    return LongStream.range(0, 200)
+        .mapToObj(
+            each ->
+                verdict(each, FindingKind.LOST, each < struck ? times * random.nextLong(1, 20) : 0))
+        .toList();
   }
 
   @Test

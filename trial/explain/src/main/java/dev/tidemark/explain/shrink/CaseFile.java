@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.explain.evidence.Focus;
 import dev.tidemark.explain.evidence.KeyHistory;
 import dev.tidemark.explain.evidence.Lab;
+import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
@@ -27,8 +28,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
@@ -44,6 +47,8 @@ import org.jspecify.annotations.Nullable;
  * @param eventsChecksum of those lines, since an edit of one would change no event
  * @param jars relative to the file's folder
  * @param specChecksum of the spec's keys in their order, and its values. Cases of 0.3.0 have none.
+ * @param search that of the spec that it was shrunk from. Cases before 0.8.0 have none.
+ * @param script the job's SQL, relative to the file's folder. Without it, the spec's copy counts.
  */
 public record CaseFile(
     int format,
@@ -54,7 +59,9 @@ public record CaseFile(
     @Nullable String eventsChecksum,
     List<String> jars,
     @Nullable String specChecksum,
-    JsonNode spec) {
+    JsonNode spec,
+    FaultSpec.@Nullable Search search,
+    @Nullable String script) {
 
   public static final int FORMAT = 1;
 
@@ -72,11 +79,14 @@ public record CaseFile(
   }
 
   /** Saves a shrunk trial, given the history of its finding. */
-  public static void write(Path file, Shrunk shrunk, KeyHistory history, List<Path> jars)
+  public static void write(
+      Path file, Shrunk shrunk, KeyHistory history, List<Path> jars, CaseOrigin origin)
       throws IOException {
     Path folder = Files.createDirectories(folderOf(file)).toRealPath();
     JsonNode spec = Json.MAPPER.readTree(SpecJson.write(CaseRecords.write(shrunk.spec(), file)));
     List<String> events = SavedEvents.of(history);
+    Function<Path, String> relative =
+        any -> folder.relativize(any.toAbsolutePath().normalize()).toString();
     CaseFile saved =
         new CaseFile(
             FORMAT,
@@ -85,11 +95,11 @@ public record CaseFile(
             shrunk.finding(),
             events,
             checksum(Json.MAPPER.valueToTree(events)),
-            jars.stream()
-                .map(jar -> folder.relativize(jar.toAbsolutePath().normalize()).toString())
-                .toList(),
+            jars.stream().map(relative).toList(),
             checksum(spec),
-            spec);
+            spec,
+            origin.search(),
+            origin.script() == null ? null : relative.apply(origin.script()));
     Files.writeString(
         file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(saved) + "\n");
   }
@@ -133,11 +143,28 @@ public record CaseFile(
     }
   }
 
-  /** The trial as it was saved, on the jars that it points at from where the file now is. */
+  /**
+   * The trial as it was saved, on the jars and the script that it points at from where the file now
+   * is.
+   */
   public LoadedSpec load(Path file) {
+    JsonNode now =
+        script == null
+            ? spec
+            : CaseOrigin.withScript(
+                spec,
+                find(List.of(script), file, "Put it back, or name a spec that has the script.")
+                    .get(0));
     return new LoadedSpec(
-        CaseRecords.read(SpecJson.read(spec.toString()), file),
+        CaseRecords.read(SpecJson.read(now.toString()), file),
         find(jars, file, "Build it, or name a spec that has the jars."));
+  }
+
+  /** What a case that is shrunk from this one keeps. */
+  public CaseOrigin origin(Path file) {
+    return new CaseOrigin(
+        Objects.requireNonNullElse(search, FaultSpec.Search.TARGETED),
+        script == null ? null : folderOf(file).resolve(script));
   }
 
   private static List<Path> find(List<String> names, Path file, String cure) {
@@ -210,11 +237,12 @@ public record CaseFile(
     if (verdict.outcome() != Outcome.PASS) {
       return own;
     }
-    List<Neighbours.Trial> near = Neighbours.of(own, finding);
+    List<Neighbours.Trial> near = Neighbours.of(own, finding, search != FaultSpec.Search.NONE);
     List<Neighbours.Trial> alike = List.of();
     Optional<Neighbours.Trial> failing = Neighbours.firstWith(finding, near, labs, other -> {});
     if (failing.isEmpty() && older && lacksItsRow(verdict)) {
-      alike = Neighbours.ofLookalikes(own, finding, labs.apply(seed));
+      alike =
+          Neighbours.ofLookalikes(own, finding, search != FaultSpec.Search.NONE, labs.apply(seed));
       List<Verdict> others = new ArrayList<>();
       failing = Neighbours.firstWith(finding, alike, labs, others::add);
       if (failing.isEmpty()) {

@@ -31,17 +31,21 @@ public final class Neighbours {
 
   private Neighbours() {}
 
-  /** The case's events under other faults, and then its whole workload, small, with the search. */
-  static List<Trial> of(Trial saved, Finding finding) {
+  /**
+   * The case's events under other faults, and then its whole workload, small, with the search.
+   *
+   * @param otherFaults false if the spec that it was shrunk from has no search
+   */
+  static List<Trial> of(Trial saved, Finding finding, boolean otherFaults) {
     List<Trial> near = new ArrayList<>();
     Spec spec = saved.spec();
     FaultSpec faults = spec.faults();
     Redraws plans = new Redraws(faults.pinned(), Math.max(0, finding.atMillis()));
-    for (int i = 0; i < OTHER_PLANS && !faults.pinned().isEmpty(); i++) {
+    for (int i = 0; i < OTHER_PLANS && otherFaults && !faults.pinned().isEmpty(); i++) {
       near.add(
           new Trial(spec.withFaults(faults.only(plans.next(), faults.exclude())), saved.seed()));
     }
-    near.addAll(searched(saved, WHOLE_TRIALS));
+    near.addAll(whole(saved, WHOLE_TRIALS, otherFaults));
     return near;
   }
 
@@ -49,17 +53,17 @@ public final class Neighbours {
    * Whole workloads in which every event is like the one that the finding is about. Some of them
    * take the route that the event itself no longer takes, such as that of late events.
    */
-  static List<Trial> ofLookalikes(Trial saved, Finding finding, Lab lab) {
+  static List<Trial> ofLookalikes(Trial saved, Finding finding, boolean otherFaults, Lab lab) {
     return lab.lookalikes(saved.spec(), Focus.of(finding))
-        .map(alike -> searched(new Trial(alike, saved.seed()), LOOKALIKE_TRIALS))
+        .map(alike -> whole(new Trial(alike, saved.seed()), LOOKALIKE_TRIALS, otherFaults))
         .orElse(List.of());
   }
 
-  private static List<Trial> searched(Trial saved, int count) {
+  private static List<Trial> whole(Trial saved, int count, boolean otherFaults) {
     Spec spec = saved.spec();
     WorkloadSpec workload = spec.workload();
     Spec whole =
-        spec.withFaults(spec.faults().searched())
+        spec.withFaults(otherFaults ? spec.faults().searched() : spec.faults())
             .withWorkload(
                 workload.resized(
                     Math.min(workload.events(), MOST_EVENTS),

@@ -105,7 +105,10 @@ final class CauseRules {
         };
   }
 
-  /** One key's events reached two subtasks of the window, and no rescale moved them. */
+  /**
+   * One key's events reached two subtasks of the window, no rescale moved them, and one subtask is
+   * right.
+   */
   static boolean keyMoves(Observations observed) {
     return !observed.struck(FaultKind.RESCALE)
         && observed.contract().basis() == Contract.Basis.WINDOW
@@ -118,7 +121,8 @@ final class CauseRules {
                 .filter(Objects::nonNull)
                 .distinct()
                 .count()
-            > 1;
+            > 1
+        && observed.experiments().needsSeveralSubtasks();
   }
 
   /** With no window there is no lineage to say which events a row holds, so less can be told. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.explain.evidence.Inspection;
 import dev.tidemark.explain.evidence.Lab;
+import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
@@ -23,6 +24,8 @@ import java.util.Map;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class CaseFileTest {
   @Test
@@ -84,8 +87,9 @@ class CaseFileTest {
     }
   }
 
-  @Test
-  void aCaseThatPassesGivesWayToANearbyTrialWithItsFinding() {
+  @ParameterizedTest
+  @EnumSource(names = {"TARGETED", "NONE"})
+  void aCaseThatPassesGivesWayToANearbyTrialWithItsFinding(FaultSpec.Search search) {
     Spec spec =
         SpecFile.parse(
             """
@@ -106,7 +110,9 @@ class CaseFileTest {
             null,
             List.of(),
             null,
-            Json.MAPPER.nullNode());
+            Json.MAPPER.nullNode(),
+            search,
+            null);
 
     for (long failing : new long[] {0, 3, -1}) {
       LongFunction<Lab> labs =
@@ -128,7 +134,10 @@ class CaseFileTest {
                 return new Inspection(verdict, List.of(), List.of(), Map.of(), null);
               };
 
-      assertThat(saved.trialOn(spec, labs, note -> {}).seed()).isEqualTo(Math.max(0, failing));
+      Neighbours.Trial found = saved.trialOn(spec, labs, note -> {});
+      assertThat(found.seed()).isEqualTo(Math.max(0, failing));
+      assertThat(found.spec().faults().search())
+          .isEqualTo(failing > 0 ? search : FaultSpec.Search.NONE);
     }
   }
 }

@@ -41,7 +41,16 @@ class CauseRulesTest {
     assertThat(CauseRules.keyMoves(withSecondEvent(Route.UNREADABLE, "source[0]"))).isFalse();
   }
 
+  @Test
+  void aKeyHasNotMovedIfOneSubtaskFailsToo() {
+    assertThat(CauseRules.keyMoves(withSecondEvent(Route.ON_TIME, "window[1]", false))).isFalse();
+  }
+
   private static Observations withSecondEvent(Route route, String task) {
+    return withSecondEvent(route, task, true);
+  }
+
+  private static Observations withSecondEvent(Route route, String task, boolean passesAlone) {
     String windowed =
         SPEC.replace("model: {class: Balance}", "window: {tumbling: 1m, late: dropped}")
             .replace(
@@ -52,7 +61,12 @@ class CauseRulesTest {
         SpecFile.parse(windowed, Path.of("."), List.of()),
         null,
         new KeyHistory(null, null, 2, events, null, List.of(), List.of(), List.of(), List.of()),
-        new CommitRulesTest.NothingChanges());
+        new CommitRulesTest.NothingChanges() {
+          @Override
+          public boolean needsSeveralSubtasks() {
+            return passesAlone;
+          }
+        });
   }
 
   private static KeyHistory.Input event(Route route, String task) {

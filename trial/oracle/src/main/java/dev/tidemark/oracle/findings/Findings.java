@@ -7,15 +7,35 @@ import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** Keeps the first finding of each kind, in the order they were seen, and counts the rest. */
+/**
+ * Keeps the first finding of each kind in each output, and counts the rest. One of each kind leads,
+ * in the order in which the kinds were seen.
+ */
 public final class Findings {
-  private final long[] counts = new long[FindingKind.values().length];
+  /** What a coordinator takes in a verdict. */
+  private static final int MOST_LISTED = 4 * FindingKind.values().length;
+
+  private record Place(FindingKind kind, @Nullable String output) {
+    static Place of(Finding finding) {
+      return new Place(finding.kind(), finding.output());
+    }
+  }
+
+  /** Sorted, since an enum's hash would be drawn from the trial's dice. */
+  private final SortedMap<Place, Finding> byPlace =
+      new TreeMap<>(
+          Comparator.comparing(Place::kind)
+              .thenComparing(Place::output, Comparator.nullsFirst(Comparator.naturalOrder())));
+
   private final List<Finding> firsts = new ArrayList<>();
   private final LongSupplier clockMillis;
   private final Consumer<Finding> onFirst;
@@ -34,27 +54,37 @@ public final class Findings {
   }
 
   public void add(FindingKind kind, Supplier<Evidence> evidence) {
-    if (counts[kind.ordinal()]++ == 0) {
-      keep(evidence.get().toFinding(kind, clockMillis.getAsLong()));
-    } else if (unconfirmed.remove(kind)) {
-      Finding confirmed = evidence.get().toFinding(kind, clockMillis.getAsLong());
-      firsts.replaceAll(first -> first.kind() == kind ? confirmed : first);
+    add(evidence.get().toFinding(kind, clockMillis.getAsLong()), unconfirmed.remove(kind));
+  }
+
+  private void add(Finding found, boolean leads) {
+    byPlace.merge(
+        Place.of(found), found, (first, next) -> first.withCount(first.count() + next.count()));
+    if (isNew(found.kind())) {
+      firsts.add(found);
+      if (firsts.size() == 1) {
+        onFirst.accept(found);
+      }
+    } else if (leads) {
+      firsts.replaceAll(first -> first.kind() == found.kind() ? found : first);
     }
   }
 
-  /** A disagreement whose kind is only likely. Any other of that kind is shown in its place. */
+  private boolean isNew(FindingKind kind) {
+    return firsts.stream().noneMatch(first -> first.kind() == kind);
+  }
+
+  /** A disagreement whose kind is only likely. Any other of that kind leads in its place. */
   public void addUnconfirmed(FindingKind kind, Supplier<Evidence> evidence) {
-    if (counts[kind.ordinal()]++ == 0) {
+    if (isNew(kind)) {
       unconfirmed.add(kind);
-      keep(evidence.get().toFinding(kind, clockMillis.getAsLong()));
     }
+    add(evidence.get().toFinding(kind, clockMillis.getAsLong()), false);
   }
 
-  /** As {@link #add}, and it is shown in place of the first of its kind. */
+  /** As {@link #add}, and it leads in place of the first of its kind. */
   public void addInstead(FindingKind kind, Supplier<Evidence> evidence) {
-    if (counts[kind.ordinal()] > 0) {
-      unconfirmed.add(kind);
-    }
+    unconfirmed.add(kind);
     add(kind, evidence);
   }
 
@@ -89,22 +119,16 @@ public final class Findings {
   }
 
   public void addAll(Findings others) {
-    for (Finding finding : others.list()) {
-      if (counts[finding.kind().ordinal()] == 0) {
-        keep(finding);
-      }
-      counts[finding.kind().ordinal()] += finding.count();
-    }
-  }
-
-  private void keep(Finding first) {
-    firsts.add(first);
-    if (firsts.size() == 1) {
-      onFirst.accept(first);
-    }
+    others.list().forEach(finding -> add(finding, false));
   }
 
   public List<Finding> list() {
-    return firsts.stream().map(first -> first.withCount(counts[first.kind().ordinal()])).toList();
+    Map<Place, Finding> others = new TreeMap<>(byPlace);
+    List<Finding> all = new ArrayList<>();
+    for (Finding first : firsts) {
+      all.add(first.withCount(Objects.requireNonNull(others.remove(Place.of(first))).count()));
+    }
+    all.addAll(others.values());
+    return all.stream().limit(MOST_LISTED).toList();
   }
 }

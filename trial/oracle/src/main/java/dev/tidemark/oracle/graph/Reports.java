@@ -71,7 +71,7 @@ final class Reports {
       firstPlaces.put(kind, place);
       findings.addInstead(kind, () -> evidence.get().stage(stage));
     } else {
-      findings.add(kind, evidence);
+      findings.add(kind, () -> evidence.get().stage(stage));
     }
   }
 

@@ -3,6 +3,7 @@ package dev.tidemark.spec.sql;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.verdict.BadInputException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.LinkedHashMap;
@@ -25,6 +26,11 @@ public record Script(String name, String text) {
         .filter(file -> file.getKey().startsWith(FOLDER))
         .findFirst()
         .map(file -> decoded(file.getKey().substring(FOLDER.length()), file.getValue()));
+  }
+
+  /** The script in a file that has this text. */
+  public static Script of(Path file, String text) {
+    return new Script(String.valueOf(file.getFileName()), text.replace("\r\n", "\n"));
   }
 
   static Script decoded(String name, String base64) {

@@ -18,6 +18,10 @@ import org.yaml.snakeyaml.nodes.NodeTuple;
 import org.yaml.snakeyaml.nodes.ScalarNode;
 import org.yaml.snakeyaml.nodes.SequenceNode;
 import org.yaml.snakeyaml.nodes.Tag;
+import org.yaml.snakeyaml.parser.Parser;
+import org.yaml.snakeyaml.parser.ParserImpl;
+import org.yaml.snakeyaml.reader.StreamReader;
+import org.yaml.snakeyaml.scanner.ScannerException;
 
 /** Parses YAML to {@link Node}s. It builds no Java object that the text names. */
 public final class YamlReader {
@@ -25,6 +29,9 @@ public final class YamlReader {
   private static final int MAX_NODES = 1_100_000;
 
   private static final int MAX_DEPTH = 50;
+
+  /** The library's time grows with the square of a line's length. */
+  private static final int MAX_LINE = 1_000_000;
 
   private final IntFunction<String> placeOfLine;
   private int nodes;
@@ -40,8 +47,9 @@ public final class YamlReader {
   static Node read(String yaml, IntFunction<String> placeOfLine) {
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(Integer.MAX_VALUE);
+    refuseLongLines(yaml, placeOfLine);
     try {
-      refuseTags(new Yaml(options), yaml, placeOfLine);
+      check(yaml, options, placeOfLine);
       var root = new Yaml(options).compose(new StringReader(yaml));
       return root == null
           ? new Node(Kind.ABSENT, placeOfLine.apply(1), "")
@@ -64,23 +72,39 @@ public final class YamlReader {
     }
   }
 
+  private static void refuseLongLines(String yaml, IntFunction<String> placeOfLine) {
+    long fitting = yaml.lines().takeWhile(line -> line.length() <= MAX_LINE).count();
+    if (fitting < yaml.lines().count()) {
+      throw new BadInputException(
+          placeOfLine.apply((int) fitting + 1) + ": a line holds at most a million characters");
+    }
+  }
+
+  /** Reads the text once through, since the library gives some mistakes no place. */
+  private static void check(String yaml, LoaderOptions options, IntFunction<String> placeOfLine) {
+    StreamReader text = new StreamReader(yaml);
+    Parser parser = new ParserImpl(text, options);
+    try {
+      while (parser.peekEvent() != null) {
+        refuseTag(parser.getEvent(), placeOfLine);
+      }
+    } catch (IllegalArgumentException badEscape) {
+      throw new ScannerException(null, null, "an escape stands for no character", text.getMark());
+    }
+  }
+
   /**
    * YAML takes the sign in {@code filter: ! cancelled} for a tag, and leaves it out of the value.
    */
-  private static void refuseTags(Yaml parser, String yaml, IntFunction<String> placeOfLine) {
-    if (!yaml.contains("!")) {
-      return;
-    }
-    for (Event event : parser.parse(new StringReader(yaml))) {
-      String tag =
-          event instanceof ScalarEvent scalar
-              ? scalar.getTag()
-              : event instanceof CollectionStartEvent start ? start.getTag() : null;
-      if (tag != null && !Tag.standardTags.contains(new Tag(tag))) {
-        throw new BadInputException(
-            placeOfLine.apply(event.getStartMark().getLine() + 1)
-                + ": YAML takes a leading '!' for a tag; put the value in quotes, or write 'not'");
-      }
+  private static void refuseTag(Event event, IntFunction<String> placeOfLine) {
+    String tag =
+        event instanceof ScalarEvent scalar
+            ? scalar.getTag()
+            : event instanceof CollectionStartEvent start ? start.getTag() : null;
+    if (tag != null && Tag.standardTags.stream().map(Tag::getValue).noneMatch(tag::equals)) {
+      throw new BadInputException(
+          placeOfLine.apply(event.getStartMark().getLine() + 1)
+              + ": YAML takes a leading '!' for a tag; put the value in quotes, or write 'not'");
     }
   }
 
