@@ -1,20 +1,19 @@
 # A lone node forgets verdicts if its log is cut
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. A cluster of one acknowledged 40 verdicts, and its open segment then lost its second half. It started, listed about half, and saved second verdicts for the rest.
 
-**Kind:** loss.
+**Cause.** `LoneLog` noted [one index in each segment](bug-lone-node-serves-without-its-log.md), so any later cut passed for a torn write. That page says that only a second copy can tell them apart. That was wrong: a second copy of one number does.
 
-**Promises:** a damaged file stops the node, one verdict for a seed. A cluster of one acknowledges 40 verdicts, each in a report of its own, and is killed. Its open log
-segment then loses its second half.
+**Fix.** A lone node syncs the index of each command to the file `reached` before it applies it. A log that ends earlier stops the start, and is left as it is. That also catches a last entry with a sector of zeros.
 
-**Expected:** the node has all 40, or stops and names the file.
+The same number mends the opposite mistake. A power cut can write a later sector and not an earlier one, and the node then refused to start, since the hole might have hidden acknowledged entries. A hole past `reached` is now cut off.
 
-**Happens:** it is ready, lists about half, and saves other verdicts for the rest.
+The number has a fixed width and is overwritten in place. Its leading zeros tell it from an earlier release's, which vouches for no end and keeps the old rule. Earlier releases read it too.
 
-**Cause:** LoneLog notes one early index for each segment, and SegmentCheck takes any later cut for a torn write.
+**Options that lost.** An unsynced write would do for a kill, but files are cut after a loss of power. Syncing the state instead costs a flush for each command.
 
-**Why it is open.** No fix has been tried yet.
+**Cost.** A second synced write for each entry, only in a cluster of one. Reports share entries.
 
-**Test.** `checks/open-bugs/run operator/lone-node-forgets-cut-log` shows it on the packaged product.
+**Test.** `BrokenDiskTest.aLoneNodeStartsOnNoLogThatLacksAnAcknowledgedCommand` cuts and blanks a real log at every 97th byte. `aLoneNodeStartsAfterAPowerCutThatLeftAHoleInWhatItHadNotAcknowledged` makes the hole by hand; no real power was cut.

@@ -19,6 +19,7 @@ import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.UUID;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -73,20 +74,29 @@ public final class LogFolder implements AutoCloseable {
       origin = keepOrigin();
       membership = MembershipFile.read(segments.resolve(MEMBERSHIP));
       dropSegmentsBeforeSnapshot();
+      lone = config.isAlone() ? new LoneLog(root.resolve("reached")) : null;
       long lastIndex = -1;
       for (Path segment : segmentsNamed(SEGMENT)) {
-        int entries = SegmentCheck.cutTornEnd(segment, config.isAlone());
+        int entries = cutTornEnd(segment);
         lastIndex = entries == 0 ? lastIndex : firstNumber(segment) + entries - 1;
       }
-      lone = config.isAlone() ? new LoneLog(root.resolve("reached")) : null;
+
       if (lone != null) {
         lone.requireWhole(segments, lastIndex, snapshots.latest());
+        lone.takeOver(lastIndex);
       }
       syncLeftovers();
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  private int cutTornEnd(Path segment) throws IOException {
+    OptionalLong needed = lone == null ? OptionalLong.empty() : lone.lastNeeded(snapshots.latest());
+    return needed.isPresent()
+        ? SegmentCheck.cutTornEndAfter(segment, needed.getAsLong() - firstNumber(segment) + 1)
+        : SegmentCheck.cutTornEnd(segment, lone != null);
   }
 
   /** A restored snapshot is in term 0, and is deleted once there is a later one. */
@@ -238,9 +248,8 @@ public final class LogFolder implements AutoCloseable {
 
   /** Called before a command is applied, and so before it is acknowledged. */
   void noteReached(long index) throws IOException {
-    List<Path> open = syncedOpenSegments;
-    if (lone != null && !open.isEmpty()) {
-      lone.reached(index, firstNumber(open.get(0)));
+    if (lone != null) {
+      lone.reached(index);
     }
   }
 

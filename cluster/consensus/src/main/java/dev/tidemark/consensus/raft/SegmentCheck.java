@@ -54,6 +54,16 @@ final class SegmentCheck {
    * @return how many entries it holds
    */
   static int cutTornEnd(Path segment, boolean onlyCopy) throws IOException {
+    return cut(segment, onlyCopy, 0);
+  }
+
+  /** The same for an only copy of which no more than so many entries were acknowledged. */
+  static int cutTornEndAfter(Path segment, long neededEntries) throws IOException {
+    return cut(segment, false, neededEntries);
+  }
+
+  private static int cut(Path segment, boolean needsAllSound, long neededEntries)
+      throws IOException {
     SegmentCheck check = new SegmentCheck(Files.readAllBytes(segment));
     int bad = check.endOfSoundEntries();
     if (bad >= check.dataEnd) {
@@ -61,7 +71,8 @@ final class SegmentCheck {
     }
     boolean open = String.valueOf(segment.getFileName()).contains("inprogress");
     int next = check.nextSoundEntry(bad);
-    if (!open || !check.isTorn(bad, next) || (onlyCopy && next < check.dataEnd)) {
+    boolean loses = check.soundEntries < neededEntries || (needsAllSound && next < check.dataEnd);
+    if (!open || !check.isTorn(bad, next) || loses) {
       throw new DamageException(segment, "it cannot be read from byte " + bad + " on");
     }
     LOG.warn("{} ends with a torn write, which is cut off at byte {}", segment, bad);

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.tidemark.consensus.snapshot.DamageException;
 import dev.tidemark.consensus.snapshot.Durable;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -80,10 +79,7 @@ final class TermFile implements RaftStorageMetadataFile {
   @Override
   public synchronized void persist(RaftStorageMetadata metadata) throws IOException {
     if (!metadata.equals(stored)) {
-      // Not a channel, which an interrupt would close: Ratis interrupts threads that get here.
-      try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
-        out.write(sector(metadata));
-      }
+      Durable.overwriteSector(file, sector(metadata));
       stored = metadata;
     }
   }

@@ -3,6 +3,7 @@ package dev.tidemark.consensus.snapshot;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 
 import java.io.IOException;
+import java.io.RandomAccessFile;
 import java.nio.channels.FileChannel;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -44,6 +45,14 @@ public final class Durable {
     Files.write(draft, content);
     sync(draft);
     rename(draft, file);
+  }
+
+  /** Overwrites the start of a file, within its first sector. */
+  public static void overwriteSector(Path file, byte[] content) throws IOException {
+    // Not a channel, which an interrupt would close: Ratis interrupts threads that get here.
+    try (RandomAccessFile out = new RandomAccessFile(file.toFile(), "rwd")) {
+      out.write(content);
+    }
   }
 
   public static void rename(Path from, Path to) throws IOException {

@@ -178,4 +178,53 @@ class BrokenDiskTest {
           .hasMessageContaining("belongs to member a of group test");
     }
   }
+
+  @Test
+  void aLoneNodeStartsOnNoLogThatLacksAnAcknowledgedCommand() throws Exception {
+    try (Group group = new Group(root, 1).startFounders()) {
+      for (int i = 0; i < 10; i++) {
+        group.write("command" + i + " " + "x".repeat(600));
+      }
+      group.stop("a");
+      Durable.deleteTree(group.disk("a").resolve("state"));
+      Path open = segment(group, "a", "inprogress");
+      byte[] whole = Files.readAllBytes(open);
+      int end = new String(whole, ISO_8859_1).lastIndexOf("xxxx");
+
+      for (int kept = end; kept > 0; kept -= 97) {
+        for (int size : new int[] {kept, whole.length}) {
+          byte[] cut = Arrays.copyOf(Arrays.copyOf(whole, kept), size);
+          Files.write(open, cut);
+          assertThatThrownBy(() -> group.start("a")).hasMessageContaining("is damaged");
+          assertThat(open).hasBinaryContent(cut);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLoneNodeStartsAfterAPowerCutThatLeftAHoleInWhatItHadNotAcknowledged() throws Exception {
+    try (Group group = new Group(root, 1).startFounders()) {
+      group.write("acknowledged");
+      Path reached = group.disk("a").resolve("log/reached");
+      String atTheCut = Files.readString(reached);
+      group.write("unsynced " + "x".repeat(3_000));
+      group.write("behind");
+      group.stop("a");
+      Durable.deleteTree(group.disk("a").resolve("state"));
+      Path open = segment(group, "a", "inprogress");
+      byte[] bytes = Files.readAllBytes(open);
+      Arrays.fill(bytes, 1_024, 1_536, (byte) 0);
+      Files.write(open, bytes);
+
+      Files.writeString(reached, Long.toString(Long.parseLong(atTheCut)));
+      assertThatThrownBy(() -> group.start("a"))
+          .as("with an earlier release's note, which vouches for no end")
+          .hasMessageContaining("is damaged");
+      Files.writeString(reached, atTheCut);
+      group.start("a");
+
+      assertThat(group.agreedKeys()).containsExactly("acknowledged", "marker");
+    }
+  }
 }
