@@ -1,22 +1,15 @@
 # A leader behind a slow link keeps the lead
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the cluster's answers to its clients.
+**Found by** a model, testing the cluster's answers to its clients. With the leader's uplink at 30 kB/s, one entry of 2 MB stopped all saving, beside a sound majority.
 
-**Kind:** hang.
+**Cause.** Heartbeats have a connection of their own, so that a long transfer does not look like a death. Nothing looked at whether entries were committed.
 
-**Promise:** saving resumes within 5 s of a leader's falling sick.
+**Fix.** `CommitWatch` times the log's last entry until its commit. After 2.5 s the leader steps down, if a majority without it is up and recovered. They elect one of themselves, and the entry is dropped and sent again by its caller.
 
-**Expected:** if one coordinator's uplink all but fails, the two sound ones go on saving, whichever of the three leads.
+Watching for a commit index that stands still would miss one that crawls. With a fixed limit, a group whose links are all slow would never commit a large entry. So a node doubles its patience each time that it gives way, until five minutes have passed without.
 
-**What happens:** with the leader's uplink at 30 kB/s for each connection, its heartbeats get through and a large entry (a commit whose spec and files are 2 MB) never
-does. Nothing is saved or read for as long as the link is slow. All three say that they are ready, and the leader keeps the lead. The same fault on a follower costs
-nothing.
+**Cost.** A stall of every disk or core for over 2.5 s can now cost an election too. Of three members with one down, a slow leader stays, since the other cannot be elected without it.
 
-**Cause:** LogReplicator sends heartbeats on a link of their own, and their answers keep the leader in office. An append slower than SLOWEST_BYTES_PER_MILLISECOND times
-out, and the same batch is sent again. Neither LogWatchdog nor Handover looks at a commit index that stands still behind the log.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run history/leader-behind-slow-link-keeps-the-lead` shows it on the packaged product.
+**Test.** `HandoverTest.aLeaderWhoseHeartbeatsGetThroughButNotItsEntriesGivesWay` and `aLeaderThatHasGivenWayIsMorePatientUntilItHasHadCalm`.

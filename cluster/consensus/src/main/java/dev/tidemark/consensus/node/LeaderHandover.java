@@ -1,10 +1,8 @@
 package dev.tidemark.consensus.node;
 
-import dev.tidemark.consensus.Member;
 import dev.tidemark.consensus.raft.Halt;
 import dev.tidemark.consensus.raft.Raft;
 import java.io.IOException;
-import java.util.List;
 import java.util.function.BooleanSupplier;
 
 /** A leader's orderly way out of office: it steps down and lets the others hold an election. */
@@ -16,12 +14,31 @@ record LeaderHandover(String self, Raft raft, Leadership leadership, Prober prob
   /** Blocks until another member leads. */
   synchronized void run() throws IOException {
     leadership.require();
-    List<Member> members = raft.members();
-    List<Member> others = members.stream().filter(member -> !member.id().equals(self)).toList();
-    int needed = Math.max(1, members.size() / 2);
-    if (!prober.findsRecovered(others, needed)) {
+    int needed = Math.max(1, raft.members().size() / 2);
+    if (!findsOthers(needed)) {
       throw leadership.unavailable("Too few other members are up and recovered to take over.");
     }
+    stepDownOnceCaughtUp(needed);
+  }
+
+  /**
+   * Whether the others need no vote of this node, which they do not get while they lack entries.
+   */
+  boolean othersCanElect() {
+    return findsOthers(raft.members().size() / 2 + 1);
+  }
+
+  /** Blocks until another member leads. What no follower has yet is dropped. */
+  synchronized void stepDownAtOnce() throws IOException {
+    stepDownOnceCaughtUp(0);
+  }
+
+  private boolean findsOthers(int count) {
+    return prober.findsRecovered(
+        raft.members().stream().filter(member -> !member.id().equals(self)).toList(), count);
+  }
+
+  private void stepDownOnceCaughtUp(int needed) throws IOException {
     raft.abstain(true);
     try {
       // This node votes only for a log that is as long as its own.

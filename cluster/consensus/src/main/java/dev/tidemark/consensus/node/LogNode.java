@@ -107,6 +107,7 @@ final class LogNode implements ReplicatedLog {
     Threads.start("log-rejoin", vital(this::rejoin));
     Threads.start("log-snapshots", vital(snapshotter::run));
     Threads.start("log-watchdog", vital(() -> watchdog.watchServer(driver, leadership::announce)));
+    Threads.start("log-commits", vital(() -> new CommitWatch().run(raft, handover, halt)));
     Threads.start("log-disk-check", vital(watchdog::watchDisk));
   }
 

@@ -20,6 +20,9 @@ final class CuttableProxy implements AutoCloseable {
 
   private final BooleanSupplier keepsBytes;
 
+  /** Swallows what is large, and lets heartbeats, probes and votes through. */
+  volatile boolean narrow;
+
   CuttableProxy(
       int targetPort, BooleanSupplier cutOut, BooleanSupplier cutBack, BooleanSupplier keepsBytes)
       throws IOException {
@@ -60,6 +63,7 @@ final class CuttableProxy implements AutoCloseable {
           LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(20));
         }
         broken |= cut.getAsBoolean() && !keepsBytes.getAsBoolean();
+        broken |= narrow && count > 2_000;
         if (!broken) {
           to.getOutputStream().write(buffer, 0, count);
         }

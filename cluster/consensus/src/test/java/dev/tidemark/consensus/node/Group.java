@@ -57,6 +57,7 @@ final class Group implements AutoCloseable {
   private final Map<String, Integer> ports = new HashMap<>();
   private final Map<String, Map<String, String>> dialAddresses = new HashMap<>();
   private final Set<String> cuts = ConcurrentHashMap.newKeySet();
+  private final Map<String, List<CuttableProxy>> uplinks = new HashMap<>();
   private final List<AutoCloseable> resources = new ArrayList<>();
 
   Group(Path root, int founderCount) throws IOException {
@@ -79,6 +80,7 @@ final class Group implements AutoCloseable {
                 () -> cuts.contains(to + from),
                 () -> cutsKeepBytes);
         resources.add(wire);
+        uplinks.computeIfAbsent(from, unused -> new ArrayList<>()).add(wire);
         dialAddresses.computeIfAbsent(from, unused -> new HashMap<>()).put(to, wire.address());
       }
     }
@@ -152,6 +154,10 @@ final class Group implements AutoCloseable {
         }
       }
     }
+  }
+
+  void narrowUplink(String id) {
+    uplinks.get(id).forEach(wire -> wire.narrow = true);
   }
 
   void cutOneWay(String from, String to) {

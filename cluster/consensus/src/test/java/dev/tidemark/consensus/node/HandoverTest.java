@@ -1,10 +1,13 @@
 package dev.tidemark.consensus.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.consensus.UnavailableException;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -46,5 +49,40 @@ class HandoverTest {
           .hasMessageContaining("Too few other members");
       assertThat(group.tryWrite(second, "still-leading")).isTrue();
     }
+  }
+
+  @Test
+  void aLeaderWhoseHeartbeatsGetThroughButNotItsEntriesGivesWay() throws Exception {
+    try (Group group = new Group(root, 3).startFounders()) {
+      group.write("before");
+      String slow = group.leader();
+      group.narrowUplink(slow);
+
+      var unused = group.log(slow).submit(("large " + "x".repeat(1 << 20)).getBytes(UTF_8));
+
+      group.await("another leader", () -> !group.leader().equals(slow));
+      assertThat(group.agreedKeys()).containsOnly("before", "marker");
+      assertThat(group.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void aLeaderThatHasGivenWayIsMorePatientUntilItHasHadCalm() {
+    CommitWatch watch = new CommitWatch();
+    List<Integer> patience = new ArrayList<>();
+    for (int calmTicks : new int[] {1, 1, 1, 3_000}) {
+      for (int tick = 0; tick < calmTicks; tick++) {
+        assertThat(watch.isOverdue(tick > 0, tick, tick + 10)).isFalse();
+      }
+      watch.isOverdue(false, 0, 0);
+      int ticks = 0;
+      // Commits that only crawl are no better than none.
+      while (!watch.isOverdue(true, ticks, 1_000)) {
+        ticks++;
+      }
+      watch.gaveWay();
+      patience.add(ticks);
+    }
+    assertThat(patience).containsExactly(25, 50, 100, 25);
   }
 }
