@@ -1,21 +1,15 @@
 # After a restore, a lost run's id is given to another
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. A run failed after the last backup. The restored cluster gave its id to a smaller run that passed, so a waiting `status --run` exited with 0.
 
-**Kind:** false pass.
+**Cause.** An id was the run's number and six digits of its commit. A restore sets the numbers back, and all labels of one content share a commit.
 
-**Promises:** `status` gives that run's verdict, a run never goes back. After a backup, a detached run of 12 trials gets the id r3-xxxxxx, and fails. The cluster is lost,
-and the backup is restored, so that run is rightly gone. The next commit leaves the job unchanged, and is gated with fewer trials.
+**Fix.** From cluster version 0.8 the six digits are a digest of the request: its label, its id and the time at which it was accepted. They are stored with the run, so earlier runs keep their ids.
 
-**Expected:** `status --run r3-xxxxxx --wait` says that there is no such run (exit 3), as in the control.
+**Options that lost.** Skipping numbers at a restore needs a guess at how many were lost, and fails if one backup is restored twice. The label alone does not tell two sizes apart.
 
-**Happens:** the next commit's run has that very id, so the same command now prints PASS and exits 0.
+**Cost.** An id no longer shows its commit. Two runs of one number still meet by a chance of one in 16 million.
 
-**Cause:** Plan.id is the run's number and six characters of the stored commit, "to keep an id from another cluster from finding some other run". A restore sets
-Counters.runs back, and since Sharing all labels of one content have one stored commit.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/restore-gives-lost-run-id-to-another` shows it on the packaged product.
+**Test.** `RestoreTest.theIdOfARunThatWasLostWithItsClusterNamesNoLaterRun` restores one backup three times.

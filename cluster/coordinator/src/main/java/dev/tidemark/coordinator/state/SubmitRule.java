@@ -256,7 +256,8 @@ final class SubmitRule {
                 new Seeds(firstSeed, options.trials(), extras),
                 options,
                 command.nowMillis(),
-                submission.uploadMillis()));
+                submission.uploadMillis(),
+                Plan.suffixOf(change, command, label)));
     Run origin = endedWithTheAnswer(book, run.plan.seeds());
     if (origin == null) {
       start(run, book);
