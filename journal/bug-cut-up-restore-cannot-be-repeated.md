@@ -1,19 +1,13 @@
 # A restore that was killed cannot be repeated
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. After a kill, `cluster up --restore` said that the folder already held a cluster's credentials.
 
-**Kind:** promise.
+**Cause.** The credentials counted as finished before the restore began.
 
-**Promise:** an interrupted restore can be repeated. `cluster up --restore BACKUP` is killed while it unpacks the backup.
+**Fix.** The restore is the last step of making them, and so is the landmark of `init --for-restore`. A file `.restoring` names the backup until the cluster first serves. A repeat begins again, or only starts the nodes if the restore had ended. Without `--restore`, a half-restored folder is refused, so no empty cluster takes its place.
 
-**Expected:** the same command then restores and starts the cluster, as a repeated `cluster restore` does.
+**Cost.** None.
 
-**Happens:** exit 3, "already holds a cluster's credentials", with or without --restore. Nothing says to delete the folder.
-
-**Cause:** UpCommand.create lets ClusterSetup.create finish before the restore, and writes cluster.yaml only after it.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/cut-up-restore-cannot-be-repeated` shows it on the packaged product.
+**Test.** `UpCommandTest` stops the restore with a bad backup. The find's script used a real kill.

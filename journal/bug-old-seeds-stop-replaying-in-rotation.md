@@ -1,23 +1,15 @@
 # Older releases' seeds do not replay during a rotation
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. While a client's file held the old and the new authority, no seed of 0.6.0 replayed.
 
-**Kind:** replay.
+**Cause.** The kept release got the user's file, and releases before 0.7.0 read only the first certificate in it.
 
-**Promises:** older seeds replay, both releases gate, both authorities work. A cluster with a run of 0.6.0 is upgraded, and its coordinators' authority is replaced
-exactly as docs/teams.md says.
+**Fix.** Such a release gets a private copy with the one authority that vouches for the leader, and the coordinators that it vouches for.
 
-**Expected:** `tidemark replay --cluster` of that run works at every step, as `status` does.
+Putting the new certificate first only moves the gap to the steps before. No one order is right while the members differ.
 
-**Happens:** from the second restart of step 3 it exits 3: "has a certificate that the cluster file's authority does not vouch for. Is the file of another cluster?" That
-lasts for each person until step 5 has reached their file, and nothing else makes them fetch it, since all commands of 0.7.0 work. Workers and CI of 0.6.0 read the file
-in the same way.
+**Cost.** One more round of handshakes. If the lead passes to a node of the other authority in mid-replay, the command fails and can be repeated. A command of 0.6.0 that is run by hand still reads one certificate.
 
-**Cause:** KeptRelease.execute hands the user's file to the kept release, which reads only the first certificate under `authority`. Rotation.rewrite puts the old one
-first.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/old-seeds-stop-replaying-in-rotation` shows it on the packaged product.
+**Test.** `AccessTest.aReleaseThatReadsOneAuthorityIsGivenTheLeadersAtEachStepOfARotation`. Only the find's script ran the real 0.6.0.

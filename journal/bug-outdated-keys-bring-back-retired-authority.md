@@ -1,21 +1,15 @@
 # An outdated `authority.yaml` puts a retired authority back into the files
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the cluster.
+**Found by** a model, testing the fixes to the cluster. `retire coordinators` with an old `authority.yaml` gave `worker.yaml` a certificate of the retired workers' authority, and put that into each coordinator's file.
 
-The sibling of retire-keeps-leaked-authority; 0.7.0 has it too. The workers' authority was rotated and retired. An authority.yaml from before that is used for `retire
-coordinators` (`rotate coordinators` does the same).
+**Cause.** A rotation wrote both authorities into the files, and had compared only the named one with the cluster's.
 
-**Expected:** a refusal, as `retire workers` now gives, or files that still work.
+**Fix.** It changes only what the named authority signs. `cluster add` and `replace` had the same mistake, and now refuse a file with a key that the cluster does not trust.
 
-**Control:** the current authority.yaml.
+Refusing in `rotate` too would leave no way out for an operator whose copies of both keys are outdated.
 
-**Happens:** exit 0. worker.yaml is overwritten with a certificate of the retired authority, which the cluster refuses, and each coordinator.yaml names the retired
-authority as workerAuthority again.
+**Cost.** None.
 
-**Cause:** Rotation.rewrite writes both authorities' keys, but only the named one is compared with the cluster's.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run cluster-fixes/outdated-keys-bring-back-retired-authority` shows it on the packaged product.
+**Test.** `AccessTest.anOutdatedCopyOfTheKeysBringsNoRetiredAuthorityBack` and `LandmarkStepsTest.outdatedKeysMakeNoNewcomersFile`.

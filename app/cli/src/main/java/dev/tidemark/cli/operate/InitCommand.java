@@ -41,10 +41,14 @@ final class InitCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException {
     List<Member> members = coordinators.stream().map(Addresses::parse).toList();
-    ClusterSetup.create(folder, members);
-    if (forRestore) {
-      LandmarkFiles.raise(folder, members, LandmarkFiles.ANY_BACKUP);
-    }
+    ClusterSetup.create(
+        folder,
+        members,
+        () -> {
+          if (forRestore) {
+            LandmarkFiles.raise(folder, members, LandmarkFiles.ANY_BACKUP);
+          }
+        });
     Table files = new Table(List.of("in " + folder, "goes to"));
     for (Member member : members) {
       files.add(

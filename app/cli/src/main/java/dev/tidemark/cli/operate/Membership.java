@@ -58,6 +58,9 @@ final class Membership {
             "'" + leaver + "' is not a coordinator. They are " + names + ".");
       }
       if (newcomer != null) {
+        if (!names.contains(nameOf(newcomer))) {
+          ClusterSetup.requireTrustedKeys(folder, client.administration().access().authorities());
+        }
         raiseLandmarks(client, before);
         admit(
             client,
@@ -90,8 +93,14 @@ final class Membership {
 
   private boolean wasMember(String leaver, @Nullable String newcomer, List<String> names) {
     Path file = ClusterSetup.coordinatorFile(folder, leaver);
-    return (Files.exists(file) || Files.exists(file.resolveSibling(REMOVED)))
-        && (newcomer == null || names.contains(newcomer.split("=", 2)[0]));
+    // A dead member may have left before its replacement was in.
+    return Files.exists(file)
+        || (Files.exists(file.resolveSibling(REMOVED))
+            && (newcomer == null || names.contains(nameOf(newcomer))));
+  }
+
+  private static String nameOf(String newcomer) {
+    return newcomer.split("=", 2)[0];
   }
 
   private void admit(ClusterClient client, Member joiner, @Nullable String leaver)
@@ -145,8 +154,12 @@ final class Membership {
               .formatted(file, joiner.host(), "tidemark coordinator --config FILE --data DIR"));
     }
     notes.accept("Waiting for " + joiner.id() + " to answer at " + joiner.url() + " and catch up.");
-    try (ClusterClient direct =
-        new ClusterClient(admin.withCoordinators(List.of(joiner.url())), Duration.ZERO)) {
+    ClusterFile caller = admin.withCoordinators(List.of(joiner.url()));
+    if (!voters.contains(joiner)) {
+      // A blank node knows no token of the log, but it trusts its own certificate.
+      caller = caller.withIdentity(CoordinatorConfig.read(file).identity()).withoutToken();
+    }
+    try (ClusterClient direct = new ClusterClient(caller, Duration.ZERO)) {
       for (int second = 0; second < (local ? 60 : JOINER_WAIT_SECONDS); second++) {
         if (direct.coordinators().values().stream().anyMatch(n -> n.id().equals(joiner.id()))) {
           return joiner;

@@ -33,11 +33,14 @@ final class NodeOptions {
 
   /** Keeps other processes out of the folder until the result is closed. */
   static FileChannel lock(Path folder, String holder) throws IOException {
+    return lockAsItIs(SecretFiles.createFolder(folder), holder);
+  }
+
+  /** The same, for a folder that exists and may hold a user's own files. */
+  static FileChannel lockAsItIs(Path folder, String holder) throws IOException {
     FileChannel channel =
         FileChannel.open(
-            SecretFiles.createFolder(folder).resolve("lock"),
-            StandardOpenOption.CREATE,
-            StandardOpenOption.WRITE);
+            folder.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (channel.tryLock() == null) {
       channel.close();
       throw new BadInputException(folder + " is in use by another " + holder + ".");

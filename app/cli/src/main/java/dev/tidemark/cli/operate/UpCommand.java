@@ -10,6 +10,7 @@ import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
+import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
@@ -41,6 +42,9 @@ import picocli.CommandLine.Option;
 final class UpCommand implements Callable<Integer> {
   private static final int COORDINATORS = 3;
   private static final int WORKERS = 2;
+
+  /** Names the backup, from before a restore begins until the cluster first serves. */
+  private static final String RESTORING = ".restoring";
 
   @Option(
       names = "--dir",
@@ -79,7 +83,10 @@ final class UpCommand implements Callable<Integer> {
     options.runners.limits();
 
     List<String> given = options.arguments();
-    try (FileChannel lock = NodeOptions.lock(folder, "'cluster up'")) {
+    if (!Files.isDirectory(folder)) {
+      SecretFiles.createFolder(folder);
+    }
+    try (FileChannel lock = NodeOptions.lockAsItIs(folder, "'cluster up'")) {
       FolderCluster cluster = new FolderCluster(folder, false);
       if (FolderCluster.isIn(folder)) {
         requireSameCluster(cluster);
@@ -88,10 +95,10 @@ final class UpCommand implements Callable<Integer> {
             Objects.requireNonNullElse(workers, last.workers()),
             given.isEmpty() ? last.workerArguments() : given);
       } else {
-        create(cluster);
-        cluster.plan(Objects.requireNonNullElse(workers, WORKERS), given);
+        create(cluster, given);
       }
       List<String> started = cluster.up();
+      Files.deleteIfExists(folder.resolve(RESTORING));
       Console.OUT.println(
           started.isEmpty()
               ? "Every node was running."
@@ -101,25 +108,52 @@ final class UpCommand implements Callable<Integer> {
     }
   }
 
-  private void create(FolderCluster cluster) throws IOException {
+  private void create(FolderCluster cluster, List<String> workerArguments) throws IOException {
+    if (backup == null && Files.exists(folder.resolve(RESTORING))) {
+      throw new BadInputException(
+          "A restore into "
+              + folder
+              + " did not finish. Repeat it, or delete the folder to start without it.");
+    }
     if (backup != null && !Files.isRegularFile(backup)) {
       throw new NoSuchFileException(backup.toString());
     }
     int count = Objects.requireNonNullElse(coordinators, COORDINATORS);
     List<Member> members = ClusterSetup.loopbackMembers(count, first.port);
-    ClusterSetup.create(folder, members);
-    if (backup != null) {
-      LandmarkFiles.raise(folder, members, LandmarkFiles.ANY_BACKUP);
+    if (Files.exists(folder.resolve(RESTORING))) {
+      // No node has run on what the cut attempt left.
       for (Node node : cluster.coordinators()) {
-        Path config = ClusterSetup.coordinatorFile(folder, node.name());
-        Coordinator.restore(
-            backup, CoordinatorConfig.read(config), SecretFiles.createFolder(node.data()));
+        Folders.delete(node.folder());
       }
+    }
+    ClusterSetup.create(
+        folder,
+        members,
+        () -> {
+          if (backup != null) {
+            restore(backup, cluster, members);
+          }
+          cluster.plan(Objects.requireNonNullElse(workers, WORKERS), workerArguments);
+        });
+  }
+
+  private void restore(Path file, FolderCluster cluster, List<Member> members) throws IOException {
+    Files.writeString(folder.resolve(RESTORING), file.toRealPath().toString());
+    LandmarkFiles.raise(folder, members, LandmarkFiles.ANY_BACKUP);
+    for (Node node : cluster.coordinators()) {
+      Path config = ClusterSetup.coordinatorFile(folder, node.name());
+      Coordinator.restore(
+          file, CoordinatorConfig.read(config), SecretFiles.createFolder(node.data()));
     }
   }
 
+  private boolean isStartingFrom(Path file) throws IOException {
+    Path note = folder.resolve(RESTORING);
+    return Files.exists(note) && Files.readString(note).equals(file.toRealPath().toString());
+  }
+
   private void requireSameCluster(FolderCluster cluster) throws IOException {
-    if (backup != null) {
+    if (backup != null && !isStartingFrom(backup)) {
       throw new BadInputException(folder + " already holds a cluster. Restore into a new folder.");
     }
     if (first.port != null

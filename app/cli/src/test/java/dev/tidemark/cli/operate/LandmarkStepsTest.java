@@ -2,13 +2,20 @@ package dev.tidemark.cli.operate;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
+import dev.tidemark.coordinator.setup.Grant;
+import dev.tidemark.coordinator.setup.Rotation;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
 import java.io.IOException;
 import java.net.BindException;
@@ -150,5 +157,60 @@ class LandmarkStepsTest {
 
   private Path onHost(Member member) {
     return folder.resolve(member.id() + "-on-host.yaml");
+  }
+
+  @Test
+  void aMemberJoinsUnderATokenThatOnlyTheLogKnows() throws Exception {
+    startThree();
+    Path file = folder.resolve(ClusterSetup.ADMIN);
+    ClusterFile first = ClusterFile.read(file);
+    String secret = Token.PREFIX + "second";
+    try (ClusterClient admin = admin()) {
+      admin
+          .administration()
+          .access()
+          .grant(
+              new Token(
+                  "operators",
+                  Team.DEFAULT,
+                  List.of("read", "administer"),
+                  Grant.digest(secret),
+                  false));
+    }
+    new ClusterFile(1, first.coordinators(), first.authority(), secret, null, null).write(file);
+    Member newcomer = onFreePorts("d");
+
+    new Membership(
+            folder,
+            note -> {
+              if (note.startsWith("Waiting for d")) {
+                assertThatCode(() -> start(config(newcomer))).doesNotThrowAnyException();
+              }
+            })
+        .change(null, spelled(newcomer));
+
+    assertThat(ClusterFile.read(file).coordinators()).contains(newcomer.url());
+  }
+
+  @Test
+  void outdatedKeysMakeNoNewcomersFile() throws Exception {
+    startThree();
+    Path keys = folder.resolve(ClusterSetup.AUTHORITY);
+    byte[] outdated = Files.readAllBytes(keys);
+    try (ClusterClient admin = admin()) {
+      Rotation rotation =
+          new Rotation(
+              folder,
+              Issuer.Nodes.WORKERS,
+              ClusterFile.read(folder.resolve(ClusterSetup.ADMIN)),
+              admin.administration());
+      rotation.begin();
+      rotation.finish();
+    }
+    Files.write(keys, outdated);
+    Membership change = new Membership(folder, note -> fail(note));
+
+    assertThatThrownBy(() -> change.change(null, spelled(onFreePorts("d"))))
+        .hasMessageContaining("does not trust the workers' authority");
   }
 }

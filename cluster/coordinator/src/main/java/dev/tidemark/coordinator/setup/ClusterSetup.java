@@ -1,11 +1,13 @@
 package dev.tidemark.coordinator.setup;
 
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Identity;
 import dev.tidemark.protocol.security.SecretFiles;
+import dev.tidemark.protocol.security.Tls;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -52,6 +54,10 @@ public final class ClusterSetup {
           member.id(),
           COORDINATOR_UNIT,
           List.of(member.host(), "localhost", "127.0.0.1"));
+    }
+
+    Identity of(Issuer.Nodes nodes) {
+      return nodes == Issuer.Nodes.WORKERS ? workers : coordinators;
     }
 
     Identity workersIdentity() {
@@ -121,8 +127,18 @@ public final class ClusterSetup {
     return socket.getLocalPort();
   }
 
+  /** What else belongs to making a cluster. */
+  public interface LastStep {
+    void run() throws IOException;
+  }
+
   /** Refuses a folder that has any of these files, unless a call that was cut short left them. */
   public static void create(Path folder, List<Member> members) throws IOException {
+    create(folder, members, () -> {});
+  }
+
+  /** The same, and the call counts as cut short until the step has ended. */
+  public static void create(Path folder, List<Member> members, LastStep last) throws IOException {
 
     SubmissionRules.require(!members.isEmpty(), "A cluster needs at least one coordinator");
     SubmissionRules.require(
@@ -165,6 +181,7 @@ public final class ClusterSetup {
     members.forEach(member -> configure(folder, keys, member, members, policy));
     Files.writeString(folder.resolve(CERTIFICATE), keys.coordinators().certificate());
     SecretFiles.write(folder.resolve(AUTHORITY), keys);
+    last.run();
     Files.delete(unfinished);
     Folders.sync(folder);
   }
@@ -182,6 +199,20 @@ public final class ClusterSetup {
         "'" + joiner.id() + "' is a member already; a new coordinator needs a new name");
     return configure(
         folder, SecretFiles.read(folder.resolve(AUTHORITY), Keys.class), joiner, voters, policy);
+  }
+
+  /** Refuses an {@code authority.yaml} with a key that the cluster does not trust. */
+  public static void requireTrustedKeys(Path folder, List<Issuer> authorities) {
+    Path file = folder.resolve(AUTHORITY);
+    Keys keys = SecretFiles.read(file, Keys.class);
+    for (Issuer.Nodes nodes : Issuer.Nodes.values()) {
+      var own = Tls.certificate(keys.of(nodes).certificate());
+      SubmissionRules.require(
+          authorities.stream()
+              .anyMatch(each -> !each.retired() && Tls.certificate(each.certificate()).equals(own)),
+          "The cluster does not trust the %s' authority in %s. Use the file that the last 'rotate' wrote, or rotate again."
+              .formatted(nodes, file));
+    }
   }
 
   /** The files of clients and workers that {@link #create} wrote, and that are still there. */

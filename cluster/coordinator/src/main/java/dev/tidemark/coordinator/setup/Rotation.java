@@ -87,12 +87,12 @@ public final class Rotation {
   }
 
   private Issuer newest(ClusterSetup.Keys keys) {
-    Identity authority = nodes == Issuer.Nodes.WORKERS ? keys.workers() : keys.coordinators();
-    return new Issuer(nodes, authority.certificate(), false);
+    return new Issuer(nodes, keys.of(nodes).certificate(), false);
   }
 
   /**
    * Brings every file into line with the keys, and with whom the cluster trusts. Clients go first.
+   * The other authority's key has not been compared with the cluster's, and so signs nothing.
    */
   private void rewrite(ClusterSetup.Keys keys) throws IOException {
     String trusted =
@@ -101,6 +101,7 @@ public final class Rotation {
             .map(Issuer::certificate)
             .collect(Collectors.joining());
     String ofWorkers = keys.workers().certificate();
+    boolean forWorkers = nodes == Issuer.Nodes.WORKERS;
     Files.writeString(folder.resolve(ClusterSetup.CERTIFICATE), trusted);
     for (Path path : ClusterSetup.callersFiles(folder)) {
       ClusterFile file = ClusterFile.read(path);
@@ -110,8 +111,10 @@ public final class Rotation {
               file.coordinators(),
               trusted,
               file.token(),
-              own == null || isSignedBy(own, keys.workers()) ? own : keys.workersIdentity(),
-              own == null ? null : ofWorkers)
+              own == null || !forWorkers || isSignedBy(own, keys.workers())
+                  ? own
+                  : keys.workersIdentity(),
+              own != null && forWorkers ? ofWorkers : file.workerAuthority())
           .write(path);
     }
     for (Member member : cluster.members()) {
@@ -119,10 +122,12 @@ public final class Rotation {
       if (Files.exists(path)) {
         CoordinatorConfig config = CoordinatorConfig.read(path);
         Identity own =
-            isSignedBy(config.identity(), keys.coordinators())
+            forWorkers || isSignedBy(config.identity(), keys.coordinators())
                 ? config.identity()
                 : keys.identityOf(config.self());
-        config.withKeys(own, trusted, ofWorkers).write(path);
+        config
+            .withKeys(own, trusted, forWorkers ? ofWorkers : config.workerAuthority())
+            .write(path);
       }
     }
   }

@@ -267,6 +267,31 @@ public final class ClusterClient implements AutoCloseable {
     failover.turnTo(url);
   }
 
+  /**
+   * This client's file for a release that reads only one certificate: the one that vouches for the
+   * leader, with the coordinators that it vouches for. Empty if the file has just one.
+   */
+  public Optional<ClusterFile> withLeadersAuthority() {
+    List<String> authorities = Tls.split(file.authority());
+    if (authorities.size() == 1) {
+      return Optional.empty();
+    }
+    failover.call(Call.get("/v1/members"));
+    String leader = failover.leader();
+    for (String authority : authorities) {
+      ClusterFile narrow = file.withAuthority(authority).withCoordinators(failover.urls());
+      try (ClusterClient strict = new ClusterClient(narrow, Duration.ZERO)) {
+        Map<String, NodeStatus> vouched = strict.coordinators();
+        vouched.values().removeIf(node -> node.role().equals("down"));
+        if (vouched.containsKey(leader)) {
+          return Optional.of(narrow.withCoordinators(List.copyOf(vouched.keySet())));
+        }
+      }
+    }
+    throw new ApiException(
+        ApiError.Code.UNAVAILABLE, leader + " has stopped answering. Try again.");
+  }
+
   /** The calls that need the right to administer. */
   public Administration administration() {
     return new Administration(failover);

@@ -69,6 +69,14 @@ public record ClusterFile(
     return new ClusterFile(version, coordinators, authority, token, own, workerAuthority);
   }
 
+  public ClusterFile withoutToken() {
+    return new ClusterFile(version, coordinators, authority, null, identity, workerAuthority);
+  }
+
+  public ClusterFile withAuthority(String certificates) {
+    return new ClusterFile(version, coordinators, certificates, token, identity, workerAuthority);
+  }
+
   @Override
   public String toString() {
     return "ClusterFile" + coordinators;
