@@ -1,19 +1,17 @@
 # A backup on a dead connection waits twelve hours
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. A firewall forgot the backup's one connection, and the command waited, whatever `--patience` said.
 
-**Kind:** hang.
+**Cause.** Any answer of the leader, on any connection, [excused the silence](bug-backup-hangs-on-silent-leader.md).
 
-**Promise:** commands retry for --patience. A firewall forgets the backup's one connection after 5 MB, in silence. New connections work.
+**Fix.** Silence is excused only before the first byte, and only while the leader says that it is preparing a backup (`GET /v1/backup/preparing`). Otherwise the backup begins again after the patience, three times in all.
 
-**Expected:** `cluster backup --patience 10` begins again, or fails, within a minute or two.
+A plain limit on silence would end every backup of a state that takes long to check. Bytes that keep the connection alive would begin the reply, which then cannot name an error.
 
-**Happens:** it prints nothing and waits, for 12 hours.
+A killed backup also left its partial file for good, unless a later one had the same name. The file is now locked while it is written, and each backup deletes the unlocked ones in its folder.
 
-**Cause:** Failover.stream gives up only if the leader answers no probe, so only Administration.BACKUP_MILLIS is left.
+**Cost.** A leader of 0.7.0 cannot say whether it prepares, so until the first byte it is believed as before.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/backup-waits-twelve-hours` shows it on the packaged product.
+**Test.** `BackupCallTest.aBackupWhoseOwnConnectionDiesInSilenceBeginsAgain` and `aBackupDeletesWhatAKilledOneOfAnotherNameLeftButNotALiveOnes`.

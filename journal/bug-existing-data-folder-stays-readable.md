@@ -1,21 +1,15 @@
 # A data folder that already exists stays readable to all
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the cluster and the operator's tools.
+**Found by** a model, testing the cluster and the operator's tools. In a data folder that the operator had made, any user of the host could read every team's specs.
 
-**Kind:** security.
+**Cause.** Only a folder that the node made itself was private.
 
-**Promise:** data folders are readable only by their owner. The operator makes the data folder first (`mkdir`, or a mounted volume: mode 755), and starts the coordinator
-on it.
+**Fix.** A node closes its data folder at each start, and also the folders in it that hold the log, the state, the chunks and a worker's jars. It cannot close a volume that another user owns, as under Kubernetes, and it leaves a sticky folder such as `/tmp` alone. The inner folders cover both.
 
-**Expected:** no other user can read what is stored, as in the control, where the node makes the folder; or a refusal.
+Refusing an open folder would have stopped the shipped workers, whose `emptyDir` belongs to root.
 
-**Happens:** the folder stays 755, and the log and the state are written 644, with no warning. They hold every team's spec, with its options and its files (recorded
-inputs).
+**Cost.** Another user's backup agent can no longer read the folder.
 
-**Cause:** SecretFiles.createFolder leaves a folder that exists as it is, and all under it is made with the umask.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run cluster/existing-data-folder-stays-readable` shows it on the packaged product.
+**Test.** `RestoreTest.nothingThatIsStoredInAnOpenVolumeCanBeReadByOthers` and `ClusterFileTest.aFolderThatExistsIsClosedUnlessItIsShared`.

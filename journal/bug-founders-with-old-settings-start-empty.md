@@ -15,6 +15,16 @@ are then built anew from their first images: empty disks, and the files of `clus
 
 **Cause:** the landmark lives only in coordinator.yaml (LandmarkFiles), so ProbeRounds sees a whole new group.
 
-**Why it is open.** No fix has been tried yet.
+**Why it is open.** No rule of the nodes can mend it. The founders' files and disks are, byte for byte, those of their first start, and they hear from nobody else.
+At the first start they must found a cluster, so they do now. Something from outside has to tell the two apart, and each way gives up something that is promised:
+
+| Way | What it costs |
+|---|---|
+| An operator's step at the first start | Every documented set-up stops serving until it is added. A script that builds the machines anew would repeat it |
+| Files of `cluster init` that found a cluster only for some days | Safety rests on a clock, and the bug stays for those days |
+| No growth that makes the founders a minority | Two to five and three to seven are refused. One founder that lags and two that are rebuilt still do it |
+| A second file beside `coordinator.yaml` | It would pass the script, which keeps that folder. A machine that is built anew loses it too |
+
+A cluster that is founded with five, as the manual advises, has at most nine members, so its founders are never a minority.
 
 **Test.** `checks/open-bugs/run operator/founders-with-old-settings-start-empty` shows it on the packaged product.

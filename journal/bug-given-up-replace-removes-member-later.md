@@ -1,21 +1,15 @@
 # A replacement that was given up removes a member later
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the cluster and the operator's tools.
+**Found by** a model, testing the cluster and the operator's tools. An operator gave up `replace b d`, removed `d`, and later added a new `d`. The leader then removed `b`.
 
-**Kind:** a member is removed that nobody wants removed.
+**Cause.** The leader goes on after its caller has hung up, and waited for 25 minutes for any node of that name to be ready.
 
-**Promises:** `add` adds; `remove` removes. `cluster replace OLD d` is under way when d dies, with a vote but not yet every jar. The operator gives the replacement up:
-Ctrl-C, and `cluster remove d`, which confirms the members a, b, c. Later d is set up afresh, and joins with a plain `cluster add`.
+**Fix.** The wait ends once that name has been removed, or the leader's term is over. Removals are counted: a look at the members would miss a removal and an addition between two looks.
 
-**Expected:** the members are a, b, c, d, as in the control, where the command that was given up was an `add`.
+Letting the command send the removal would tie it to the operator's process, but callers of the HTTP API would keep the bug.
 
-**Happens:** as soon as d is ready, the leader removes OLD, a healthy member, by itself.
+**Cost.** After an election the command asks the new leader again.
 
-**Cause:** StopService.replace goes on after its caller has hung up. NodeService.add polls the newcomer for 25 minutes (HEAL_MILLIS) without looking whether it is still a
-member, and then `remove(id)` follows.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run cluster/given-up-replace-removes-member-later` shows it on the packaged product.
+**Test.** `ReplacementTest.oneThatWasGivenUpRemovesNobodyWhenThatNameIsAddedLater`.

@@ -1,21 +1,15 @@
 # A member that has restarted can still count as stopped
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the cluster and the operator's tools.
+**Found by** a model, testing the cluster and the operator's tools. A dead member got its yes and was restarted. After an election, `may-stop` refused every other member for ten minutes.
 
-**Kind:** hang (a rolling restart stands still).
+**Cause.** A member that did not answer counts as back once it has been up for [less time than the yes has stood](bug-may-stop-forgets-slow-node.md). Only one leader's memory knew how long that was.
 
-**Promise:** a yes of `may-stop` holds until the node has restarted. A coordinator has died. The operator does `may-stop X && restart X`, and X becomes ready. Then the
-leader changes.
+**Fix.** Every node times a yes from when it applied it, and the leader takes the longest time (`PermitAges`). The leader also drops a used yes from the log at once, before those nodes restart too.
 
-**Expected:** `may-stop` of another member says yes, since all three are ready. So it does in the control, with no election.
+Wall clocks would have been shorter, but decide nothing else here. The cluster's age moves only once a minute. For that reason a yes could lapse after nine minutes, and it now gets one more.
 
-**Happens:** exit 3 for ten minutes: "Somebody was told that X may stop. That holds until it is back from a restart".
+**Cost.** A yes that is never used lasts ten to eleven minutes. While one stands for a silent member, the leader asks the members twice a second.
 
-**Cause:** StopService.isBack. A permit with UNKNOWN_START is dated by seenAtMillis, which is in one leader's memory, so a later leader takes X's present process for one
-from before the permit.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run cluster/may-stop-outlives-restart` shows it on the packaged product.
+**Test.** `MayStopTest.aYesForADeadMemberEndsWithItsRestartUnderAnyLaterLeader`. The extra minute has none.

@@ -1,15 +1,17 @@
 # A team that knows a chunk's digest can claim it, and read it
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the cluster.
+**Found by** a model, testing the fixes to the cluster. A team submitted a run that named another team's chunk, uploaded nothing, and could then read it.
 
-**Promise:** docs/teams.md, a token sees "only its own team's specs, jars and recorded inputs"; the journal says that a digest is no secret ("may be in an old log, and a
-pipeline can change hands"). 0.7.0 had no such guard. A pipeline is handed to another team. Its former owner gets 403 for its chunk (the control). It then submits a run
-of its own pipeline that names the chunk, uploading nothing, and gets the bytes.
+**Cause.** A submit took any chunk that the cluster held, and a team [may read its commits' chunks](bug-reader-gets-other-teams-records.md).
 
-**Cause:** JarIntake.admit takes any chunk that the cluster holds, and Ownership.isOfACommit then counts it as the submitter's.
+**Fix.** A chunk counts as missing for a team unless the team may read it, or has just sent its bytes to this leader (`Uploads`). Clients already upload what is missing, so none changes. That also keeps a team from asking whether another has some chunk.
 
-**Why it is open.** No fix has been tried yet.
+A part of a jar's list of entries could be read by its digest alone. It now needs the right to that jar.
 
-**Test.** `checks/open-bugs/run cluster-fixes/named-digest-opens-other-teams-chunk` shows it on the packaged product.
+**Options that lost.** A challenge that proves possession saves the upload, but needs new clients. Recording uploads in the log would write an entry for each chunk.
+
+**Cost.** Only with several teams. Each uploads a shared library once, and an upload that an election interrupts begins again. Such a chunk costs a scan of the runs.
+
+**Test.** `AccessTest.aTeamNamesOnlyChunksThatItHasSentOrMayRead`.

@@ -1,20 +1,15 @@
 # A replacement stalls the cluster if the newcomer restarts
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. A dead member of three was being replaced, and the newcomer restarted just after it got its vote. Nothing was served, though two sound members ran throughout.
 
-**Kind:** hang.
+**Cause.** The newcomer was added first. A majority of four then needed it, and it could not rejoin without a leader.
 
-**Promises:** one command replaces a member; a live majority serves. Of three members, c is dead, and `cluster replace c d` runs. a and b stay up throughout. d has just
-got its vote, and is copying the jars, when it is killed and restarted. Its disk is kept.
+**Fix.** If the old member is not ready and the ready ones are a bare majority, the old one goes first. The newcomer is checked before that. The log had this order already, but the coordinator did not use it. `cluster replace` can be repeated if it was cut between the two steps.
 
-**Expected:** a and b, a majority before and after the change, go on serving, and the command ends.
+[An earlier judgement](suspects-cluster.md) held against this that the jars would be on two disks, and that a group of two needs both. With one of three dead, both were so already.
 
-**Happens:** nothing is served, and the command waits. The members are a, b, c and d, and d cannot rejoin.
+**Cost.** If the newcomer then never joins, the group stays at two until another is added.
 
-**Cause:** StopService.replace adds before it removes, also for a dead member. RejoinGate then needs c or a leader.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/replace-stalls-when-newcomer-restarts` shows it on the packaged product.
+**Test.** `ReplacementTest.thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart`.

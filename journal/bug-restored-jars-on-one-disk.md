@@ -1,20 +1,17 @@
 # A restored cluster serves while its jars are on one disk
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. One coordinator of three was restored. The cluster served, that disk was lost, and the jars went with it.
 
-**Kind:** loss.
+**Cause.** Only a submit waited for a majority to hold its chunks. [An earlier fix](bug-restore-serves-before-jars-are-copied.md) counted the backup as the second copy.
 
-**Promises:** a run keeps its jars through the loss of a minority. One of three coordinators is restored, as deploy/README.md allows. The cluster answers for the restored
-run, and then that one disk is lost. The manual's only guard is "keep the backup until all are ready".
+**Fix.** `RestoredJars` answers users and workers with 503, and keeps the node from being ready, until a majority says that it lacks no chunk. Operators' calls still work. A node that has not yet surveyed its state no longer says that it lacks none.
 
-**Expected:** whatever the cluster serves survives one lost disk.
+No new command was needed. The saved retention names the cluster that settled it, so it already tells a restored state from the cluster's own. It is now settled only after the jars are safe.
 
-**Happens:** chunks of the jars and of the kept release are gone. No node becomes ready, and no backup can be taken.
+**Options that lost.** Waiting for the retention alone needs every member, and not a majority. The log's `origin` is missing on a node that was filled from a later snapshot. Securing the chunks as a submit does would read and hash all of them on every node.
 
-**Cause:** nothing waits for a majority to copy a restored node's chunks (ChunkRepair does so in the background).
+**Cost.** A cluster that is restored on one disk serves later, by the time that the copying takes. If that disk is lost first, it waits to be restored again.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/restored-jars-on-one-disk` shows it on the packaged product.
+**Test.** `RestoreTest.aClusterThatWasRestoredOnOneDiskServesOnlyOnceAMajorityHasTheJars`.

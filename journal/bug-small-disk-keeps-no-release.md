@@ -1,20 +1,17 @@
 # A small disk keeps no release to replay with
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the operator's tools.
+**Found by** a model, testing the operator's tools. A coordinator with 800 MB free was ready and saved verdicts, but kept no release. After an upgrade their seeds would not replay.
 
-**Kind:** replay.
+**Cause.** The leader held its release twice, as an archive and as chunks. Without room for both it [put that off](bug-keeping-release-fills-leaders-disks.md), and only its log said so.
 
-**Promise:** the cluster keeps each release for good. It needs `unshare -rm`. A coordinator has 800 MB free, about twice what the manual gives for a release. A run
-passes, and a seed of it is then replayed by another release's command, as after an upgrade.
+**Fix.** The archive's entries now lie in the order of its chunks. They are stored from the last to the first, and the archive is cut short after each, so the release needs its size only once.
 
-**Expected:** it replays, as in the control with more room; or the node is not ready.
+If even that is lacking, the node is not ready, says how much to free, hands the lead to one that is ready, and begins no run of that harness. The leader asks for room on a majority. Asking it of every member would now let one full follower stop all gates.
 
-**Happens:** the node is ready and saves verdicts, and only its log says that the release is not kept. The replay exits 3.
+**Options that lost.** Packing in the temporary folder only moves the need, and that folder is often memory. Chunks made straight from the jars would share nothing with the releases that are kept already.
 
-**Cause:** HarnessService.look puts the release off while Coordinator.hasRoom fails, and readiness ignores that.
+**Cost.** A node with less room than one release is not ready after an upgrade, until some is freed. A run that begins in the seconds before the release is in is not held back.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run operator/small-disk-keeps-no-release` shows it on the packaged product.
+**Test.** `KeptReleaseTest.aNodeWhoseReleaseFindsNoRoomIsNotReadyAndBeginsNoRunOfIt` and `aReleaseIsCutUpWithoutRoomForASecondCopy`, with stand-in releases.

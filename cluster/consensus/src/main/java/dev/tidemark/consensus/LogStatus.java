@@ -30,4 +30,9 @@ public record LogStatus(
     /** It was closed, or has failed. */
     STOPPED
   }
+
+  /** Whether the state holds all that the node may have forgotten, if not yet every file. */
+  public boolean hasCaughtUp() {
+    return phase == Phase.HEALING || phase == Phase.RECOVERED;
+  }
 }

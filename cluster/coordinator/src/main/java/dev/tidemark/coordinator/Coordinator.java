@@ -29,10 +29,13 @@ import dev.tidemark.coordinator.service.Keyring;
 import dev.tidemark.coordinator.service.Leadership;
 import dev.tidemark.coordinator.service.Members;
 import dev.tidemark.coordinator.service.NodeService;
+import dev.tidemark.coordinator.service.PermitAges;
 import dev.tidemark.coordinator.service.PolicyService;
 import dev.tidemark.coordinator.service.Proposer;
+import dev.tidemark.coordinator.service.RestoredJars;
 import dev.tidemark.coordinator.service.RunService;
 import dev.tidemark.coordinator.service.StopService;
+import dev.tidemark.coordinator.service.Uploads;
 import dev.tidemark.coordinator.service.VersionService;
 import dev.tidemark.coordinator.service.Watchers;
 import dev.tidemark.coordinator.service.WorkService;
@@ -157,6 +160,7 @@ public final class Coordinator implements AutoCloseable {
       DataFolder.requireLog(data);
     }
     DataFolder.deleteLeftovers(data);
+    DataFolder.keepPrivate(data);
     ExecutorService executor =
         Threads.pool(
             "coordinator", Math.max(4, Math.min(8, Runtime.getRuntime().availableProcessors())));
@@ -205,10 +209,11 @@ public final class Coordinator implements AutoCloseable {
     parts.push(leaderThread::shutdownNow);
     Watchers watchers = new Watchers();
     InquestQueue queue = new InquestQueue(Leadership::monotonicMillis);
+    PermitAges permits = new PermitAges(queries, peers);
     Ledger ledger =
         new Ledger(
             database,
-            List.of(repair, leadership, queue, watchers, keyring.following(queries)),
+            List.of(repair, leadership, queue, watchers, permits, keyring.following(queries)),
             repair::whole);
 
     ReplicatedLog log =
@@ -228,28 +233,45 @@ public final class Coordinator implements AutoCloseable {
 
     Replicator replicator = own(new Replicator(config.self().id(), localChunks, peers));
     PolicyService policies = own(new PolicyService(config, proposer, queries, peers));
-    policies.start();
-    NodeService node =
-        new NodeService(config.self(), log, proposer, peers, localChunks, repair, policies);
-    VersionService versions = own(new VersionService(node, proposer, queries));
-    versions.start();
-    WorkService work = new WorkService(proposer, queries, leadership, executor);
+    RestoredJars restored = own(new RestoredJars(config.cluster(), log, queries));
     HarnessService harnesses =
         own(
             new HarnessService(
                 proposer, queries, new Harnesses(database), replicator, localChunks));
+    NodeService node =
+        new NodeService(
+            config.self(),
+            log,
+            proposer,
+            peers,
+            localChunks,
+            repair,
+            policies,
+            () -> restored.obstacle().or(harnesses::obstacle));
+    restored.start(node::statuses, policies::start);
+    VersionService versions = own(new VersionService(node, proposer, queries));
+    versions.start();
+    WorkService work = new WorkService(proposer, queries, leadership, executor);
+
     if (release != null) {
       harnesses.keepOwn(
           release.harness(),
           release.home(),
           DataFolder.scratch(data, "harness"),
-          bytes -> hasRoom(node, room, bytes));
+          bytes ->
+              room.takesJars(room.freeBytes() - bytes)
+                  && (!log.isLeader() || majorityHasRoom(node, room, bytes)));
     }
+    StopService stops = own(new StopService(proposer, queries, node, versions, permits));
+    stops.start();
+    Ownership ownership = new Ownership(database, queries);
     Api api =
         new Api(
             proposer,
             queries,
-            new Ownership(database, queries),
+            ownership,
+            new Uploads(queries, ownership),
+            restored,
             new JarIntake(proposer, queries, replicator, localChunks, versions),
             new RunService(proposer, queries, leadership, watchers, executor),
             work,
@@ -257,26 +279,29 @@ public final class Coordinator implements AutoCloseable {
             harnesses,
             node,
             versions,
-            new StopService(proposer, queries, node, versions),
+            stops,
             replicator,
             new BackupService(log, localChunks, queries, DataFolder.scratch(data, "backup")),
             new AccessService(proposer, queries, keyring, node, versions),
             new Metrics(node, work, leadership, database));
-    return new Service(api, own(new Handover(log, peers, localChunks::hasRoom)));
+    return new Service(
+        api,
+        own(
+            new Handover(
+                log, peers, () -> room.takesJars(room.freeBytes() - harnesses.awaitedBytes()))));
   }
 
-  /** This node holds a release twice while it cuts it up. Every other must then copy it. */
-  private static boolean hasRoom(NodeService node, DiskRoom room, long releaseBytes) {
-    return room.takesJars(room.freeBytes() - 2 * releaseBytes)
-        && node.statuses().values().stream()
-            .allMatch(each -> room.takesJars(each.freeDiskBytes() - releaseBytes));
+  private static boolean majorityHasRoom(NodeService node, DiskRoom room, long bytes) {
+    long full =
+        node.statuses().values().stream()
+            .filter(each -> !room.takesJars(each.freeDiskBytes() - bytes))
+            .count();
+    return 2 * full < node.memberUrls().size();
   }
 
   private static boolean isCurrent(LogStatus status) {
     // A node that lacks chunks may need the sweep to make room for them.
-    return (status.phase() == LogStatus.Phase.RECOVERED
-            || status.phase() == LogStatus.Phase.HEALING)
-        && status.appliedIndex() >= status.committedIndex();
+    return status.hasCaughtUp() && status.appliedIndex() >= status.committedIndex();
   }
 
   private static LogConfig logConfig(CoordinatorConfig config, Keyring keyring, Path data) {

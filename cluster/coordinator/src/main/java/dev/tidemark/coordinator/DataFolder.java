@@ -13,6 +13,7 @@ import dev.tidemark.coordinator.store.Checkpoints;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.verdict.BadInputException;
 import java.io.Closeable;
 import java.io.IOException;
@@ -58,9 +59,15 @@ final class DataFolder {
     return channel;
   }
 
+  /** The folder itself may be a volume that the node cannot close. The state sees to its own. */
+  static void keepPrivate(Path data) throws IOException {
+    SecretFiles.createFolder(data.resolve(LOG));
+    SecretFiles.createFolder(data.resolve("chunks"));
+  }
+
   /** A path that nobody else would choose, on the state's file system. */
   static Path scratch(Path data, String purpose) throws IOException {
-    return Files.createDirectories(data.resolve(SCRATCH)).resolve(purpose);
+    return SecretFiles.createFolder(data.resolve(SCRATCH)).resolve(purpose);
   }
 
   /** So that the node is not restarted, and counted as a sound copy. */
@@ -109,6 +116,7 @@ final class DataFolder {
       Folders.sync(data);
       Folders.sync(data.toAbsolutePath().resolveSibling(""));
       deleteRestored(data);
+      keepPrivate(data);
       fill(backup, log, data);
       Folders.delete(data.resolve(SCRATCH));
       Files.delete(data.resolve(RESTORING));

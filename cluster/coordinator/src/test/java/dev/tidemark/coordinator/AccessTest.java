@@ -20,6 +20,7 @@ import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
@@ -29,9 +30,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
@@ -389,6 +392,110 @@ class AccessTest {
               TestCluster.awaitEnd(cluster.client(), submit(cluster.client(), "risk", "a"))
                   .passed())
           .isEqualTo(3);
+    }
+  }
+
+  private static Call naming(Commit commit) {
+    return Call.post(
+        "/v1/runs",
+        new Submission(
+            "mine",
+            "a",
+            TestCluster.HARNESS,
+            "{}",
+            commit.jars(),
+            RunOptions.of(3, 0L, 0),
+            0,
+            null));
+  }
+
+  @Test
+  void aTeamNamesOnlyChunksThatItHasSentOrMayRead() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      Member node = cluster.members.get(0);
+      ClusterClient fraud = team(cluster, "fraud");
+      Commit commit = submitAJar(team(cluster, "risk"), "exposure");
+      access(cluster).setTeam(new Team.Request("heirs", null, List.of("exposure")));
+
+      for (String token : List.of("fraud-ci", "risk-ci")) {
+        assertThat(status(fileOf(cluster, token), node, naming(commit))).isEqualTo(409);
+        assertThat(status(fileOf(cluster, token), node, chunkOf(commit))).isEqualTo(403);
+      }
+
+      fraud.submit(
+          "cards",
+          "a",
+          TestCluster.HARNESS,
+          "{}",
+          List.of(folder.resolve("exposure.jar")),
+          RunOptions.of(3, 0L, 0));
+      assertThat(status(fileOf(cluster, "fraud-ci"), node, naming(commit))).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void theDashboardsTokenReadsNoJarOrListOfEntriesOnceThereAreTeams() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll();
+        Transport owner = transport(cluster.file(ClusterSetup.CLIENT))) {
+      Member node = cluster.members.get(0);
+      Commit commit = submitAJar(cluster.client(), "exposure");
+      String path = "/v1/commits/" + commit.id();
+      String index = new String(owner.send(node.url(), Call.get(path + "/index")).body(), UTF_8);
+      List<Call> calls = new ArrayList<>(List.of(Call.get(path), chunkOf(commit)));
+      Pattern.compile("[0-9a-f]{64}")
+          .matcher(index)
+          .results()
+          .forEach(part -> calls.add(Call.get("/v1/chunks/" + part.group())));
+      ClusterFile reader = cluster.file(ClusterSetup.READER);
+      assertThat(calls)
+          .hasSizeGreaterThan(2)
+          .map(call -> status(reader, node, call))
+          .containsOnly(200);
+
+      team(cluster, "risk");
+
+      assertThat(calls).map(call -> status(reader, node, call)).containsOnly(403);
+      assertThat(calls)
+          .map(call -> status(cluster.file(ClusterSetup.CLIENT), node, call))
+          .containsOnly(200);
+    }
+  }
+
+  @Test
+  void anOutdatedCopyOfTheKeysBringsNoRetiredAuthorityBack() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      String id = cluster.leader();
+      Path keys = folder.resolve(ClusterSetup.AUTHORITY);
+      byte[] outdated = Files.readAllBytes(keys);
+      rotation(cluster, Issuer.Nodes.WORKERS).begin();
+      rotation(cluster, Issuer.Nodes.WORKERS).finish();
+      String fresh = cluster.config(id).workerAuthority();
+      Files.write(keys, outdated);
+
+      rotation(cluster, Issuer.Nodes.COORDINATORS).finish();
+      rotation(cluster, Issuer.Nodes.COORDINATORS).begin();
+
+      assertThat(cluster.config(id).workerAuthority()).isEqualTo(fresh);
+      assertThat(statuses(cluster, cluster.file(ClusterSetup.WORKER))).containsOnly(200);
+    }
+  }
+
+  @Test
+  void aReleaseThatReadsOneAuthorityIsGivenTheLeadersAtEachStepOfARotation() throws Exception {
+    try (TestCluster cluster = threeReady()) {
+      rotation(cluster, Issuer.Nodes.COORDINATORS).begin();
+      for (Member member : cluster.members) {
+        cluster.stop(member.id());
+        cluster.start(member.id());
+        cluster.awaitReady(member.id());
+
+        ClusterFile given = cluster.client().withLeadersAuthority().orElseThrow();
+
+        assertThat(Tls.split(given.authority())).hasSize(1);
+        assertThat(statuses(cluster, given))
+            .filteredOn(status -> status == 200)
+            .hasSameSizeAs(given.coordinators());
+      }
     }
   }
 }

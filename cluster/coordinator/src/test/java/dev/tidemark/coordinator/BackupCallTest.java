@@ -11,11 +11,15 @@ import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.RunOptions;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.zip.ZipFile;
 import jdk.jfr.Recording;
@@ -118,5 +122,47 @@ class BackupCallTest {
               ApiException.class,
               refusal -> assertThat(refusal.code()).isEqualTo(ApiError.Code.NOT_LEADER));
     }
+  }
+
+  @Test
+  void aBackupWhoseOwnConnectionDiesInSilenceBeginsAgain() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      Map<String, Firewall> firewalls = new HashMap<>();
+      cluster.startBehindFirewalls(firewalls, true);
+      cluster
+          .client()
+          .submit(
+              "risk",
+              "a",
+              TestCluster.HARNESS,
+              "{}",
+              List.of(Stubs.jar(folder.resolve("job.jar"), 30, 100_000, 1, 0, 0)),
+              RunOptions.of(1, 0L, 0));
+      firewalls.get(cluster.leader()).dropOneConnectionAfterBytes(1 << 20);
+
+      cluster
+          .own(new ClusterClient(cluster.file(ClusterSetup.ADMIN), Duration.ofSeconds(8)))
+          .administration()
+          .backup(folder.resolve("backup"));
+
+      try (TestCluster heir = new TestCluster(folder.resolve("heir"), 1)) {
+        String id = heir.members.get(0).id();
+        Coordinator.restore(folder.resolve("backup"), heir.config(id), heir.data(id));
+        assertThat(heir.startAll().client().runs(null, null, 10).runs()).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void aBackupDeletesWhatAKilledOneOfAnotherNameLeftButNotALiveOnes() throws Exception {
+    Path killed = Files.writeString(folder.resolve("monday.1.tidemark.partial"), "half");
+    Path live = Files.writeString(folder.resolve("other.2.tidemark.partial"), "half");
+    try (TestCluster cluster = new TestCluster(folder.resolve("cluster"), 1).startAll();
+        FileChannel writer = FileChannel.open(live, StandardOpenOption.WRITE)) {
+      writer.lock();
+      cluster.client(ClusterSetup.ADMIN).administration().backup(folder.resolve("tuesday"));
+    }
+    assertThat(killed).doesNotExist();
+    assertThat(live).exists();
   }
 }

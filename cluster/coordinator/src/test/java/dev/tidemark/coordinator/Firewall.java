@@ -17,6 +17,7 @@ final class Firewall implements AutoCloseable {
   volatile boolean dropping;
 
   private final AtomicLong bytesLeft = new AtomicLong(Long.MAX_VALUE);
+  private final AtomicLong bytesOfOne = new AtomicLong(Long.MAX_VALUE);
   private final ServerSocket front;
   private final int backPort;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -31,6 +32,11 @@ final class Firewall implements AutoCloseable {
   /** Begins to drop once that many more bytes have passed. */
   void dropAfterBytes(long bytes) {
     bytesLeft.set(bytes);
+  }
+
+  /** Forgets the next connection that has carried so many bytes one way, and no other. */
+  void dropOneConnectionAfterBytes(long bytes) {
+    bytesOfOne.set(bytes);
   }
 
   int connectionsSoFar() {
@@ -61,13 +67,18 @@ final class Firewall implements AutoCloseable {
 
   private void copy(Socket from, Socket to) {
     byte[] buffer = new byte[16 << 10];
+    long carried = 0;
+    boolean forgotten = false;
     try (from;
         to) {
       for (int count; (count = from.getInputStream().read(buffer)) >= 0; ) {
         if (bytesLeft.addAndGet(-count) < 0) {
           dropping = true;
         }
-        if (!dropping) {
+        carried += count;
+        long limit = bytesOfOne.get();
+        forgotten |= carried > limit && bytesOfOne.compareAndSet(limit, Long.MAX_VALUE);
+        if (!dropping && !forgotten) {
           to.getOutputStream().write(buffer, 0, count);
         }
       }

@@ -7,17 +7,27 @@ import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
+import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.ReleaseArchive;
 import dev.tidemark.protocol.jar.ReleaseContents;
+import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
+import dev.tidemark.protocol.message.NodeStatus;
+import dev.tidemark.protocol.message.RunOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -171,5 +181,59 @@ class KeptReleaseTest {
                   () -> Optional.of(client.harnesses().kept()).filter(all -> !all.isEmpty())))
           .containsExactly("small");
     }
+  }
+
+  @Test
+  void aNodeWhoseReleaseFindsNoRoomIsNotReadyAndBeginsNoRunOfIt() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder.resolve("cluster"), 1).startAll()) {
+      String id = cluster.leader();
+      AtomicBoolean room = new AtomicBoolean();
+      CountDownLatch looks = new CountDownLatch(2);
+      cluster
+          .node(id)
+          .part(HarnessService.class)
+          .keepOwn(
+              "own",
+              release("own", "a.jar"),
+              folder.resolve("scratch"),
+              bytes -> {
+                looks.countDown();
+                return room.get();
+              });
+      looks.await();
+      ClusterClient hasty =
+          cluster.own(new ClusterClient(cluster.file(ClusterSetup.CLIENT), Duration.ofSeconds(3)));
+
+      assertThat(hasty.coordinators().values()).noneMatch(NodeStatus::ready);
+      assertThatThrownBy(
+              () -> hasty.submit("risk", "a", "own", "{}", List.of(), RunOptions.of(1, 0L, 0)))
+          .isInstanceOf(ApiException.class);
+
+      room.set(true);
+      cluster.awaitReady(id);
+      cluster.client().submit("risk", "a", "own", "{}", List.of(), RunOptions.of(1, 0L, 0));
+    }
+  }
+
+  @Test
+  void aReleaseIsCutUpWithoutRoomForASecondCopy() throws IOException {
+    Path home = release("own", "b.jar", "a.jar", "a-1.jar");
+    for (int i = 0; i < 30; i++) {
+      Stubs.jar(home.resolve("flink/" + i + ".jar"), i, 20_000, i, 0, 0);
+    }
+    Path archive = ReleaseArchive.pack(home, folder.resolve("packed"));
+    long size = Files.size(archive);
+    Map<String, Integer> stored = new HashMap<>();
+
+    Jar jar =
+        ReleaseArchive.consume(
+            archive,
+            (sha256, bytes) -> {
+              long storedBytes = stored.values().stream().mapToLong(each -> each).sum();
+              assertThat(archive.toFile().length() + storedBytes).isLessThanOrEqualTo(size);
+              stored.put(Digests.of(bytes), bytes.length);
+            });
+
+    assertThat(stored).hasSizeGreaterThan(5).containsOnlyKeys(Jar.digests(List.of(jar)));
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.client.Administration;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
@@ -13,6 +14,7 @@ import dev.tidemark.protocol.security.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -121,6 +123,26 @@ class MayStopTest {
 
       assertThatThrownBy(() -> admin.administration().reserveStop(others.get(1)))
           .hasMessageContaining("Somebody was told that", others.get(0));
+    }
+  }
+
+  @Test
+  void aYesForADeadMemberEndsWithItsRestartUnderAnyLaterLeader() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<String> ids = ready(cluster);
+      String leader = cluster.leader();
+      List<String> others = ids.stream().filter(id -> !id.equals(leader)).toList();
+      cluster.stop(others.get(0));
+      assertThat(mayStop(cluster, others.get(0))).isTrue();
+      Queries witness = new Queries(cluster.database(others.get(1)));
+      TestCluster.await(() -> witness.stopPermits().permits().stream().findAny());
+      cluster.start(others.get(0));
+      ids.forEach(cluster::awaitReady);
+
+      cluster.restart(leader);
+      ids.forEach(cluster::awaitReady);
+
+      TestCluster.await(() -> Optional.of(others.get(1)).filter(id -> mayStop(cluster, id)));
     }
   }
 }

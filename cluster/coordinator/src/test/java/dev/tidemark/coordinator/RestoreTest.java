@@ -7,13 +7,21 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
+import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.http.Call;
+import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -211,6 +219,69 @@ class RestoreTest {
           .backup(kept.get(0).resolveSibling("tuesday"));
 
       assertThat(kept).allSatisfy(file -> assertThat(file).hasContent("kept"));
+    }
+  }
+
+  @Test
+  void aClusterThatWasRestoredOnOneDiskServesOnlyOnceAMajorityHasTheJars() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<String> ids = cluster.members.stream().map(Member::id).toList();
+      restore(backup, cluster);
+      ids.subList(1, 3).forEach(id -> cluster.freeBytes.put(id, 1L));
+      cluster.startAll().client(ClusterSetup.ADMIN).administration().members();
+
+      Failover direct = cluster.own(new Failover(cluster.file(ClusterSetup.CLIENT), Duration.ZERO));
+      for (Member member : cluster.members) {
+        assertThatThrownBy(() -> direct.once(member.url(), Call.get("/v1/runs")))
+            .isInstanceOf(ApiException.class);
+        assertThat(direct.node(member.url()).ready()).isFalse();
+      }
+
+      cluster.freeBytes.remove(ids.get(1));
+      cluster.client().status(stored.run().run());
+      cluster.stop(ids.get(0));
+      Folders.delete(cluster.data(ids.get(0)));
+      cluster.freeBytes.clear();
+      cluster.start(ids.get(0));
+      stored.assertWhole(cluster.client());
+    }
+  }
+
+  @Test
+  void theIdOfARunThatWasLostWithItsClusterNamesNoLaterRun() throws Exception {
+    List<String> ids = new ArrayList<>();
+    for (String label : List.of("second", "third", "second")) {
+      try (TestCluster cluster = new TestCluster(folder.resolve("life-" + ids.size()), 1)) {
+        restore(backup, cluster);
+        ClusterClient client = cluster.startAll().client();
+        RunOptions size = RunOptions.of(ids.size() + 1, 0L, 0);
+        ids.add(
+            client
+                .submit("risk", label, TestCluster.HARNESS, "{}", List.of(stored.jar()), size)
+                .run());
+      }
+    }
+    assertThat(ids).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void nothingThatIsStoredInAnOpenVolumeCanBeReadByOthers() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      String id = cluster.members.get(0).id();
+      List<Path> stores =
+          Stream.of("log", "chunks", "state", ".scratch").map(cluster.data(id)::resolve).toList();
+      restore(backup, cluster);
+      for (int start = 0; start < 2; start++) {
+        cluster.startAll().awaitReady(id);
+        cluster.stop(id);
+        for (Path store : stores) {
+          assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(store)))
+              .as("%s", store)
+              .isEqualTo("rwx------");
+          // As earlier releases left it.
+          Files.setPosixFilePermissions(store, PosixFilePermissions.fromString("rwxr-xr-x"));
+        }
+      }
     }
   }
 }

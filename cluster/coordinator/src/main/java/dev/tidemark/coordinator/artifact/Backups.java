@@ -55,7 +55,8 @@ public final class Backups {
       LocalChunks localChunks,
       Queries queries,
       Path scratch,
-      FolderStep saveState)
+      FolderStep saveState,
+      Runnable beforeFirstByte)
       throws IOException {
     Closeable hold = localChunks.holdAll();
     try {
@@ -68,6 +69,7 @@ public final class Backups {
       chunks.stream()
           .filter(sha256 -> !localChunks.store.has(sha256))
           .forEach(sha256 -> read(localChunks, sha256));
+      beforeFirstByte.run();
       ZipOutputStream zip = new ZipOutputStream(out);
       zip.setLevel(Deflater.NO_COMPRESSION);
       add(zip, "format", FORMAT.getBytes(UTF_8));

@@ -120,12 +120,13 @@ public final class ChunkRepair implements Effects.Listener, AutoCloseable {
     }
   }
 
+  /** At least one, until the state has been surveyed. */
   public int missingChunks() {
-    return localChunks.missing().size();
+    return Math.max(surveysDone == surveysDue.get() ? 0 : 1, localChunks.missing().size());
   }
 
   public boolean whole() {
-    return surveysDone == surveysDue.get() && localChunks.missing().isEmpty();
+    return missingChunks() == 0;
   }
 
   @Override

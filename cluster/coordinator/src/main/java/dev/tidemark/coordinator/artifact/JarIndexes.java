@@ -76,6 +76,13 @@ public final class JarIndexes {
     return null;
   }
 
+  public synchronized List<Jar> jarsWithPart(String sha256) {
+    return byLastUse.entrySet().stream()
+        .filter(each -> each.getValue().parts().containsKey(sha256))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   private synchronized Cached cached(Jar claimed) {
     Jar jar = new Jar(claimed.name(), "", claimed.unpackedBytes(), claimed.chunks());
     if (!byLastUse.containsKey(jar)) {

@@ -222,7 +222,7 @@ public final class LocalChunks {
     }
   }
 
-  private static boolean lapsed(long pinnedAt, long epoch) {
+  public static boolean lapsed(long pinnedAt, long epoch) {
     return epoch - pinnedAt > 2L * Counters.VOUCHED_EPOCHS;
   }
 

@@ -130,8 +130,7 @@ public final class Replicator implements AutoCloseable {
                 || localChunks.fetch(sha256, demand.from());
     List<Boolean> here = Threads.map("chunk-copy", STREAMS, demand.chunks(), obtain);
     if (here.contains(false)) {
-      throw new ApiException(
-          ApiError.Code.CHUNKS_MISSING, "Some chunks of the jars have not been uploaded");
+      throw notUploaded();
     }
     localChunks.sync();
   }
@@ -144,8 +143,7 @@ public final class Replicator implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored") // Counting a vote cannot fail.
   public void secure(List<String> chunks, long epoch, Runnable meanwhile) {
     if (!lacking(chunks, epoch).isEmpty()) {
-      throw new ApiException(
-          ApiError.Code.CHUNKS_MISSING, "Some chunks of the jars have not been uploaded");
+      throw notUploaded();
     }
     List<Member> voters = peers.voters();
     int majority = voters.size() / 2 + 1;
@@ -198,6 +196,11 @@ public final class Replicator implements AutoCloseable {
       throw new ApiException(
           ApiError.Code.UNAVAILABLE, "The jars cannot be stored on a majority of the coordinators");
     }
+  }
+
+  public static ApiException notUploaded() {
+    return new ApiException(
+        ApiError.Code.CHUNKS_MISSING, "Some chunks of the jars have not been uploaded");
   }
 
   private boolean meets(Member voter, Demand demand) {

@@ -8,8 +8,10 @@ import dev.tidemark.coordinator.service.InquestService;
 import dev.tidemark.coordinator.service.JarIntake;
 import dev.tidemark.coordinator.service.NodeService;
 import dev.tidemark.coordinator.service.Proposer;
+import dev.tidemark.coordinator.service.RestoredJars;
 import dev.tidemark.coordinator.service.RunService;
 import dev.tidemark.coordinator.service.StopService;
+import dev.tidemark.coordinator.service.Uploads;
 import dev.tidemark.coordinator.service.VersionService;
 import dev.tidemark.coordinator.service.WorkService;
 import dev.tidemark.coordinator.setup.Right;
@@ -25,6 +27,7 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.InquestRequest;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.LeaseRequest;
 import dev.tidemark.protocol.message.Limits;
@@ -39,8 +42,11 @@ import dev.tidemark.protocol.stream.Frame;
 import dev.tidemark.protocol.stream.Notice;
 import dev.tidemark.verdict.BadInputException;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -50,6 +56,8 @@ public record Api(
     Proposer proposer,
     Queries queries,
     Ownership ownership,
+    Uploads uploads,
+    RestoredJars restored,
     JarIntake intake,
     RunService runs,
     WorkService work,
@@ -67,15 +75,25 @@ public record Api(
 
   public List<Route> routes() {
     return Stream.of(
-            forWorkers(),
-            forReaders(),
-            forSubmitters(),
+            onceRestored(forWorkers()),
+            onceRestored(forReaders()),
+            onceRestored(forSubmitters()),
             forOperators(),
             forCoordinators(),
             AccessRoutes.of(access),
             new Dashboard(this).routes())
         .flatMap(List::stream)
         .toList();
+  }
+
+  private List<Route> onceRestored(List<Route> routes) {
+    return routes.stream().map(route -> route.after(() -> waitOut(restored.obstacle()))).toList();
+  }
+
+  private static void waitOut(Optional<String> obstacle) {
+    if (obstacle.isPresent()) {
+      throw new ApiException(ApiError.Code.UNAVAILABLE, obstacle.get());
+    }
   }
 
   /** What this node tells the workers' streams. */
@@ -171,6 +189,7 @@ public record Api(
                 call -> harnesses.keep(call.json(KeptHarness.class)),
                 Right.ADMINISTER)
             .blocking(),
+        Route.of("GET /v1/backup/preparing", call -> backups.isPreparing(), Right.ADMINISTER),
         Route.of("GET /v1/backup", call -> backup(), Right.ADMINISTER).blocking());
   }
 
@@ -179,6 +198,7 @@ public record Api(
         // Not on the blocking threads: all of those may be waiting for the coordinator that asks.
         Route.of("GET /v1/replica/chunks/*", call -> chunk(call, true), Right.REPLICATE),
         Route.of("GET /v1/replica/policy", call -> node.policy(), Right.REPLICATE),
+        Route.of("GET /v1/replica/permits", call -> stops.ages().own(), Right.REPLICATE),
         Route.of("POST /v1/replica/call-leader", call -> node.callLeader(), Right.REPLICATE)
             .blocking(),
         // Nor these: all of those may be waiting for a leader that this node cannot call.
@@ -252,8 +272,8 @@ public record Api(
     if (!call.caller().rights().contains(Right.WORK) || !node.canDirectClients()) {
       proposer.catchUp();
     }
-    if (!readsForAllTeams(call) && intake.indexPart(first(call)) == null) {
-      ownership.requireChunk(call.caller().team(), first(call));
+    if (!readsForAllTeams(call)) {
+      ownership.requireChunk(call.caller().team(), first(call), intake.jarsIndexedBy(first(call)));
     }
     return chunk(call, false);
   }
@@ -275,6 +295,22 @@ public record Api(
 
   private RunStatus submit(Exchange call) {
     Submission submission = call.json(Submission.class);
+    intake.check(submission);
+    waitOut(harnesses.obstacleTo(submission.harness()));
+    List<String> chunks = Jar.digests(submission.jars());
+    if (!unproved(call, chunks).isEmpty()) {
+      throw Replicator.notUploaded();
+    }
+    RunStatus run = accept(submission, call);
+    uploads.submitted(call.caller().team(), chunks);
+    return run;
+  }
+
+  private Set<String> unproved(Exchange call, List<String> chunks) {
+    return readsForAllTeams(call) ? Set.of() : uploads.unproved(call.caller().team(), chunks);
+  }
+
+  private RunStatus accept(Submission submission, Exchange call) {
     Command.Submit admitted = intake.admit(submission);
     try {
       return Threads.await(runs.submit(admitted, call.caller()));
@@ -293,7 +329,10 @@ public record Api(
     SubmissionRules.limit("The request", digests.size(), Limits.CHUNKS_PER_COMMIT, "chunks");
     digests.forEach(SubmissionRules::checkDigest);
     proposer.requireLeader();
-    return new Chunks(replicator.lacking(digests, queries.counters().epoch()));
+    uploads.renew(call.caller().team(), digests);
+    Set<String> needed = new HashSet<>(replicator.lacking(digests, queries.counters().epoch()));
+    needed.addAll(unproved(call, digests.stream().filter(each -> !needed.contains(each)).toList()));
+    return new Chunks(digests.stream().filter(needed::contains).toList());
   }
 
   private Object upload(Exchange call) {
@@ -301,6 +340,7 @@ public record Api(
     SubmissionRules.limit("The chunk", call.body().length, Limits.CHUNK_BYTES, "bytes");
     proposer.requireLeader();
     replicator.upload(first(call), call.body(), queries.counters().epoch());
+    uploads.note(call.caller().team(), first(call));
     return Map.of();
   }
 

@@ -49,6 +49,19 @@ public record Route(
     return new Route(method, pattern, anyOf, true, action);
   }
 
+  /** The same route, with a check that throws to keep the action from running. */
+  Route after(Runnable check) {
+    return new Route(
+        method,
+        pattern,
+        anyOf,
+        slow,
+        call -> {
+          check.run();
+          return action.apply(call);
+        });
+  }
+
   static List<String> segments(String path) {
     return List.of(path.split("/", -1));
   }

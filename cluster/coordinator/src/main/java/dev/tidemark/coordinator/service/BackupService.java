@@ -9,6 +9,8 @@ import dev.tidemark.protocol.jar.Folders;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Streams one backup at a time. */
 public final class BackupService {
@@ -16,6 +18,7 @@ public final class BackupService {
   private final LocalChunks localChunks;
   private final Queries queries;
   private final Path scratch;
+  private final Set<OutputStream> preparing = ConcurrentHashMap.newKeySet();
 
   /**
    * @param scratch a folder of its own on the state's file system
@@ -29,7 +32,25 @@ public final class BackupService {
     Folders.delete(scratch);
   }
 
-  public synchronized void write(OutputStream out) throws IOException {
-    Backups.write(out, localChunks, queries, scratch, folder -> Threads.await(log.backup(folder)));
+  /** Whether a caller waits for its first byte, so that silence need not mean a dead connection. */
+  public boolean isPreparing() {
+    return !preparing.isEmpty();
+  }
+
+  public void write(OutputStream out) throws IOException {
+    preparing.add(out);
+    try {
+      synchronized (this) {
+        Backups.write(
+            out,
+            localChunks,
+            queries,
+            scratch,
+            folder -> Threads.await(log.backup(folder)),
+            () -> preparing.remove(out));
+      }
+    } finally {
+      preparing.remove(out);
+    }
   }
 }

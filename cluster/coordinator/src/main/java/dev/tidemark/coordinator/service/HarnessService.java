@@ -9,7 +9,6 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.ReleaseArchive;
-import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
@@ -26,6 +25,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,11 +39,22 @@ public final class HarnessService implements AutoCloseable {
   private static final long LOOK_MILLIS = 1_000;
   private static final long RETRY_MILLIS = 30_000;
 
+  private record PutOff(String version, long bytes) {
+    String reason() {
+      return "Harness %s cannot be kept, so its verdicts would not replay. Free %d MB on the coordinators' disks."
+          .formatted(version, bytes / 1_000_000);
+    }
+  }
+
   private final Proposer proposer;
   private final Queries queries;
   private final Harnesses harnesses;
   private final Replicator replicator;
   private final LocalChunks chunks;
+
+  /** This node's release, while it is not kept for lack of room. */
+  private volatile @Nullable PutOff putOff;
+
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("harness-keeper"));
 
@@ -118,7 +129,8 @@ public final class HarnessService implements AutoCloseable {
   /**
    * Sees to it that this node's own release is kept, whenever the node leads.
    *
-   * @param fits whether the coordinators have room for a release of so many bytes
+   * @param fits whether there is room for a release of so many bytes: here, and if this node leads,
+   *     on a majority
    */
   public void keepOwn(String version, Path release, Path scratch, LongPredicate fits) {
     thread.execute(() -> look(version, release, scratch, fits));
@@ -130,16 +142,13 @@ public final class HarnessService implements AutoCloseable {
     try {
       Optional<KeptHarness> kept = harnesses.find(version);
       if (kept.isPresent() && !ReleaseArchive.lacksOnlyTheList(kept.get().archive(), release)) {
+        putOff = null;
         return;
       }
-      if (proposer.leads() && proposer.allows(ClusterVersion.PREVIOUS)) {
+      if (findsRoom(version, ReleaseArchive.bytes(release), fits)
+          && proposer.leads()
+          && proposer.allows(ClusterVersion.PREVIOUS)) {
         ReleaseArchive.requireWhole(release, version);
-        long bytes = ReleaseArchive.bytes(release);
-        if (!fits.test(bytes)) {
-          throw new IOException(
-              "it needs %d MB more on each coordinator's disk, and twice that on the leader's"
-                  .formatted(bytes / 1_000_000));
-        }
         try {
           store(version, ReleaseArchive.pack(release, scratch));
         } finally {
@@ -156,14 +165,43 @@ public final class HarnessService implements AutoCloseable {
         () -> look(version, release, scratch, fits), againMillis, TimeUnit.MILLISECONDS);
   }
 
-  private void store(String version, Path file) throws IOException {
-    try (SplitJar archive = SplitJar.open(file)) {
-      List<String> chunks = Jar.digests(List.of(archive.jar()));
-      for (String sha256 : replicator.lacking(chunks, queries.counters().epoch())) {
-        replicator.upload(sha256, archive.chunk(sha256), queries.counters().epoch());
-      }
-      Threads.await(keep(new KeptHarness(version, archive.jar())));
+  private boolean findsRoom(String version, long bytes, LongPredicate fits) {
+    PutOff now = fits.test(bytes) ? null : new PutOff(version, bytes);
+    if (now != null && putOff == null) {
+      LOG.warn(now.reason());
     }
+    putOff = now;
+    return now == null;
+  }
+
+  /** Why this node is not ready, if its release finds no room. */
+  public Optional<String> obstacle() {
+    return Optional.ofNullable(putOff).map(PutOff::reason);
+  }
+
+  /** Why no run of this harness version may begin. */
+  public Optional<String> obstacleTo(String version) {
+    return Optional.ofNullable(putOff)
+        .filter(own -> own.version.equals(version))
+        .map(PutOff::reason);
+  }
+
+  /** The room that this node waits for. */
+  public long awaitedBytes() {
+    return Optional.ofNullable(putOff).map(PutOff::bytes).orElse(0L);
+  }
+
+  private void store(String version, Path file) throws IOException {
+    Jar archive =
+        ReleaseArchive.consume(
+            file,
+            (sha256, bytes) -> {
+              long epoch = queries.counters().epoch();
+              if (!chunks.pinIfSound(sha256, epoch)) {
+                replicator.upload(sha256, bytes, epoch);
+              }
+            });
+    Threads.await(keep(new KeptHarness(version, archive)));
   }
 
   @Override

@@ -47,11 +47,17 @@ public final class JarIntake {
     this.versions = versions;
   }
 
-  /** Returns the command for the log, once the jars are whole and on a majority. */
-  public Command.Submit admit(Submission given) {
+  /** Refuses what needs no look at the jars' bytes. */
+  public void check(Submission given) {
     SubmissionRules.checkRequest(given);
     SubmissionRules.checkJars(given.jars());
     proposer.requireLeader();
+  }
+
+  /**
+   * Returns a checked submission's command for the log, once the jars are whole and on a majority.
+   */
+  public Command.Submit admit(Submission given) {
     // No run of a newer harness exists before the upgrade, and so none of its verdicts.
     versions.require(
         Collections.max(List.of(ClusterVersion.PREVIOUS, ClusterVersion.of(given.harness()))));
@@ -95,6 +101,11 @@ public final class JarIntake {
   /** Null unless this is the digest of a part of an index that was lately made. */
   public byte @Nullable [] indexPart(String sha256) {
     return indexes.part(sha256);
+  }
+
+  /** The jars whose index has this part. */
+  public List<Jar> jarsIndexedBy(String sha256) {
+    return indexes.jarsWithPart(sha256);
   }
 
   /**

@@ -23,8 +23,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 
 /**
  * This node's view of itself, and changes to the set of coordinators. The log looks after its own
@@ -41,10 +43,18 @@ public final class NodeService {
   private final LocalChunks localChunks;
   private final ChunkRepair repair;
   private final PolicyService policies;
+  private final Supplier<Optional<String>> obstacle;
+
+  /** How often this node has removed each name, which can come back into use. */
+  private final Map<String, Integer> removals = new ConcurrentHashMap<>();
+
   private final long start = new SecureRandom().nextLong();
   private final long startedAtMillis = Leadership.monotonicMillis();
   private final LongAdder chunkBytesSent = new LongAdder();
 
+  /**
+   * @param obstacle what else keeps this node from being ready
+   */
   public NodeService(
       Member self,
       ReplicatedLog log,
@@ -52,7 +62,9 @@ public final class NodeService {
       Peers peers,
       LocalChunks localChunks,
       ChunkRepair repair,
-      PolicyService policies) {
+      PolicyService policies,
+      Supplier<Optional<String>> obstacle) {
+    this.obstacle = obstacle;
     this.policies = policies;
     this.self = self;
     this.log = log;
@@ -67,9 +79,7 @@ public final class NodeService {
   }
 
   public boolean canDirectClients() {
-    LogStatus.Phase phase = log.status().phase();
-    return (phase == LogStatus.Phase.HEALING || phase == LogStatus.Phase.RECOVERED)
-        && log.leader().isPresent();
+    return log.status().hasCaughtUp() && log.leader().isPresent();
   }
 
   /** The member that this node believes to lead, unless that is itself. */
@@ -97,13 +107,16 @@ public final class NodeService {
           case STOPPED -> "out";
         };
     boolean recovered = status.phase() == LogStatus.Phase.RECOVERED;
-    boolean full = !localChunks.hasRoom();
+    Optional<String> hindrance =
+        localChunks.hasRoom()
+            ? obstacle.get()
+            : Optional.of("Its disk is nearly full, so it takes no more jars.");
     String leader = log.leader().map(member -> member.serviceAddress()).orElse(null);
     return new NodeStatus(
         self.id(),
         role,
-        recovered && leader != null && repair.whole() && !full,
-        status.explanation() + (full ? " Its disk is nearly full, so it takes no more jars." : ""),
+        recovered && leader != null && repair.whole() && hindrance.isEmpty(),
+        status.explanation() + hindrance.map(why -> " " + why).orElse(""),
         leader,
         Members.of(log),
         status.appliedIndex(),
@@ -137,23 +150,26 @@ public final class NodeService {
   /** Blocks until the new member votes and holds every jar. */
   public NodeStatus add(Member member) {
     ClusterSetup.check(member);
+    int removedBefore = removals.getOrDefault(member.id(), 0);
+    long term = log.status().term();
     if (!settledMembers().contains(member)) {
-      Optional<NodeStatus> joiner = ask(member).filter(status -> status.id().equals(member.id()));
-      if (joiner.isEmpty()) {
-        // Not bad input: it may be restarting, with an earlier attempt's admission on its disk.
-        throw new ApiException(
-            ApiError.Code.CONFLICT,
-            "No coordinator named %s answers at %s; start it first, and ask again"
-                .formatted(member.id(), member.url()));
-      }
-      SubmissionRules.require(
-          joiner.orElseThrow().knows(ClusterVersion.CURRENT),
-          member.id() + " runs an older release than the leader; upgrade it first");
-      policies.requireAlike(member);
+      requireFitToJoin(member);
       Threads.await(log.addMember(Members.toLog(member)));
     }
     long giveUpMillis = Leadership.monotonicMillis() + HEAL_MILLIS;
-    while (!ready(member)) {
+    while (true) {
+      boolean ready = ready(member);
+      // The caller may be long gone. A later node of that name is not the one that it asked for.
+      if (!proposer.leads() || log.status().term() != term) {
+        throw proposer.notLeading();
+      }
+      if (removals.getOrDefault(member.id(), 0) != removedBefore) {
+        throw new ApiException(
+            ApiError.Code.CONFLICT, member.id() + " was removed before it had every jar");
+      }
+      if (ready) {
+        return status();
+      }
       if (Leadership.monotonicMillis() > giveUpMillis) {
         throw new ApiException(
             ApiError.Code.UNAVAILABLE, member.id() + " votes, but is still copying jars");
@@ -161,7 +177,22 @@ public final class NodeService {
       Threads.await(
           new CompletableFuture<Boolean>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS));
     }
-    return status();
+  }
+
+  /** Blocks. */
+  void requireFitToJoin(Member member) {
+    Optional<NodeStatus> joiner = ask(member).filter(status -> status.id().equals(member.id()));
+    if (joiner.isEmpty()) {
+      // Not bad input: it may be restarting, with an earlier attempt's admission on its disk.
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "No coordinator named %s answers at %s; start it first, and ask again"
+              .formatted(member.id(), member.url()));
+    }
+    SubmissionRules.require(
+        joiner.orElseThrow().knows(ClusterVersion.CURRENT),
+        member.id() + " runs an older release than the leader; upgrade it first");
+    policies.requireAlike(member);
   }
 
   /** Blocks. The members, once no change of them could still be undone. */
@@ -172,7 +203,14 @@ public final class NodeService {
 
   /** Blocks. {@link StopService} decides whether the rest can do without it. */
   void remove(String id) {
+    removals.merge(id, 1, Integer::sum);
     Threads.await(log.removeMember(id));
+  }
+
+  /** Blocks. The same, and the other gets its vote. A dead member goes first. */
+  void swap(String id, Member member) {
+    removals.merge(id, 1, Integer::sum);
+    Threads.await(log.replaceMember(id, Members.toLog(member)));
   }
 
   public NodeStatus declareGone(String id, String who) {

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.service;
 
 import dev.tidemark.consensus.RefusedException;
+import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.StopPermits;
@@ -16,18 +17,25 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Decides which coordinators may be stopped or removed, so that all of that together leaves
  * service.
  */
-public final class StopService {
-  private static final long PERMIT_MILLIS = TimeUnit.MINUTES.toMillis(10);
+public final class StopService implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(StopService.class);
+  private static final long ROUND_MILLIS = 500;
+
+  /** Ten minutes, and the one by which the cluster's age may be behind. */
+  private static final long PERMIT_MILLIS = TimeUnit.MINUTES.toMillis(11);
 
   /** A permit's start, if the member did not answer. */
   private static final long UNKNOWN_START = 0;
@@ -42,15 +50,30 @@ public final class StopService {
   private final NodeService node;
   private final VersionService versions;
 
-  /** By this node's clock, a time at which each permit had already been given. */
-  private final Map<Permit, Long> seenAtMillis = new ConcurrentHashMap<>();
+  private final PermitAges ages;
+  private final ScheduledExecutorService thread =
+      Executors.newSingleThreadScheduledExecutor(Threads.named("stop-permits"));
 
   public StopService(
-      Proposer proposer, Queries queries, NodeService node, VersionService versions) {
+      Proposer proposer,
+      Queries queries,
+      NodeService node,
+      VersionService versions,
+      PermitAges ages) {
+    this.ages = ages;
     this.proposer = proposer;
     this.queries = queries;
     this.node = node;
     this.versions = versions;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
+  public void start() {
+    thread.scheduleWithFixedDelay(this::dropUsedPermits, 0, ROUND_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  public PermitAges ages() {
+    return ages;
   }
 
   /** Blocks. Throws, with the reason, unless the member may stop. */
@@ -63,27 +86,50 @@ public final class StopService {
   public NodeStatus remove(String id) {
     List<String> members = node.settledMembers().stream().map(Member::id).toList();
     if (members.contains(id)) {
-      List<String> rest = members.stream().filter(member -> !member.equals(id)).toList();
-      // As a permit, so that an operator who asks meanwhile does not count on this member.
-      Runnable withdraw = grant(id, (statuses, leaving) -> checkRest(id, rest, statuses, leaving));
-      try {
-        node.remove(id);
-      } catch (RefusedException e) {
-        // A repeat of this call may have got there first.
-        if (node.settledMembers().stream().anyMatch(member -> member.id().equals(id))) {
-          withdraw.run();
-          throw e;
-        }
-      }
+      dismiss(id, members, () -> node.remove(id));
     }
     return node.status();
   }
 
-  /** The old member leaves only once the new one is whole. */
+  private void dismiss(String id, List<String> members, Runnable removal) {
+    List<String> rest = members.stream().filter(member -> !member.equals(id)).toList();
+    // As a permit, so that an operator who asks meanwhile does not count on this member.
+    Runnable withdraw = grant(id, (statuses, leaving) -> checkRest(id, rest, statuses, leaving));
+    try {
+      removal.run();
+    } catch (RefusedException e) {
+      // A repeat of this call may have got there first.
+      if (node.settledMembers().stream().anyMatch(member -> member.id().equals(id))) {
+        withdraw.run();
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * The old member leaves only once the new one is whole. But a dead one goes first if a majority
+   * would otherwise need the newcomer, which could then not rejoin after a restart.
+   */
   public NodeStatus replace(String id, Member member) {
     SubmissionRules.require(!id.equals(member.id()), "A replacement needs a new name");
+    ClusterSetup.check(member);
+    List<String> members = node.settledMembers().stream().map(Member::id).toList();
+    if (members.contains(id) && !members.contains(member.id()) && goesFirst(id, members)) {
+      node.requireFitToJoin(member);
+      dismiss(id, members, () -> node.swap(id, member));
+    }
     node.add(member);
     return remove(id);
+  }
+
+  private boolean goesFirst(String id, List<String> members) {
+    List<String> ready =
+        node.statuses().values().stream()
+            .filter(NodeStatus::ready)
+            .map(NodeStatus::id)
+            .filter(members::contains)
+            .toList();
+    return !ready.contains(id) && 2 * ready.size() == members.size() + 1;
   }
 
   private static void checkRest(
@@ -112,14 +158,11 @@ public final class StopService {
     versions.round();
     StopPermits before = Threads.await(proposer.read(queries::stopPermits));
     long ageMillis = queries.counters().ageMillis();
-    long askedAtMillis = Leadership.monotonicMillis();
-    seenAtMillis.keySet().retainAll(before.permits());
-    before.permits().forEach(permit -> seenAtMillis.putIfAbsent(permit, askedAtMillis));
+    Map<Permit, Long> stoodMillis = isAnyTimed(before) ? ages.longestMillis() : Map.of();
     Map<String, NodeStatus> statuses = node.statuses();
     List<Permit> standing =
-        before.permits().stream()
-            .filter(permit -> !permit.member().equals(id) && ageMillis < permit.untilAgeMillis())
-            .filter(permit -> !isBack(permit, statuses.get(permit.member()), askedAtMillis))
+        standing(before, stoodMillis, statuses)
+            .filter(permit -> !permit.member().equals(id))
             .toList();
     rule.check(statuses, standing.stream().map(Permit::member).collect(Collectors.toSet()));
     // The log takes no permit yet, and a lost member that holds it back must be removable.
@@ -130,7 +173,7 @@ public final class StopService {
     Permit granted =
         new Permit(id, own == null ? UNKNOWN_START : own.start(), ageMillis + PERMIT_MILLIS);
     store(before.version() + 1, Stream.concat(standing.stream(), Stream.of(granted)).toList());
-    seenAtMillis.put(granted, Leadership.monotonicMillis());
+
     return () -> store(before.version() + 2, before.permits());
   }
 
@@ -138,7 +181,44 @@ public final class StopService {
     Threads.await(proposer.propose(new Command.PermitStop(new StopPermits(version, permits))));
   }
 
-  private boolean isBack(Permit permit, @Nullable NodeStatus status, long askedAtMillis) {
+  /** Before all the nodes that have timed a permit are restarted too. */
+  private void dropUsedPermits() {
+    try {
+      ages.look();
+      StopPermits before = queries.stopPermits();
+      if (proposer.leads() && isAnyTimed(before)) {
+        List<Permit> standing = standing(before, ages.longestMillis(), node.statuses()).toList();
+        if (standing.size() < before.permits().size()) {
+          store(before.version() + 1, standing);
+        }
+      }
+    } catch (RuntimeException e) {
+      LOG.debug("The permits to stop will be looked at again", e);
+    }
+  }
+
+  /** Whether a member that did not answer can be seen to have restarted only by its time up. */
+  private boolean isAnyTimed(StopPermits permits) {
+    List<String> members = node.status().members().stream().map(Member::id).toList();
+    return permits.permits().stream()
+        .anyMatch(permit -> permit.start() == UNKNOWN_START && members.contains(permit.member()));
+  }
+
+  /**
+   * @param stoodMillis taken before the statuses
+   */
+  private Stream<Permit> standing(
+      StopPermits permits, Map<Permit, Long> stoodMillis, Map<String, NodeStatus> statuses) {
+    long ageMillis = queries.counters().ageMillis();
+    return permits.permits().stream()
+        .filter(permit -> ageMillis < permit.untilAgeMillis())
+        .filter(
+            permit ->
+                !isBack(
+                    permit, statuses.get(permit.member()), stoodMillis.getOrDefault(permit, 0L)));
+  }
+
+  private static boolean isBack(Permit permit, @Nullable NodeStatus status, long stoodMillis) {
     if (status == null || !status.ready()) {
       return false;
     }
@@ -146,7 +226,11 @@ public final class StopService {
       return status.start() != permit.start();
     }
     // It may only have been slow.
-    long permitAgeMillis = askedAtMillis - seenAtMillis.getOrDefault(permit, askedAtMillis);
-    return status.upMillis() < permitAgeMillis;
+    return status.upMillis() < stoodMillis;
+  }
+
+  @Override
+  public void close() {
+    thread.shutdownNow();
   }
 }

@@ -16,10 +16,12 @@ public record Grant(String name, String tokenSha256, List<Right> rights) {
     SubmissionRules.require(rights != null, "The grant '" + name + "' has no 'rights'");
   }
 
+  /** Every team gets the dashboard's token, so that one is of no team. */
   public Token token() {
+    boolean everybodys = ClusterSetup.READER.equals(name) && !rights.contains(Right.SUBMIT);
     return new Token(
         String.valueOf(name),
-        Team.DEFAULT,
+        everybodys ? Team.NONE : Team.DEFAULT,
         rights.stream().map(Right::toString).toList(),
         tokenSha256,
         false);

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** What a team may fetch: its own pipelines' specs, jars and recordings, and the kept releases. */
 public final class Ownership {
@@ -29,33 +30,56 @@ public final class Ownership {
 
   public void requireCommit(String team, String id) {
     Commit commit = queries.commit(id);
-    if (!owns(team, commit.pipeline())) {
+    if (!owns(team, commit.pipeline()) && !allAreOneTeam()) {
       throw refusal("Pipeline '" + commit.pipeline() + "'", team);
     }
     lastByTeam.put(team, fetched(commit));
   }
 
-  public void requireChunk(String team, String sha256) {
-    if (!queries.usesChunk(sha256)) {
+  /**
+   * @param indexed the jars whose index this is a part of, if it is no chunk of a jar
+   */
+  public void requireChunk(String team, String sha256, List<Jar> indexed) {
+    if (indexed.isEmpty() && !queries.usesChunk(sha256)) {
       throw new ApiException(ApiError.Code.NOT_FOUND, "No commit has chunk " + sha256);
     }
-    Fetched last = lastByTeam.get(team);
-    boolean known = last != null && last.chunks.contains(sha256) && owns(team, last.pipeline);
-    if (!known && !isOfARelease(sha256) && !isOfACommit(team, sha256)) {
+    Stream<List<String>> sources =
+        indexed.isEmpty()
+            ? Stream.of(List.of(sha256))
+            : indexed.stream().map(jar -> Jar.digests(List.of(jar)));
+    if (sources.noneMatch(chunks -> closedTo(team, chunks).isEmpty())) {
       throw refusal("Chunk " + sha256, team);
     }
   }
 
-  private boolean isOfARelease(String sha256) {
-    Harnesses harnesses = new Harnesses(rows);
-    return harnesses.versions().kept().stream()
-        .flatMap(version -> harnesses.find(version).stream())
-        .anyMatch(kept -> Jar.digests(List.of(kept.archive())).contains(sha256));
+  /** Those of the chunks that are neither of a release nor of one of the team's commits. */
+  public Set<String> closedTo(String team, List<String> chunks) {
+    if (chunks.isEmpty() || allAreOneTeam()) {
+      return Set.of();
+    }
+    Set<String> closed = new HashSet<>(chunks);
+    Fetched last = lastByTeam.get(team);
+    if (last != null && owns(team, last.pipeline)) {
+      closed.removeAll(last.chunks);
+    }
+    if (!closed.isEmpty()) {
+      removeThoseOfReleases(closed);
+    }
+    if (!closed.isEmpty()) {
+      removeThoseOfCommits(team, closed);
+    }
+    return closed;
   }
 
-  private boolean isOfACommit(String team, String sha256) {
+  private void removeThoseOfReleases(Set<String> chunks) {
+    Harnesses harnesses = new Harnesses(rows);
+    harnesses.versions().kept().stream()
+        .flatMap(version -> harnesses.find(version).stream())
+        .forEach(kept -> Jar.digests(List.of(kept.archive())).forEach(chunks::remove));
+  }
+
+  private void removeThoseOfCommits(String team, Set<String> chunks) {
     Set<String> seen = new HashSet<>();
-    boolean[] found = {false};
     rows.scanBack(
         Key.runs(),
         Key.then(Key.runs(), Long.MAX_VALUE - 1),
@@ -66,14 +90,16 @@ public final class Ownership {
               && owns(team, run.plan.pipeline())
               && queries.harnessOf(run.plan.commit()).isPresent()) {
             Fetched commit = fetched(queries.commit(run.plan.commit()));
-            if (commit.chunks.contains(sha256)) {
+            if (chunks.removeAll(commit.chunks)) {
               lastByTeam.put(team, commit);
-              found[0] = true;
             }
           }
-          return !found[0];
+          return !chunks.isEmpty();
         });
-    return found[0];
+  }
+
+  private boolean allAreOneTeam() {
+    return queries.teams().names().size() == 1;
   }
 
   private boolean owns(String team, String pipeline) {

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.security.SecretFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -108,7 +109,7 @@ public final class Database implements Store, AutoCloseable {
    */
   public Database(Path folder, Executor background) throws IOException {
     this.folder = folder;
-    Files.createDirectories(folder);
+    SecretFiles.createFolder(folder);
     loadLibrary(folder.resolveSibling(folder.getFileName() + ".native"));
     cache = new LRUCache(CACHE_BYTES);
     filter = new BloomFilter(10);
@@ -318,7 +319,7 @@ public final class Database implements Store, AutoCloseable {
   public void install(Path checkpoint) throws IOException {
     Path incoming = sibling("incoming");
     Folders.delete(incoming);
-    Files.createDirectories(incoming);
+    SecretFiles.createFolder(incoming);
     for (Path file : Folders.list(checkpoint)) {
       Path copy = incoming.resolve(file.getFileName());
       if (!file.toString().endsWith(".sst") || !Durable.tryLink(copy, file)) {
@@ -333,7 +334,7 @@ public final class Database implements Store, AutoCloseable {
   @Override
   public void discard() throws IOException {
     Folders.delete(sibling("incoming"));
-    swapIn(Files.createDirectories(sibling("incoming")));
+    swapIn(SecretFiles.createFolder(sibling("incoming")));
   }
 
   private void swapIn(Path incoming) throws IOException {

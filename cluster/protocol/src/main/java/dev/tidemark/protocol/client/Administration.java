@@ -3,25 +3,20 @@ package dev.tidemark.protocol.client;
 import dev.tidemark.protocol.http.Answer;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Failover;
-import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.KeptHarness;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
-import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Changes to the set of coordinators, and backups. Each throws as {@link ClusterClient} does. */
 public final class Administration {
@@ -115,18 +110,9 @@ public final class Administration {
 
   /** Writes one file with every run, verdict and jar that was saved when the call began. */
   public void backup(Path file) {
-    try {
-      // Only its owner can read such a file, and a backup holds every jar and spec.
-      Path partial = SecretFiles.createPartial(file);
-      partial.toFile().deleteOnExit();
-      try {
-        download(partial);
-        Folders.sync(partial);
-        Files.move(partial, file, StandardCopyOption.ATOMIC_MOVE);
-        Folders.sync(file.toAbsolutePath().resolveSibling(""));
-      } finally {
-        Files.deleteIfExists(partial);
-      }
+    try (PartialBackup partial = new PartialBackup(file)) {
+      download(partial);
+      partial.finish();
     } catch (IOException e) {
       throw new BadInputException(file + " cannot be written: " + e, e);
     }
@@ -135,21 +121,21 @@ public final class Administration {
   /**
    * If the leader is lost, or stops over damage that it has found, the next one gives the backup.
    */
-  private void download(Path partial) {
+  private void download(PartialBackup partial) {
     for (int attempt = 1; ; attempt++) {
       NodeStatus leader = failover.call(Call.get("/v1/members")).as(NodeStatus.class);
+      AtomicBoolean begun = new AtomicBoolean();
       try {
         failover.stream(
             leader,
             Call.get("/v1/backup").within(BACKUP_MILLIS),
+            url -> !begun.get() && isPreparing(url),
             (status, body) -> {
+              begun.set(true);
               if (status != 200) {
                 return new Answer(status, body.readNBytes(Limits.REQUEST_BYTES));
               }
-              try (OutputStream out =
-                  Files.newOutputStream(partial, StandardOpenOption.TRUNCATE_EXISTING)) {
-                body.transferTo(out);
-              }
+              partial.fill(body);
               return new Answer(status, new byte[0]);
             });
         return;
@@ -160,6 +146,15 @@ public final class Administration {
           throw e;
         }
       }
+    }
+  }
+
+  private boolean isPreparing(String url) {
+    try {
+      return failover.once(url, Call.get("/v1/backup/preparing")).as(Boolean.class);
+    } catch (ApiException e) {
+      // A leader that is yet to be upgraded cannot say.
+      return e.code() == ApiError.Code.NOT_FOUND;
     }
   }
 

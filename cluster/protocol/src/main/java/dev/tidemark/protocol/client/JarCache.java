@@ -13,6 +13,7 @@ import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.CommitIndex;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
+import dev.tidemark.protocol.security.SecretFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -68,8 +69,8 @@ public final class JarCache implements AutoCloseable {
     this.client = client;
     jarFolder = folder.resolve("jars");
     Folders.delete(jarFolder);
-    Files.createDirectories(jarFolder);
-    chunks = new ChunkStore(folder.resolve("chunks"), false);
+    SecretFiles.createFolder(jarFolder);
+    chunks = new ChunkStore(SecretFiles.createFolder(folder.resolve("chunks")), false);
     fetcher = new ChunkFetcher(client, chunks, worker, port);
   }
 

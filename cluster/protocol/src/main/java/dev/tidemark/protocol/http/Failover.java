@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 
@@ -208,12 +209,14 @@ public final class Failover implements AutoCloseable {
 
   /**
    * Sends the leader a call whose answer may take hours. While no byte comes, the call ends if
-   * another leads, if the leader has restarted, or if it answers nothing else for as long as the
-   * patience.
+   * another leads, if the leader has restarted, or if for as long as the patience it has not said
+   * that it is still at work.
    *
    * @param leader what the leader has just said of itself
+   * @param atWork asks the coordinator at a URL whether it has reason to be silent
    */
-  public Answer stream(NodeStatus leader, Call call, Transport.Reader<Answer> reader) {
+  public Answer stream(
+      NodeStatus leader, Call call, Predicate<String> atWork, Transport.Reader<Answer> reader) {
     String url = leader();
     long limitMillis = Math.max(patience.toMillis(), NODE_MILLIS);
     AtomicLong heardMillis = new AtomicLong();
@@ -230,9 +233,11 @@ public final class Failover implements AutoCloseable {
             probe(
                 url,
                 status -> {
-                  heardMillis.set(nowMillis());
                   restarted.set(
                       status.id().equals(leader.id()) && status.start() != leader.start());
+                  if (atWork.test(url)) {
+                    heardMillis.set(nowMillis());
+                  }
                 });
           }
           return restarted.get() || nowMillis() - heardMillis.get() > limitMillis;

@@ -35,4 +35,8 @@ public record NodeStatus(
   public boolean knows(ClusterVersion version) {
     return supports != null && supports.isAtLeast(version);
   }
+
+  public boolean holdsEveryJar() {
+    return missingChunks == 0 && (role.equals("leader") || role.equals("follower"));
+  }
 }

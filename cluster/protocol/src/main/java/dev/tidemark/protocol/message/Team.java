@@ -12,6 +12,11 @@ public record Team(String name, int weight, List<String> pipelines) {
   /** Of the tokens in the coordinators' files, and of the pipelines that those submitted first. */
   public static final String DEFAULT = "default";
 
+  /**
+   * Of a token that reads no team's jars, once there are several teams. No team can be so named.
+   */
+  public static final String NONE = "(none)";
+
   public static final int MOST_WEIGHT = 1_000;
 
   /** Every team, by name. */

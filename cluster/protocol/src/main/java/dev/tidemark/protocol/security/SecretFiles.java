@@ -17,14 +17,17 @@ import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Collection;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -35,6 +38,8 @@ public final class SecretFiles {
   /** The version of every such file. */
   public static final int VERSION = 1;
 
+  private static final int STICKY = 1 << 9;
+  private static final int GROUP_AND_OTHERS = 0b111_111;
   private static final YAMLMapper YAML =
       YAMLMapper.builder()
           .enable(YAMLGenerator.Feature.LITERAL_BLOCK_STYLE)
@@ -104,11 +109,28 @@ public final class SecretFiles {
         : "";
   }
 
-  /** Makes a folder that only its owner can enter. One that exists is left as it is. */
+  /**
+   * Makes a folder that only its owner can enter, or closes one that exists. A shared one such as
+   * {@code /tmp}, or another user's volume, stays open, so make the folders in it this way too.
+   */
   public static Path createFolder(Path folder) throws IOException {
-    Files.createDirectories(folder.toAbsolutePath().resolveSibling(""));
-    return Files.createDirectories(
-        folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
+    Set<PosixFilePermission> owners = PosixFilePermissions.fromString("rwx------");
+    if (!Files.isDirectory(folder)) {
+      Path parent = folder.toAbsolutePath().resolveSibling("");
+      if (!Files.isDirectory(parent)) {
+        Files.createDirectories(parent);
+      }
+      return Files.createDirectories(folder, PosixFilePermissions.asFileAttribute(owners));
+    }
+    int mode = (int) Files.getAttribute(folder, "unix:mode");
+    if ((mode & STICKY) == 0 && (mode & GROUP_AND_OTHERS) != 0) {
+      try {
+        Files.setAttribute(folder, "unix:mode", mode & ~GROUP_AND_OTHERS);
+      } catch (FileSystemException notOurs) {
+        // Only its owner can close it.
+      }
+    }
+    return folder;
   }
 
   /**

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -124,5 +125,17 @@ class ClusterFileTest {
   void aNewDataFolderIsPrivate() throws IOException {
     assertThat(Files.getPosixFilePermissions(SecretFiles.createFolder(folder.resolve("a/data"))))
         .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+  }
+
+  @Test
+  void aFolderThatExistsIsClosedUnlessItIsShared() throws IOException {
+    for (String modes : List.of("755 700", "2775 2700", "1777 1777")) {
+      Path data = Files.createDirectory(folder.resolve(modes));
+      Files.setAttribute(data, "unix:mode", Integer.parseInt(modes.split(" ", 2)[0], 8));
+
+      int mode = (int) Files.getAttribute(SecretFiles.createFolder(data), "unix:mode");
+
+      assertThat(Integer.toOctalString(mode)).endsWith(modes.split(" ", 2)[1]);
+    }
   }
 }

@@ -1,0 +1,104 @@
+package dev.tidemark.coordinator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.service.StopService;
+import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Policy;
+import dev.tidemark.protocol.client.Administration;
+import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.Member;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A replacement whose newcomer has its vote, and for lack of room not yet the jars. */
+@Timeout(300)
+class ReplacementTest {
+  @TempDir Path folder;
+  private TestCluster cluster;
+  private Administration admin;
+  private Member newcomer;
+  private String old;
+
+  @BeforeEach
+  void start() throws IOException {
+    cluster = new TestCluster(folder, 3).startAll();
+    StoredRun.in(cluster, 1, 1);
+    cluster.members.forEach(member -> cluster.awaitReady(member.id()));
+    admin = cluster.client(ClusterSetup.ADMIN).administration();
+    String leader = cluster.leader();
+    old =
+        cluster.members.stream()
+            .map(Member::id)
+            .filter(id -> !id.equals(leader))
+            .findAny()
+            .orElseThrow();
+
+    Member free = ClusterSetup.loopbackMembers(1).get(0);
+    newcomer = new Member("fresh", free.host(), free.apiPort(), free.raftPort());
+    ClusterSetup.addCoordinator(folder, newcomer, cluster.members, Policy.of(cluster.config(old)));
+    cluster.freeBytes.put("fresh", 1L);
+    cluster.start("fresh");
+  }
+
+  @AfterEach
+  void stop() throws Exception {
+    cluster.close();
+  }
+
+  private CompletableFuture<Void> replaceUntilTheVote(ClusterClient operator) {
+    var replacing =
+        CompletableFuture.runAsync(() -> operator.administration().replace(old, newcomer));
+    TestCluster.await(() -> Optional.of(admin.members()).filter(all -> all.contains(newcomer)));
+    return replacing;
+  }
+
+  @Test
+  void oneThatWasGivenUpRemovesNobodyWhenThatNameIsAddedLater() throws IOException {
+    try (ClusterClient operator = cluster.client(ClusterSetup.ADMIN)) {
+      var unused = replaceUntilTheVote(operator);
+    }
+    cluster.stop("fresh");
+    admin.remove("fresh");
+    Folders.delete(cluster.data("fresh"));
+
+    TestCluster.await(() -> Optional.of(true).filter(any -> !isAnyThreadReplacing()));
+    cluster.freeBytes.clear();
+    cluster.start("fresh");
+    admin.add(newcomer);
+
+    assertThat(admin.members()).containsAll(cluster.members).contains(newcomer);
+  }
+
+  private static boolean isAnyThreadReplacing() {
+    return Thread.getAllStackTraces().values().stream()
+        .flatMap(Stream::of)
+        .anyMatch(
+            frame ->
+                frame.getClassName().equals(StopService.class.getName())
+                    && frame.getMethodName().equals("replace"));
+  }
+
+  @Test
+  void thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart() {
+    cluster.stop(old);
+    var replacing = replaceUntilTheVote(cluster.client(ClusterSetup.ADMIN));
+
+    cluster.stop("fresh");
+    assertThat(cluster.client().runs(null, null, 10).runs()).hasSize(1);
+    cluster.freeBytes.clear();
+    cluster.start("fresh");
+
+    replacing.join();
+    assertThat(admin.members()).map(Member::id).hasSize(3).contains("fresh").doesNotContain(old);
+  }
+}
