@@ -1,18 +1,15 @@
-# No well-formed record has a bad value
+# No well-formed record had a bad value
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing jobs of common shapes.
+Found by a model, testing jobs of common shapes. A script relied on `json.ignore-parse-errors`, and passed `unreadable: dropped`. Flink 1.20 reads a bad time as null, and then loops on that record for ever.
 
-False pass.
+**Cause.** A damaged record was either cut short or null.
 
-**Expected:** with "unreadable: dropped", a script that relies on json.ignore-parse-errors alone does not pass, or the result says which damage was not tried. Flink 1.20
-reads a bad time as null, throws "RowTime field should not be null", and the job loops on that record for ever.
+**Fix.** With [the edge](rough-inputs.md) `bad-times`, half of the damaged JSON records are whole, with `"yesterday"` for their event time. That is only so where the job must read the time: the input has watermarks, and nothing else in the record holds it.
 
-**Happens:** it passes, and nothing about unreadable records is listed as not checked. One such record in a recording, marked unreadable, gives crash-loop.
+We dropped bad amounts and missing fields. A job may rightly overlook a field that it does not use, or take a missing one for null, and the contract cannot say which. A recording can mark such a record.
 
-**Cause:** RecordWriter.damage only cuts a record short, and Producers sends null values. No damaged record is well-formed JSON with a bad or missing field.
+**Cost.** A job that reads a word as the time 0 now fails.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run public/bad-time-in-sound-json-passes` shows it on the packaged product.
+**Test.** `RoughInputsTest`.

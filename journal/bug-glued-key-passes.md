@@ -1,18 +1,16 @@
-# No two keys read alike when their parts are joined
+# No two keys read alike when their parts were joined
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing jobs of common shapes.
+Found by a model, testing jobs of common shapes. A job keyed by `shop + "" + item`, so that shop 1's item 23 and shop 12's item 3 shared a total. It passed unless both ranges were tiny.
 
-False pass.
+**Cause.** Each part had about 32 values, spread evenly over its range.
 
-**Expected:** a job that keys by shop + "" + item fails where the spec says that shops are 1..500 and items 1..20,000: shop 1's item 23 and shop 12's item 3 share a
-total.
+**Fix.** With [the edge](rough-inputs.md) `glued-keys`, the four hottest keys become two pairs, one for each order of joining. `GluedKeys` moves one part's last character to the start of the other, and keeps the pair if all values are within their fields' descriptions.
+They are the hottest since two cold keys would rarely share a window.
 
-**Happens:** it passes with the default 1,000 keys, and nothing is listed. It fails if both ranges are 1..32.
+No pair collides across a separator. Joining with a sign that no key holds is common, and right.
 
-**Cause:** KeyParts and KeySpace spread about 32 values evenly over each part's range, the same in every seed. No two keys are made to read alike when they are joined.
+**Cost.** Finding a composite key's index looks at up to eight replaced keys first. That was not timed.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run public/glued-key-passes` shows it on the packaged product.
+**Test.** `RoughInputsTest`, for numbers, patterns and free strings.

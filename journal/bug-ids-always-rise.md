@@ -1,19 +1,14 @@
-# Generated ids always rise
+# Generated ids always rose
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing jobs of common shapes.
+Found by a model, testing jobs of common shapes. A deduplication kept only each card's highest id, and so dropped a payment that was overtaken. It passed with loss "proved".
 
-False pass.
+**Cause.** An id was the record's place in its input. Under a query a key stays in one partition, so no job saw a lower id after a higher one.
 
-**Expected:** a deduplication that keeps only each card's highest id fails, since it drops a payment that was overtaken. The spec says only that ids differ, and that
-events come up to 5 s out of order.
+**Fix.** With [the edge](rough-inputs.md) `unordered-ids`, `Serials` permutes the same numbers. Swapping neighbours would have been simpler, but with many keys two neighbours rarely share one.
+The first version repeated ids, since the draw by columns still counted up from a run's first. The test caught that.
 
-**Happens:** it passes, with loss "proved", and nothing is listed about the order of ids. It fails if a key's events are spread over partitions.
+**Cost.** A query that orders by id to mean the order of arrival needs `unordered-ids: never`.
 
-**Cause:** FieldRule.draw makes an id from Lane.serial(offset), so ids rise along each partition, also in CrossedPairs.revise, where the older event gets the higher id.
-Under compare or a query a key stays in one partition, so no job ever sees a lower id after a higher one.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run public/ids-always-rise` shows it on the packaged product.
+**Test.** `RoughInputsTest`.

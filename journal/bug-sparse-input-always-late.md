@@ -1,23 +1,15 @@
-# A sparse input's events are always late
+# A trial made its own sparse input late
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing SQL scripts.
+Found by a model, testing SQL scripts. A right script added up two topics, with an idle time-out of 10 s. Under its draft every trial was inconclusive: "events may have been late".
 
-**Kind:** promise (a right job cannot pass).
+**Cause.** A second input got 2.5% of the events, one each 14.4 s. It went idle between any two, and each record waited for the next before it was sent.
 
-**Promises:** docs/contracts.md (under compare or a query "No event is late").
+**Fix.** Under `compare`, an input whose share nobody stated gets as many events as keep it awake, up to an equal share. If that is too few, a span that nobody stated is cut, to ten minutes at least.
 
-**Expected:** a right script that adds up two topics by the minute, with an idle time-out of 10 s, passes init's draft.
+We dropped sending each record at its own time. Twins and crossed pairs take their neighbour's time, so they would still be late, and so would any record that a pause holds up behind an idle source.
 
-**Happens:** each trial is inconclusive: "events may have been late", and the reason tells the user to check watermarks that are right. The second input gets 2.5% of the
-events, which is one each 14.4 s, and each is appended 14.4 s after its own time, though the spec allows 5 s. So the trial itself makes them late. A temporal join on
-Debezium's records ends the same way.
+**Cost.** The first input has fewer events. With a stated share or span that starves an input, the run is still inconclusive.
 
-**Cause:** Lane appends a batch when it ends, and a batch of one record ends when the next record happens. So the delay of sending is the gap between records.
-
-**Control:** with a share of 25% for that input the same script passes.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sql/sparse-input-always-late` shows it on the packaged product.
+**Test.** `RoughInputsTest`.

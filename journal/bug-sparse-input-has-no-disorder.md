@@ -14,4 +14,4 @@ It takes the four pairs at each end of a partition, since an upsert shows only t
 
 **Test.** `CrossedPairsTest`.
 
-**Limits.** It is drawn under a query or a model, for an input with no late events. Under `window` and `stages` it is not: their main inputs have late events by default, and their other inputs were not tried.
+**Limits.** It is drawn under a query or a model, for an input with no late events. Under `window` and `stages` it was not, and sparse partners came in order. Since 0.8.0 the edge `crossed-partners` draws it there, which `RoughInputsTest` checks. It is an edge of its own so that saved cases keep their events.

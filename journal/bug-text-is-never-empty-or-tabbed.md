@@ -1,18 +1,14 @@
-# No generated text is empty or has a separator
+# No generated text was empty or had a separator
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing jobs of common shapes.
+Found by a model, testing jobs of common shapes. One job turned an empty note into null, and another left tabs unescaped in JSON. Both passed with values "proved".
 
-False pass.
+**Cause.** A numbered string could only end in a quote, a backslash or two letters beyond ASCII.
 
-**Expected:** where a field is "string or null" and must be copied, a job that turns an empty text into null fails, and so does one that leaves tabs and new lines
-unescaped. Texts already get quotes, backslashes and letters beyond ASCII for this purpose, and a list's items get empty texts.
+**Fix.** With [the edge](rough-inputs.md) `odd-texts`, `OddTexts` replaces four of a free field's strings: by an empty one, one with a tab and a line break, one with a leading space and punctuation, and one with an emoji.
+Keys and stated patterns are left alone. Beside a template or a codec only the emoji is drawn, since nobody knows what those take for a separator or for null.
 
-**Happens:** both pass, with values "proved", and nothing is listed. They fail once the spec lists such texts as symbols.
+**Cost.** A job that throws on an empty text now fails. If production has none, give the field a pattern.
 
-**Cause:** Texts.Family.ending. The numbered strings of a plain field are never empty, and have no control character, delimiter or letter beyond 16 bits.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run public/text-is-never-empty-or-tabbed` shows it on the packaged product.
+**Test.** `RoughInputsTest`.

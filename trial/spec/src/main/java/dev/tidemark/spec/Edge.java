@@ -34,7 +34,14 @@ public enum Edge {
           + " can be, and give each rounding a tie."),
   CROSSED_PAIRS(
       100,
-      "Under a query or a model, where nothing is late: neighbours with one key, of which the newer comes first.");
+      "Under a query or a model, where nothing is late: neighbours with one key, of which the newer comes first."),
+  CROSSED_PARTNERS(50, "The same under `window` and `stages`."),
+  UNORDERED_IDS(70, "Ids do not rise."),
+  ODD_TEXTS(
+      70,
+      "Outside the key, some strings with no pattern are empty, or hold separators or an emoji."),
+  GLUED_KEYS(70, "Hot composite keys read alike when joined, as 1, 23 and 12, 3 do."),
+  BAD_TIMES(70, "Some unreadable records are sound JSON with a word for their event time.");
 
   private final int defaultPercent;
   private final String doc;

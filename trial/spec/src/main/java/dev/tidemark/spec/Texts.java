@@ -104,6 +104,14 @@ public final class Texts {
     return (long) (field.draw() == Field.Draw.UUID ? UUIDS : family + UUIDS + 1) << 32;
   }
 
+  /** Whether the spec says nothing of a field's strings, and no key has them. */
+  public boolean isFree(Field field) {
+    return field.draw() == Field.Draw.RANGE
+        && families.stream()
+            .anyMatch(
+                each -> each.pattern.equals(field.pattern()) && each.alphabet == Alphabet.ESCAPES);
+  }
+
   public long intern(String text) {
     byte[] bytes = text.getBytes(UTF_8);
     if (bytes.length > MAX_BYTES) {

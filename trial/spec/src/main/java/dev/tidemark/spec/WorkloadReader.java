@@ -24,6 +24,7 @@ final class WorkloadReader {
   private static final double RESENT_SHARE = 0.02;
   private static final double FAR_AHEAD_SHARE_IF_SET_ASIDE = 0.5;
   private static final int WINDOWS = 120;
+  private static final long SHORTEST_USUAL_SPAN_MILLIS = 600_000;
   private static final String NOTHING_LATE =
       "with 'compare' nothing may be late, since faults rightly change which events are";
   private static final int MAX_ONLY = 1_000_000;
@@ -89,7 +90,7 @@ final class WorkloadReader {
         new WorkloadSpec(
             node.at("events").asLong(),
             keys(Objects.requireNonNull(contract.inputs().get(contract.mainInput()))),
-            node.at("span").given() ? node.at("span").asLong() : usualSpanMillis(contract),
+            spanMillis(),
             node.at("delays").as(WorkloadSpec.Delays.class),
             edges(feeds.values().stream().anyMatch(feed -> feed.late() + feed.tooLate() > 0)),
             feeds,
@@ -288,7 +289,7 @@ final class WorkloadReader {
           Node::asDouble,
           alike
               ? (1 - PARTNER_SHARE * (contract.inputs().size() - windowed)) / Math.max(2, windowed)
-              : PARTNER_SHARE);
+              : wakefulShare(name));
     }
     double others =
         contract.inputs().keySet().stream()
@@ -296,6 +297,37 @@ final class WorkloadReader {
             .mapToDouble(this::share)
             .sum();
     return setting(name, "share", Node::asDouble, Math.max(0, 1 - others));
+  }
+
+  /** Under {@code compare} no input may go idle beside another, or its next event would be late. */
+  private double wakefulShare(String name) {
+    boolean stated =
+        node.at("inputs").entries().values().stream().anyMatch(feed -> feed.at("share").given());
+    double needed = spanMillis() / wakefulSpanMillis(name);
+    return stated
+        ? PARTNER_SHARE
+        : Math.max(PARTNER_SHARE, Math.min(needed, 1.0 / contract.inputs().size()));
+  }
+
+  /** For how long all of the workload's events would keep an input awake, if it has to be. */
+  private double wakefulSpanMillis(String name) {
+    double gapMillis =
+        Feed.wakefulGapMillis(Objects.requireNonNull(contract.inputs().get(name)).watermarks());
+    return compared && gapMillis > 0 && !setting(name, "preloaded", Node::asBoolean, false)
+        ? gapMillis * node.at("events").asLong()
+        : Double.POSITIVE_INFINITY;
+  }
+
+  private long spanMillis() {
+    if (node.at("span").given()) {
+      return node.at("span").asLong();
+    }
+    int inputs = contract.inputs().size();
+    return contract.inputs().keySet().stream()
+        .filter(any -> inputs > 1)
+        .mapToLong(
+            name -> Math.max(SHORTEST_USUAL_SPAN_MILLIS, (long) (wakefulSpanMillis(name) / inputs)))
+        .reduce(usualSpanMillis(contract), Math::min);
   }
 
   private static List<Double> weights(Node weights, int partitions) {

@@ -105,6 +105,14 @@ public record WorkloadSpec(
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean growing,
       @Nullable Resends resends) {
 
+    /**
+     * How far apart a partition's records may usually lie, if it must never go idle. A pause takes
+     * another third of the time-out, and bursts stretch the other gaps.
+     */
+    public static double wakefulGapMillis(Contract.Watermarks rule) {
+      return rule.idlenessMillis() * 0.55;
+    }
+
     public Feed inOnePartition() {
       return new Feed(
           1, share, List.of(), skew, late, tooLate, corrupt, versions, byKey, preloaded, false,

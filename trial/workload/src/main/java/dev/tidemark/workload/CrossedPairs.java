@@ -1,9 +1,11 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.timeline.Lane;
+import dev.tidemark.workload.timeline.Timeline;
 
 /**
  * Gives some pairs of neighbours one key, and puts them out of order by no more than is allowed.
@@ -15,8 +17,12 @@ record CrossedPairs(FieldDraws fields, long disorderMillis) {
   private static final int EVENTS_BETWEEN = 64;
 
   /** Late events are out of order anyway, and a comparison expects no order of its own. */
-  static boolean suit(Contract contract, InputModel model) {
-    return (contract.basis() == Contract.Basis.MODEL || !contract.queried().isEmpty())
+  static boolean suit(Contract contract, InputModel model, Timeline timeline) {
+    boolean drawn =
+        contract.basis() == Contract.Basis.MODEL || !contract.queried().isEmpty()
+            ? timeline.has(Edge.CROSSED_PAIRS)
+            : contract.basis() != Contract.Basis.FAULT_FREE && timeline.has(Edge.CROSSED_PARTNERS);
+    return drawn
         && model.feed().late() + model.feed().tooLate() == 0
         && model.input().changelog() == null;
   }

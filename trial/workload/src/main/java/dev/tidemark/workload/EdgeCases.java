@@ -87,8 +87,9 @@ final class EdgeCases {
       moreBits[i] = Dice.mix(bits[i]);
     }
     fields.narrowTimes(run.versions, run.times, run.size);
-    int firstSerial = lane.serial(EventIds.offset(run.firstId));
-    fields.drawUneven(run.versions, moreBits, run.times, firstSerial, run.values, run.size);
+    int first = EventIds.offset(run.firstId);
+    fields.drawUneven(
+        run.versions, moreBits, run.times, i -> lane.serial(first + i), run.values, run.size);
   }
 
   /** Lists the events whose kind is below a bound or whose pair is an edge case. */

@@ -3,6 +3,7 @@ package dev.tidemark.workload;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Resends;
 import dev.tidemark.workload.aim.Events;
 import dev.tidemark.workload.draw.Dice;
@@ -10,6 +11,7 @@ import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeyRanks;
 import dev.tidemark.workload.draw.KeySpace;
+import dev.tidemark.workload.draw.OddTexts;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Lanes;
 import dev.tidemark.workload.timeline.Timeline;
@@ -36,6 +38,7 @@ final class EventSource {
   private final Odds odds;
   private final EdgeCases edgeCases;
   private final @Nullable CrossedPairs crossed;
+  private final List<OddTexts> oddTexts;
   private final Event event;
   private final int[] hottestKeys;
   private final long salt;
@@ -58,6 +61,7 @@ final class EventSource {
       Spec spec,
       InputModel model,
       KeySpace keySpace,
+      Texts texts,
       Timeline timeline,
       Event cursor,
       long variant) {
@@ -81,11 +85,12 @@ final class EventSource {
     disorderMillis = Math.max(0, bound - (fields.coarsestTimeMillis() - 1));
     edgeCases = new EdgeCases(spec, model, timeline, disorderMillis, cursor);
     odds = edgeCases.odds;
-    boolean crosses =
-        timeline.has(Edge.CROSSED_PAIRS)
-            && disorderMillis > 0
-            && CrossedPairs.suit(spec.contract(), model);
+    boolean crosses = disorderMillis > 0 && CrossedPairs.suit(spec.contract(), model, timeline);
     crossed = crosses ? new CrossedPairs(fields, disorderMillis) : null;
+    oddTexts =
+        timeline.has(Edge.ODD_TEXTS)
+            ? OddTexts.of(spec.contract(), input, fields, texts)
+            : List.of();
     event = cursor;
     salt = timeline.dice(300 + model.index()).nextLong() ^ variant;
     Resends resends = model.feed().resends();
@@ -161,6 +166,9 @@ final class EventSource {
     edgeCases.revise(run, bits, lane);
     if (crossed != null) {
       crossed.revise(run, bits, lane, event);
+    }
+    for (OddTexts field : oddTexts) {
+      field.putInto(run.versions, run.values, count);
     }
     for (int i = 0; hasFewerKeys && i < count; i++) {
       run.keys[i] %= keySpace.keys();

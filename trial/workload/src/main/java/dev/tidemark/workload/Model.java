@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
@@ -13,6 +14,7 @@ import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.KeyTable;
 import dev.tidemark.workload.format.Registry;
+import dev.tidemark.workload.timeline.Timeline;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,9 +92,13 @@ record Model(
     return aims.inputsOf(aim).allMatch(this::generates);
   }
 
-  Model forSeed(long seed) {
-    return new Model(
-        spec, formulas, inputs, keySpace.forSeed(seed), registry, aims, texts, startMillis);
+  Model forSeed(long seed, Texts ofTrial) {
+    KeySpace keys = keySpace.forSeed(seed);
+    Timeline timeline = new Timeline(spec, seed);
+    if (timeline.has(Edge.GLUED_KEYS)) {
+      keys = keys.glued(timeline.hottestKeys()[0], timeline.dice(13), ofTrial);
+    }
+    return new Model(spec, formulas, inputs, keys, registry, aims, texts, startMillis);
   }
 
   /** For inputs that are generated beside logs, and so have their keys and their clock. */

@@ -31,6 +31,9 @@ final class Producers implements RecordEncoder {
    */
   private final boolean[] byCodec;
 
+  /** By input, the field that a sound record may have a word for, or -1. */
+  private final int[] spoilable;
+
   private final List<EnvelopeWriter> envelopes;
   private final Registry registry;
   private final RecordWriter[][] writers;
@@ -42,7 +45,11 @@ final class Producers implements RecordEncoder {
   private final int maxLength;
   private final byte[] scratch;
 
-  Producers(Model model, Formats formats, FineDigits.Kind fineDigits) {
+  Producers(Model model, Formats formats, FineDigits.Kind fineDigits, boolean badTimes) {
+    spoilable =
+        model.inputs().stream()
+            .mapToInt(each -> badTimes ? neededTimeOf(each.input()) : -1)
+            .toArray();
     contract = model.spec().contract();
     tombstones = !model.spec().assume().has(Assumption.NO_NULL_VALUES);
     envelopes =
@@ -89,6 +96,27 @@ final class Producers implements RecordEncoder {
     scratch = new byte[maxLength];
   }
 
+  /**
+   * A job may rightly overlook a bad value that it has no use for. But it needs the time of each
+   * event that moves a watermark, and a record that it filters out is as good as dropped.
+   */
+  private static int neededTimeOf(Contract.Input input) {
+    boolean inEveryValue =
+        input.versions().stream()
+            .allMatch(
+                version ->
+                    version.mappings().stream()
+                        .anyMatch(each -> each.field().equals(input.time())));
+    boolean onlyThere =
+        input.timestamp() == Contract.Timestamp.SEND_TIME
+            && input.envelopeOrUsual().headers().stream()
+                .noneMatch(each -> each.field().equals(input.time()));
+    boolean read =
+        !input.watermarks().unstated()
+            && (input.filter() == null || input.unreadable().equals(Contract.DROPPED));
+    return inEveryValue && onlyThere && read ? input.indexOf(input.time()) : -1;
+  }
+
   @Override
   public int maxLength() {
     return maxLength;
@@ -107,6 +135,13 @@ final class Producers implements RecordEncoder {
       return 0;
     }
     RecordWriter writer = writers[EventIds.input(event.id)][event.version];
+    int spoilt = spoilable[EventIds.input(event.id)];
+    if (spoilt >= 0 && isDamaged(event) && (damageBits(event) & 1) == 0) {
+      int sound = writer.writeWithAWordFor(spoilt, event.values, into);
+      if (sound > 0) {
+        return sound;
+      }
+    }
     int length = Math.max(0, writer.write(event.values, into));
     return isDamaged(event) ? writer.damage(into, length, damageBits(event)) : length;
   }

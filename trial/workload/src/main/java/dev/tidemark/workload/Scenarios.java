@@ -101,8 +101,10 @@ public final class Scenarios {
 
   private ModelTexts textsOfModels(ClassLoader userCode) {
     UserCode user = new UserCode(model.spec(), userCode);
+    Formats formats = formatsOf(0, user);
     SeededWorkload unaimed =
-        new SeededWorkload(model.forSeed(0), 0, 1, formatsOf(0, user), user, new BoundaryWatch());
+        new SeededWorkload(
+            model.forSeed(0, formats.texts()), 0, 1, formats, user, new BoundaryWatch());
     return model
         .texts()
         .andThoseAskedOf(unaimed.forAiming(model), model.spec().contract(), model.aims(), userCode);
@@ -196,7 +198,7 @@ public final class Scenarios {
     KeyTable keys = PlayedLog.newKeys(contract);
     @Nullable PlayedLog[] played = PlayedLog.allOf(contract, logs, texts, keys);
     boolean generated = logs.byInput().isEmpty();
-    Model drawn = this.model.forSeed(seed);
+    Model drawn = this.model.forSeed(seed, texts);
     Model model = generated ? drawn : drawn.beside(keys, logs.epochMillis(drawn.spec()));
 
     BoundaryWatch watch = new BoundaryWatch();
@@ -205,7 +207,7 @@ public final class Scenarios {
     Workload workload = only == null ? whole : new Excerpt(whole, model.inputs().size(), only);
     PredictedRows predicted = new PredictedRows();
     List<RowShape> exact = rows(model, formats, user, workload, watch, predicted);
-    Producers producers = new Producers(model, formats, fineDigits);
+    Producers producers = new Producers(model, formats, fineDigits, seeded.hasBadTimes);
     return new Scenario(
         workload,
         Upstream.of(

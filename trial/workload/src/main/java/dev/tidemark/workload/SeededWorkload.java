@@ -39,6 +39,7 @@ final class SeededWorkload implements Workload {
   private static final int RECENT_RUNS = 8;
 
   final Aimer.Outcome aimed;
+  final boolean hasBadTimes;
 
   private final List<InputModel> models;
   private final KeySpace keySpace;
@@ -71,12 +72,19 @@ final class SeededWorkload implements Workload {
     epochMillis = timeline.epochMillis() - (timing == null ? 0 : timing.clockBehindMillis());
     boundaryHoldsMillis = timeline.boundaryHoldsMillis();
     changesVersions = timeline.has(Edge.CHANGING_VERSIONS);
+    hasBadTimes = timeline.has(Edge.BAD_TIMES);
     sources = new EventSource[models.size()];
     filters = new Evaluator[models.size()];
     for (InputModel input : models) {
       sources[input.index()] =
           new EventSource(
-              model.spec(), input, model.keysOf(input, texts), timeline, newEvent(), variant);
+              model.spec(),
+              input,
+              model.keysOf(input, texts),
+              texts,
+              timeline,
+              newEvent(),
+              variant);
     }
     userEvents = UserEvents.ifAny(model, seed ^ variant, texts, user);
     recent = new RunCache<>(this, RECENT_RUNS, () -> new EventRun(finishing), this::load);

@@ -65,6 +65,11 @@ class JsonTest {
         assertThat(length).isZero();
         continue;
       }
+      if (event.corrupt && new String(bytes, 0, length, UTF_8).contains("yesterday")) {
+        JsonNode sound = Json.MAPPER.readTree(bytes, 0, length);
+        assertThat(sound.get(event.version == 0 ? "ts" : "at").asText()).isEqualTo("yesterday");
+        continue;
+      }
       if (event.corrupt) {
         assertThatThrownBy(() -> Json.MAPPER.readTree(bytes, 0, length))
             .isInstanceOf(IOException.class);

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -142,13 +143,19 @@ public final class FieldDraws {
 
   /** The same for events that follow each other, by columns. It uses up their bits. */
   public void drawUneven(
-      byte[] versions, long[] bits, long[] times, int firstSerial, long[][] values, int count) {
+      byte[] versions,
+      long[] bits,
+      long[] times,
+      IntUnaryOperator serials,
+      long[][] values,
+      int count) {
     for (int slot : otherSlots) {
       for (int i = 0; i < count; i++) {
         bits[i] = Dice.mix(bits[i] + Dice.GAMMA);
       }
       for (int i = 0; i < count; i++) {
-        values[slot][i] = rules[versions[i]][slot].draw(bits[i], times[i], firstSerial + i);
+        FieldRule rule = rules[versions[i]][slot];
+        values[slot][i] = rule.draw(bits[i], times[i], rule.unique() ? serials.applyAsInt(i) : 0);
       }
     }
     for (int event = 0; event < count; event++) {
@@ -165,6 +172,10 @@ public final class FieldDraws {
   public Lattice latticeOf(int version, int slot, long time) {
     FieldRule rule = rules[version][slot];
     return Arrays.binarySearch(drawnSlots, slot) < 0 ? Lattice.none(rule) : Lattice.of(rule, time);
+  }
+
+  FieldRule ruleOf(int version, int slot) {
+    return rules[version][slot];
   }
 
   /** What a field can be in any version. */

@@ -2,6 +2,8 @@ package dev.tidemark.workload.draw;
 
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
+import it.unimi.dsi.fastutil.longs.Long2ObjectArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
@@ -15,14 +17,19 @@ import org.jspecify.annotations.Nullable;
 public final class KeyParts {
   private final int keys;
   private final KeySpace[] spaces;
+  private final List<Field> fields;
 
   /** What each field's digit is worth in the index. */
   private final long[] weights;
 
   private final @Nullable KeyTable table;
 
+  /** By index, the few keys that have other values than their digits. */
+  private final Long2ObjectMap<long[]> replaced = new Long2ObjectArrayMap<>();
+
   /** The keys of a table, in the place of drawn ones. */
-  KeyParts(KeyParts drawn, KeyTable table) {
+  KeyParts(KeyParts drawn, @Nullable KeyTable table) {
+    fields = drawn.fields;
     this.table = table;
     keys = drawn.keys;
     spaces = drawn.spaces;
@@ -32,6 +39,7 @@ public final class KeyParts {
   KeyParts(List<Field> fields, int keys, Texts texts) {
     table = null;
     this.keys = keys;
+    this.fields = fields;
     spaces = new KeySpace[fields.size()];
     weights = new long[fields.size()];
     // Those with few values come first, and leave the rest to the others.
@@ -55,6 +63,29 @@ public final class KeyParts {
     }
   }
 
+  /** The same, but that pairs from one index on read alike when their parts are joined. */
+  KeyParts glued(int from, Dice dice, Texts texts) {
+    KeyParts all = new KeyParts(this, null);
+    List<long[]> alike = new GluedKeys(fields, texts, dice).beside(valuesOf(from));
+    // The other half keeps its digits, and so has keys that differ in each single part.
+    for (int next = 0; next < Math.min(alike.size(), keys / 4 * 2); next++) {
+      all.replace((from + next) % keys, alike.get(next));
+    }
+    return all;
+  }
+
+  private void replace(int index, long[] values) {
+    int holder = indexOf(part -> values[part]);
+    if (holder != KeySpace.UNKNOWN) {
+      replaced.put(holder, valuesOf(index));
+    }
+    replaced.put(index, values);
+  }
+
+  private long[] valuesOf(int index) {
+    return IntStream.range(0, size()).mapToLong(part -> valueOf(index, part)).toArray();
+  }
+
   public int size() {
     return spaces.length;
   }
@@ -67,7 +98,10 @@ public final class KeyParts {
     if (table != null) {
       return table.valueOf(index, part);
     }
-    return spaces[part].valueOf(index / weights[part] % spaces[part].keys());
+    long[] other = replaced.get(index);
+    return other != null
+        ? other[part]
+        : spaces[part].valueOf(index / weights[part] % spaces[part].keys());
   }
 
   /** Writes a key's values into the given slots. */
@@ -82,6 +116,15 @@ public final class KeyParts {
     if (table != null) {
       return table.indexOf(valueOfPart);
     }
+    for (var other : replaced.long2ObjectEntrySet()) {
+      int part = 0;
+      while (part < size() && other.getValue()[part] == valueOfPart.applyAsLong(part)) {
+        part++;
+      }
+      if (part == size()) {
+        return (int) other.getLongKey();
+      }
+    }
     long index = 0;
     for (int part = 0; part < spaces.length; part++) {
       int digit = spaces[part].indexOf(valueOfPart.applyAsLong(part));
@@ -90,6 +133,6 @@ public final class KeyParts {
       }
       index += digit * weights[part];
     }
-    return index < keys ? (int) index : KeySpace.UNKNOWN;
+    return index < keys && !replaced.containsKey(index) ? (int) index : KeySpace.UNKNOWN;
   }
 }

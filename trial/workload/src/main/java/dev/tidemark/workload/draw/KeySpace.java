@@ -49,9 +49,9 @@ public final class KeySpace {
             && field.count() == Field.OPEN_KEY_VALUES;
   }
 
-  private KeySpace(KeySpace all, long first, long stride) {
+  private KeySpace(KeySpace all, @Nullable KeyParts parts, long first, long stride) {
     open = false;
-    parts = null;
+    this.parts = parts;
     keys = all.keys;
     table = null;
     type = all.type;
@@ -91,7 +91,14 @@ public final class KeySpace {
     }
     long slack = (stride - stride / 2) * (keys - 1);
     return new KeySpace(
-        this, first + Math.floorMod(Dice.mix(seed + Dice.GAMMA), slack + 1), stride / 2);
+        this, null, first + Math.floorMod(Dice.mix(seed + Dice.GAMMA), slack + 1), stride / 2);
+  }
+
+  /** The same, but that the hottest composite keys are {@link GluedKeys}. */
+  public KeySpace glued(int hottest, Dice dice, Texts texts) {
+    return parts == null
+        ? this
+        : new KeySpace(this, parts.glued(hottest, dice, texts), first, stride);
   }
 
   public int keys() {

@@ -14,6 +14,7 @@ import java.util.Map;
 /** Writes a record as a JSON object, from a template: constant text with values in between. */
 final class JsonWriter implements RecordWriter {
   private static final byte[] NULL = "null".getBytes(UTF_8);
+  private static final byte[] WORD = "\"yesterday\"".getBytes(UTF_8);
   private static final int MAX_ESCAPE_BYTES = 6;
   private static final int MAX_NUMBER_BYTES = 48;
 
@@ -52,12 +53,19 @@ final class JsonWriter implements RecordWriter {
 
   @Override
   public int write(long[] values, byte[] into) {
+    return writeWithAWordFor(-1, values, into);
+  }
+
+  @Override
+  public int writeWithAWordFor(int slot, long[] values, byte[] into) {
     int at = 0;
     for (Part part : parts) {
       Source source = part.source;
       long value = values[source.slot];
       at = copy(part.before, into, at);
-      if (value == Type.NULL) {
+      if (source.slot == slot) {
+        at = copy(WORD, into, at);
+      } else if (value == Type.NULL) {
         at = copy(NULL, into, at);
       } else if (part.quoted) {
         into[at] = '"';

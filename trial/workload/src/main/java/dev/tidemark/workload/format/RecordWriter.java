@@ -14,6 +14,14 @@ public interface RecordWriter {
   int write(long[] values, byte[] into);
 
   /**
+   * Writes a sound record with a word in the place of one field. It is 0 long if the format has
+   * types.
+   */
+  default int writeWithAWordFor(int slot, long[] values, byte[] into) {
+    return 0;
+  }
+
+  /**
    * Spoils a record so that no reader can read it, and returns its new length. Avro and a JSON
    * object both mark their own end, so a record that is cut short anywhere is malformed.
    */

@@ -23,6 +23,7 @@ public final class Lane {
 
   private final int length;
   private final int firstSerial;
+  private final Serials serials;
   private final int shift;
   private final long[] startTimes;
   private final int[] marks;
@@ -36,7 +37,15 @@ public final class Lane {
   private long leadMillis;
 
   /** Spreads its records over the trial's traffic, between two shares of it. */
-  Lane(Timeline timeline, int length, int firstSerial, int shift, double from, double to) {
+  Lane(
+      Timeline timeline,
+      int length,
+      Serials serials,
+      int firstSerial,
+      int shift,
+      double from,
+      double to) {
+    this.serials = serials;
     this.length = length;
     this.firstSerial = firstSerial;
     this.shift = shift;
@@ -68,7 +77,7 @@ public final class Lane {
 
   /** A record's number among all of its input's. */
   public int serial(int offset) {
-    return firstSerial + offset;
+    return serials.at(firstSerial + offset);
   }
 
   /** The era of a record's batch, and what is unusual about that batch. */

@@ -25,9 +25,6 @@ public final class Lanes {
   private static final int NONE = -1;
   private static final double GROWING_TRIALS = 0.25;
 
-  /** Of the idleness timeout. A pause takes another third, and bursts stretch the other gaps. */
-  private static final double AWAKE_SHARE = 0.55;
-
   private final Timeline timeline;
   private final Contract.Watermarks rule;
   private final Grid window;
@@ -71,7 +68,7 @@ public final class Lanes {
    * pause. Its next event would be late.
    */
   public void keepAllAwake(int events) {
-    double mostMillis = rule.idlenessMillis() * AWAKE_SHARE;
+    double mostMillis = Feed.wakefulGapMillis(rule);
     while (mostMillis > 0 && !preloaded && !spare.isEmpty()) {
       double lightest = Arrays.stream(weights).filter(weight -> weight > 0).min().orElseThrow();
       double fewest = events * lightest / Arrays.stream(weights).sum();
@@ -99,13 +96,15 @@ public final class Lanes {
     }
     int farAhead = windowed && timeline.has(Edge.FAR_AHEAD) ? dice.below(weights.length) : NONE;
     Lane[] lanes = new Lane[weights.length];
+    Serials serials = Serials.of(timeline, events);
     int taken = 0;
     for (int p = 0; p < lanes.length; p++) {
       int length =
           (int) Math.round(events * (cumulative[p + 1] / cumulative[weights.length])) - taken;
       double from = p == late ? lateFrom : p == added ? addedFrom : 0;
       double to = p == early ? earlyTo : 1;
-      lanes[p] = new Lane(timeline, length, taken, shift(length, to - from, events), from, to);
+      lanes[p] =
+          new Lane(timeline, length, serials, taken, shift(length, to - from, events), from, to);
       taken += length;
       if (p == added) {
         lanes[p].addAtItsStart(timeline.originMillis());

@@ -63,6 +63,11 @@ public final class Timeline {
             case CALENDAR_TURNS -> calendar;
             case BOUNDARY_VALUES -> dice(5);
             case CROSSED_PAIRS -> dice(6);
+            case CROSSED_PARTNERS -> dice(7);
+            case UNORDERED_IDS -> dice(8);
+            case ODD_TEXTS -> dice(9);
+            case GLUED_KEYS -> dice(10);
+            case BAD_TIMES -> dice(11);
             default -> dice;
           };
       edges[edge.ordinal()] =
