@@ -1,19 +1,19 @@
-# A short run misses that the guard forgets its watermark behind a topic pattern
+# A short run missed that the guard forgets its watermark behind a topic pattern
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the guard and the sinks.
+**Found by** a model, testing the fixes to the guard and the sinks. Behind `setTopicPattern` the guard restores no watermark in a deployment. 16 trials passed. Of 100, two failed with `window-reopened`, and none named the cure.
 
-**Kind:** false pass, in short runs. New in 16e2c1ed: with 0.7.0 the job is right, and passes 100 of 100. Behind setTopicPattern the guard now forgets its watermark at
-EVERY deployment. Trials see that in 2 seeds of 100.
+**Cause.** It takes a new submission and a too-late event just after it, which few seeds have.
 
-**Happens:** 16 trials pass with "proved ... lateness", and nothing names the guard. In 100, two fail with window-reopened, and that output does not name
-tidemark.guard.unchanged-sources either.
+**Fix.** The guard knows as it is built that it will forget, so the host asks it. If the input has too-late events, or the contract is a comparison, no trial passes until the source's uid is in `tidemark.guard.unchanged-sources`.
+The reason names that option. A seed that shows the reopened window still fails.
 
-**Cause:** Inputs.add draws its UUID in main, which a trial runs again only at a resubmission in half of the seeds. No hazard reads Inputs.names.
+| Option | Why not |
+|---|---|
+| Submit anew in more seeds | Twice two in a hundred still passes most short runs |
+| Trust an unchanged pattern | A topic that appears between two deployments would lose its history |
 
-**Control:** listed topics pass 100.
+**Cost.** Such a job passed with 0.7.0, and now needs the option.
 
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run guard-fixes/guard-behind-pattern-passes-unwarned` shows it on the packaged product.
+**Test.** `GuardedJobsIT.aGuardBehindAPatternPassesOnlyIfItsSourceIsVouchedFor`.

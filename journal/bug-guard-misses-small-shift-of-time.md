@@ -1,12 +1,25 @@
-# The guard misses a shift back in time that leaves some records ahead
+# The guard missed a shift back in time that left some records ahead
 
-Status: open.
+Status: fixed.
 
-**Found** while [mending the guard's trust in its inputs](bug-guard-misses-topic-of-hybrid-source.md). The guard stops a deployment whose first records are all behind the restored watermark. If a release moves only some timestamps back, or all of them by less
-than the job's disorder, one record that is ahead ends the doubt. Those that are behind are then dropped, where plain Flink would keep them until its sources send a watermark. The guard logs and counts them.
+**Found** while [mending the guard's trust in its inputs](bug-guard-misses-topic-of-hybrid-source.md). A release that moved some timestamps back, or all of them a little, lost those behind the restored watermark.
+Plain Flink keeps them until its sources send a watermark.
 
-Such records look just like the too-late ones that the guard exists to drop. Only distrusting every new release would keep them, and that reopens windows at each deployment. Reset the guard in such a release.
+**Cause.** The guard compared what the job reads, and not how it stamps that. And one record ahead of the watermark ended its doubt for good.
 
-Behind session windows it sees no shift of any size, since [a record of any age may belong to an open session](bug-guard-stops-job-that-drops-nothing.md).
+**Fix.** No rule on the records alone can do it: a record that was moved back looks just like a too-late one. So the timestamp assigner is now part of the inputs. `Stamps` takes a digest of its instructions, of the job's methods
+that it calls, and of the values that it holds. After a change the guard restores nothing. An assigner that cannot be read counts as changed in each deployment.
 
-**Test.** `FirstRecordsTest`, expected to fail.
+A record that is ahead now only cancels one that is behind, so a partition that is read again amid live traffic [refutes the watermark](guard-gives-its-watermark-up.md) too.
+
+| Option | Why not |
+|---|---|
+| Distrust every deployment | Each would reopen windows, which is what the guard is for |
+| A digest of the serialized strategy | It has a lambda's name, which changes with unrelated edits, and not its code |
+| A digest of the assigner's class | For a lambda that is the whole job |
+| Distrust a watermark that the sources' first one does not reach | An unchanged source often begins lower, after one disordered record |
+
+**Cost.** A release that rewrites its assigner to the same effect can reopen windows once, as in plain Flink, and a trial of that upgrade can say so. A getter in place of a field, or another bound on disorder, is no change.
+Savepoints of 0.6.0 and 0.7.0 have no digest, and are trusted without. [A shift outside the assigner can still be missed](bug-guard-misses-shift-outside-the-assigner.md).
+
+**Tests.** `InputsTest` compares 14 assigners pairwise, in the source and after it. `FirstRecordsTest`.

@@ -25,6 +25,6 @@ Nothing in a graph shows that a release stamps its events earlier, or that offse
 
 **Cost.** Behind a pattern or an unknown source, windows can reopen at a deployment, as in plain Flink, and a trial of an upgrade says so. Savepoints of 0.6.0 and 0.7.0 are trusted where they list the topics;
 for files and hybrids they list nothing, so the first restore sends no watermark. A deployment that happens to begin with 33 too-late records on one subtask is stopped though nothing is wrong.
-[A shift back that is smaller than the disorder is not seen](bug-guard-misses-small-shift-of-time.md).
+[A shift back that is smaller than the disorder was not seen](bug-guard-misses-small-shift-of-time.md). [A restart has since replaced the stop](guard-gives-its-watermark-up.md).
 
 **Tests.** `InputsTest` compares nine sources pairwise. `SideBySideIT` has the unknown source, its failover, and the stop with its advice, on a MiniCluster.

@@ -15,6 +15,6 @@ or within the allowed lateness of a window that shared the guard with a map.
 | Track sessions in the guard | That takes keyed state, which no earlier savepoint has |
 | Never stop where there is no window | A process function that drops late records would lose them all |
 
-**Cost.** A job with only session windows [is never stopped](bug-guard-misses-small-shift-of-time.md). A process function with no window beside it can still be stopped though it drops nothing.
+**Cost.** A job with only session windows was never stopped, and a process function with no window beside it still could be. [A restart has since replaced the stop](guard-gives-its-watermark-up.md).
 
 **Test.** `LatenessTest`.

@@ -8,9 +8,14 @@ import org.apache.flink.connector.file.sink.FileSink;
 import org.apache.flink.core.fs.Path;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
 
-/** Assigns watermarks after a rebalance, so that an assigner can be idle while records wait. */
+/**
+ * Assigns watermarks after a rebalance, so that an assigner can be idle while records wait. With
+ * any argument, the guard can align that rebalance.
+ */
 public final class IdleAssignerJob {
   private IdleAssignerJob() {}
 
@@ -18,11 +23,16 @@ public final class IdleAssignerJob {
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
     flink.enableCheckpointing(2_000);
     flink.getCheckpointConfig().enableUnalignedCheckpoints();
-    DataStream<Payment> payments =
+    DataStream<Payment> read =
         flink
             .fromSource(SpendingJob.source(), WatermarkStrategy.noWatermarks(), "payments")
-            .uid("payments")
-            .rebalance()
+            .uid("payments");
+    DataStream<Payment> payments =
+        (arguments.length > 0
+                ? read.rebalance()
+                : new DataStream<>(
+                    flink,
+                    new PartitionTransformation<>(read.getTransformation(), new Unaligned())))
             .assignTimestampsAndWatermarks(SpendingJob.watermarks());
     WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard")
         .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
@@ -35,5 +45,13 @@ public final class IdleAssignerJob {
         .name("spending")
         .uid("spending");
     flink.execute();
+  }
+
+  /** Out of the guard's reach, like the rebalance that Flink adds by itself. */
+  private static final class Unaligned extends RebalancePartitioner<Payment> {
+    private static final long serialVersionUID = 1;
+
+    @Override
+    public void disableUnalignedCheckpoints() {}
   }
 }

@@ -4,8 +4,10 @@ import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.regex.Pattern;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.connector.kafka.source.KafkaSource;
+import org.apache.flink.connector.kafka.source.KafkaSourceBuilder;
 import org.apache.flink.formats.json.JsonDeserializationSchema;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -26,7 +28,11 @@ public final class SpendingJob {
     }
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
     flink.enableCheckpointing(30_000);
-    build(flink.fromSource(source(), watermarks(), "payments").uid("payments"), options);
+    KafkaSource<Payment> source =
+        options.containsKey("pattern")
+            ? kafka().setTopicPattern(Pattern.compile(options.get("pattern"))).build()
+            : source();
+    build(flink.fromSource(source, watermarks(), "payments").uid("payments"), options);
     flink.execute("spending");
   }
 
@@ -52,14 +58,16 @@ public final class SpendingJob {
   }
 
   static KafkaSource<Payment> source(String topic) {
+    return kafka().setTopics(topic).build();
+  }
+
+  private static KafkaSourceBuilder<Payment> kafka() {
     return KafkaSource.<Payment>builder()
         .setBootstrapServers("kafka:9092")
-        .setTopics(topic)
         .setGroupId("spending")
         .setProperty("isolation.level", "read_committed")
         .setProperty("partition.discovery.interval.ms", "10000")
-        .setValueOnlyDeserializer(new JsonDeserializationSchema<>(Payment.class))
-        .build();
+        .setValueOnlyDeserializer(new JsonDeserializationSchema<>(Payment.class));
   }
 
   static WatermarkStrategy<Payment> watermarks() {

@@ -1,9 +1,9 @@
 package dev.tidemark.guard;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import org.apache.flink.api.common.ExecutionConfig;
-import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -33,6 +33,8 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     implements OneInputStreamOperator<T, T>, OutputTypeConfigurable<T> {
   private static final long serialVersionUID = 3;
   private static final long NO_WATERMARK = Long.MIN_VALUE;
+  static final String RESET =
+      "start it from the savepoint with a new uid for the guard, and --allowNonRestoredState";
 
   private final Inputs inputs;
   private Lateness lateness = Lateness.NONE;
@@ -40,6 +42,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   private transient Runnable onTranslation = () -> {};
   private transient GuardState state;
   private transient RecentTimes recent;
+  private transient Handover handover;
   private transient FirstRecords first;
   private transient Counter behindRestored;
   private transient long restored;
@@ -72,11 +75,16 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
     state = new GuardState(store);
     List<SavedWatermark> saved = state.watermarks();
+    handover =
+        new Handover(
+            getRuntimeContext().getGlobalAggregateManager(),
+            getOperatorID(),
+            SavedWatermark.highest(saved));
     restored = saved.isEmpty() ? NO_WATERMARK : trusted(saved, state.inputs());
     recent =
         new RecentTimes(
             restored == NO_WATERMARK ? RecentTimes.NONE : SavedWatermark.typicalTime(saved));
-    first = new FirstRecords(restored, lateness, SavedWatermark.handedOver(saved, job()));
+    first = new FirstRecords(restored, lateness);
     behindRestored = getMetricGroup().counter("numRecordsBehindRestoredWatermark");
     received = NO_WATERMARK;
     sent = NO_WATERMARK;
@@ -116,6 +124,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (SavedWatermark.ranAhead(watermark, saved)) {
       return forget(watermark, "the records stood at " + SavedWatermark.typicalTime(saved));
     }
+    if (handover.wasRefuted()) {
+      return forget(watermark, "this deployment's first records were behind it");
+    }
     LOG.info("WatermarkGuard restores the watermark {}.", watermark);
     return watermark;
   }
@@ -127,11 +138,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
         watermark,
         reason);
     return NO_WATERMARK;
-  }
-
-  private long job() {
-    JobID id = getRuntimeContext().getJobInfo().getJobId();
-    return id.getLowerPart() ^ id.getUpperPart();
   }
 
   private TaskInfo task() {
@@ -148,8 +154,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
             drains(options.getCheckpointType()) ? NO_WATERMARK : highest(),
             recent.typical(),
             getProcessingTimeService().getCurrentProcessingTime(),
-            options.isExactlyOnceMode(),
-            job()),
+            options.isExactlyOnceMode()),
         inputs.names);
     return super.snapshotState(checkpoint, time, options, streams);
   }
@@ -173,12 +178,25 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (record.hasTimestamp()) {
       long time = record.getTimestamp();
       recent.add(time);
-      first.check(record.getValue(), time, received);
+      if (handover.inDoubt() && first.refute(record.getValue(), time, received)) {
+        restartWithoutWatermark(time);
+      }
       if (time <= restored && time > received) {
         noteBehindRestored(time);
       }
     }
     output.collect(record);
+  }
+
+  /** Later tasks have the watermark already, and only a failover takes it back. */
+  private void restartWithoutWatermark(long time) throws IOException {
+    handover.refute();
+    throw new IllegalStateException(
+        String.format(
+            "WatermarkGuard restored the watermark %s, and most records since are behind it, the"
+                + " last at %s. So that none is dropped, the job restarts once, without that"
+                + " watermark. If its restart strategy forbids that, %s.",
+            restored, time, RESET));
   }
 
   /** Plain Flink would have taken this record for one that is on time. */
@@ -191,7 +209,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
           behindRestored.getCount(),
           time,
           restored,
-          FirstRecords.RESET);
+          RESET);
     }
   }
 

@@ -7,14 +7,17 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
 import org.apache.flink.streaming.api.datastream.DataStream;
 
 /**
- * Names what a stream is read from. A watermark holds only for the inputs that made it: the whole
- * history of an added one may lie behind it, and a removed one may have led it past an idle one.
+ * Names what a stream is read from, and how it is stamped. A watermark holds only for the inputs
+ * that made it: the whole history of an added one may lie behind it, and a removed one may have led
+ * it past an idle one.
  */
 final class Inputs implements Serializable {
   /** The uids of sources that the guard cannot look into, and that read what they read before. */
@@ -27,6 +30,9 @@ final class Inputs implements Serializable {
   private static final String DETAIL = "with ";
 
   final Set<String> names = new TreeSet<>();
+
+  /** Why no later deployment will trust the watermark. Trials read this field by its name. */
+  final Set<String> unknown = new TreeSet<>();
 
   /**
    * Each source by its uid, or else by its place in the job, and what it reads. One that does not
@@ -49,7 +55,31 @@ final class Inputs implements Serializable {
           Subscription.of(source),
           uid != null && unchanged.contains(uid));
     }
+    stream.getTransformation().getTransitivePredecessors().stream()
+        .flatMap(Inputs::strategyOf)
+        .forEach(inputs::addStamps);
     return inputs;
+  }
+
+  private static Stream<WatermarkStrategy<?>> strategyOf(Transformation<?> step) {
+    Object strategy = Fields.field(step, "watermarkStrategy");
+    return strategy instanceof WatermarkStrategy
+        ? Stream.of((WatermarkStrategy<?>) strategy)
+        : Stream.empty();
+  }
+
+  private void addStamps(WatermarkStrategy<?> strategy) {
+    String digest = Stamps.of(strategy);
+    if (digest == null) {
+      addUnknown("how a timestamp assigner that cannot be read stamps events");
+    } else {
+      names.add(DETAIL + "timestamp assigner " + digest);
+    }
+  }
+
+  private void addUnknown(String what) {
+    unknown.add(what);
+    names.add(what + ", in submission " + UUID.randomUUID());
   }
 
   private void add(String source, Subscription reads, boolean unchanged) {
@@ -57,10 +87,7 @@ final class Inputs implements Serializable {
     reads.parts.forEach(part -> names.add(part + " in " + source));
     reads.origins.forEach(origin -> names.add(DETAIL + origin + " in " + source));
     if (!reads.complete && !unchanged) {
-      names.add(
-          String.format(
-              "whatever %s, which is not in %s, reads in submission %s",
-              source, UNCHANGED.key(), UUID.randomUUID()));
+      addUnknown("what " + source + " reads, whose uid is not in " + UNCHANGED.key());
     }
   }
 

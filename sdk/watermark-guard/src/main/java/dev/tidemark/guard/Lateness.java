@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
-import org.apache.flink.streaming.api.windowing.assigners.MergingWindowAssigner;
 import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 
 /** When the operators behind a guard take a record for too late. Its windows decide, if any. */
@@ -46,9 +45,7 @@ final class Lateness implements Serializable {
     }
     return readers.stream()
         .anyMatch(
-            reader ->
-                reader.surelyDrop(value, time, restored)
-                    && !reader.surelyDrop(value, time, received));
+            reader -> reader.drop(value, time, restored) && !reader.drop(value, time, received));
   }
 
   /** The windows of one operator. */
@@ -63,10 +60,9 @@ final class Lateness implements Serializable {
       this.allowedMillis = allowedMillis;
     }
 
-    /** A record of any age can merge into a session that is still open. */
-    boolean surelyDrop(Object value, long time, long watermark) {
+    /** A session may yet take the record, if it merges into one that is open. */
+    boolean drop(Object value, long time, long watermark) {
       return assigner.isEventTime()
-          && !(assigner instanceof MergingWindowAssigner)
           && assigner.assignWindows(value, time, new Clock()).stream()
               .allMatch(window -> (double) window.maxTimestamp() + allowedMillis <= watermark);
     }

@@ -1,6 +1,7 @@
 package dev.tidemark.guard;
 
 import java.util.function.Consumer;
+import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -21,12 +22,13 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  * with two inputs reads the guard through a shuffle, and is not protected.
  *
  * <p>It restores no watermark after a drain, for inputs that may have changed, or if the watermark
- * had run far ahead of the records. It refuses a restore that hands it another operator's state,
- * and stops a new deployment whose records are all behind the watermark.
+ * had run far ahead of the records. It refuses a restore that hands it another operator's state. A
+ * new deployment whose records are mostly behind the watermark restarts once, without it.
  *
- * <p>Barriers are always aligned on the one shuffle into the guard, even if the job's checkpoints
- * are unaligned. A barrier that overtook records there would leave each subtask with a different
- * watermark, and after a rescale no single one would be right for all of a subtask's keys.
+ * <p>Barriers are always aligned on the shuffles that the job asks for above the guard, even if its
+ * checkpoints are unaligned. A barrier that overtook records would leave each subtask with a
+ * different watermark, and after a rescale no single one would be right for all of a subtask's
+ * keys.
  */
 public final class WatermarkGuard {
   private WatermarkGuard() {}
@@ -60,14 +62,21 @@ public final class WatermarkGuard {
         aligned(stream.keyBy(stream.getKeySelector(), stream.getKeyType()))
             .transform("guard", stream.getType(), operator);
     settings.accept(guard);
+    stream.getTransformation().getInputs().stream()
+        .flatMap(input -> input.getTransitivePredecessors().stream())
+        .forEach(WatermarkGuard::align);
     Chains.prepare(job);
     return aligned(new GuardedStream<>(guard, stream));
   }
 
   private static <T, K> KeyedStream<T, K> aligned(KeyedStream<T, K> shuffle) {
-    ((PartitionTransformation<T>) shuffle.getTransformation())
-        .getPartitioner()
-        .disableUnalignedCheckpoints();
+    align(shuffle.getTransformation());
     return shuffle;
+  }
+
+  private static void align(Transformation<?> step) {
+    if (step instanceof PartitionTransformation) {
+      ((PartitionTransformation<?>) step).getPartitioner().disableUnalignedCheckpoints();
+    }
   }
 }

@@ -186,4 +186,28 @@ class ChainsTest {
     step(WatermarkGuard.of(keyed(events), "guard"));
     return tasks(flink);
   }
+
+  @Test
+  void onlyTheShufflesAboveTheGuardAreAligned() {
+    var flink = new StreamExecutionEnvironment().setParallelism(2);
+    var above =
+        flink
+            .fromSequence(0, 9)
+            .rebalance()
+            .map(number -> number, Types.LONG)
+            .keyBy(number -> number, Types.LONG)
+            .map(number -> number, Types.LONG);
+    WatermarkGuard.of(above.keyBy(number -> number, Types.LONG))
+        .map(number -> number, Types.LONG)
+        .rebalance()
+        .map(number -> number, Types.LONG)
+        .name("below");
+
+    assertThat(flink.getStreamGraph().getStreamNodes())
+        .filteredOn(
+            node ->
+                node.getInEdges().stream().anyMatch(edge -> edge.supportsUnalignedCheckpoints()))
+        .extracting(node -> node.getOperatorName())
+        .containsExactly("below");
+  }
 }

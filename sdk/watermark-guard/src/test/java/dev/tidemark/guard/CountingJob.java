@@ -14,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -22,6 +23,7 @@ import org.apache.flink.api.java.tuple.Tuple2;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.core.execution.SavepointFormatType;
 import org.apache.flink.runtime.execution.ExecutionState;
+import org.apache.flink.runtime.executiongraph.ArchivedExecutionVertex;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.SavepointRestoreSettings;
 import org.apache.flink.runtime.minicluster.MiniCluster;
@@ -35,6 +37,7 @@ import org.apache.flink.streaming.api.operators.ChainingStrategy;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 
@@ -53,13 +56,16 @@ final class CountingJob {
   private static final AtomicLong WATERMARK = new AtomicLong();
 
   final Configuration settings = new Configuration();
+  MiniCluster cluster;
   Guard guard;
   int parallelism = 2;
   long watermarkDelay;
   boolean dropsUnclaimedState;
+  Consumer<JobGraph> submitting = graph -> {};
+  WindowAssigner<Object, TimeWindow> windows = TumblingEventTimeWindows.of(Duration.ofMinutes(1));
+  boolean windowed = true;
   Consumer<SingleOutputStreamOperator<?>> naming = window -> window.uid("window");
 
-  private final MiniCluster cluster;
   private final Path folder;
   private final List<Feed> feeds = new ArrayList<>();
   private final Set<Tuple2<Integer, Long>> written = new HashSet<>();
@@ -113,11 +119,9 @@ final class CountingJob {
     }
     WindowFunction<Tuple2<Integer, Long>, Tuple2<Integer, Long>, Long, TimeWindow> all =
         (key, window, held, out) -> held.forEach(out::collect);
+    var guarded = guard.apply(events.keyBy(event -> event.f1 / 1_000 % 12, Types.LONG));
     var counted =
-        guard
-            .apply(events.keyBy(event -> event.f1 / 1_000 % 12, Types.LONG))
-            .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
-            .apply(all, EVENT);
+        windowed ? guarded.window(windows).apply(all, EVENT) : guarded.map(event -> event, EVENT);
     naming.accept(counted);
     counted.transform("note", EVENT, new Note());
     JobGraph graph = flink.getStreamGraph().getJobGraph();
@@ -125,6 +129,7 @@ final class CountingJob {
       graph.setSavepointRestoreSettings(
           SavepointRestoreSettings.forPath(savepoint, dropsUnclaimedState));
     }
+    submitting.accept(graph);
     WATERMARK.set(Long.MIN_VALUE);
     running = cluster.submitJob(graph).get().getJobID();
   }
@@ -141,14 +146,27 @@ final class CountingJob {
     }
   }
 
+  /** Or else the job's end. */
+  void awaitRestart() throws Exception {
+    var result = cluster.requestJobResult(running);
+    await(
+        () ->
+            result.isDone()
+                || tasks()
+                    .anyMatch(task -> task.getCurrentExecutionAttempt().getAttemptNumber() > 0));
+  }
+
   void awaitEnd() throws Exception {
     cluster.requestJobResult(running).get().toJobExecutionResult(getClass().getClassLoader());
   }
 
   private boolean isUp() {
+    return tasks().allMatch(task -> task.getExecutionState() == ExecutionState.RUNNING);
+  }
+
+  private Stream<ArchivedExecutionVertex> tasks() {
     var tasks = cluster.getArchivedExecutionGraph(running).join().getAllExecutionVertices();
-    return StreamSupport.stream(tasks.spliterator(), false)
-        .allMatch(task -> task.getExecutionState() == ExecutionState.RUNNING);
+    return StreamSupport.stream(tasks.spliterator(), false);
   }
 
   static long watermark() {

@@ -2,17 +2,21 @@ package dev.tidemark.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Properties;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.SimpleStringSchema;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.connector.base.source.hybrid.HybridSource;
+import org.apache.flink.connector.datagen.source.DataGeneratorSource;
 import org.apache.flink.connector.file.src.FileSource;
 import org.apache.flink.connector.file.src.reader.TextLineInputFormat;
 import org.apache.flink.connector.kafka.source.KafkaSource;
@@ -24,6 +28,8 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.connectors.kafka.FlinkKafkaConsumer;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class InputsTest {
   private final StreamExecutionEnvironment flink =
@@ -119,5 +125,90 @@ class InputsTest {
 
     assertThat(Inputs.of(flink.addSource(consumer)).differences(Set.of()))
         .containsExactlyInAnyOrder("source number 1", "a in source number 1");
+  }
+
+  private static final Duration SHIFT = Duration.ofSeconds(3);
+
+  private static final class Payment {
+    long made;
+    long sent;
+
+    long made() {
+      return made;
+    }
+  }
+
+  private static final class Shifted implements SerializableTimestampAssigner<Payment> {
+    private static final long serialVersionUID = 1;
+    private final long millis;
+
+    Shifted(long millis) {
+      this.millis = millis;
+    }
+
+    @Override
+    public long extractTimestamp(Payment payment, long none) {
+      return payment.made - millis;
+    }
+  }
+
+  private static WatermarkStrategy<Payment> by(SerializableTimestampAssigner<Payment> assigner) {
+    return WatermarkStrategy.<Payment>forMonotonousTimestamps().withTimestampAssigner(assigner);
+  }
+
+  private static WatermarkStrategy<Payment> supplied(long shift) {
+    return WatermarkStrategy.<Payment>forMonotonousTimestamps()
+        .withTimestampAssigner(context -> (payment, none) -> payment.sent - shift);
+  }
+
+  private static WatermarkStrategy<Payment> captured(long shift) {
+    return by((payment, none) -> payment.made - shift);
+  }
+
+  private DataStream<?> stamped(WatermarkStrategy<Payment> strategy, boolean inSource) {
+    var payments =
+        new DataGeneratorSource<>(number -> new Payment(), 1, TypeInformation.of(Payment.class));
+    return inSource
+        ? flink.fromSource(payments, strategy, "any")
+        : flink
+            .fromSource(payments, WatermarkStrategy.noWatermarks(), "any")
+            .assignTimestampsAndWatermarks(strategy);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eventsThatAreStampedOtherwiseAreOtherInputs(boolean inSource) {
+    List<WatermarkStrategy<Payment>> all =
+        List.of(
+            WatermarkStrategy.forMonotonousTimestamps(),
+            by((payment, none) -> payment.made),
+            by((payment, none) -> payment.sent),
+            by((payment, none) -> payment.made - 1),
+            by((payment, none) -> payment.made + 1),
+            by((payment, none) -> payment.made - 2_000),
+            by((payment, none) -> payment.made - SHIFT.toMillis()),
+            by((payment, none) -> Math.min(payment.made, payment.sent)),
+            by(new Shifted(4_000)),
+            by(new Shifted(5_000)),
+            captured(6_000),
+            captured(7_000),
+            supplied(8_000),
+            supplied(9_000));
+    for (int saved = 0; saved < all.size(); saved++) {
+      for (int restored = 0; restored < all.size(); restored++) {
+        assertThat(same(stamped(all.get(saved), inSource), stamped(all.get(restored), inSource)))
+            .as("%d after %d", restored, saved)
+            .isEqualTo(saved == restored);
+      }
+    }
+  }
+
+  @Test
+  void anotherLambdaAGetterOrIdlenessStampsAlike() {
+    assertThat(
+            same(
+                stamped(by((payment, none) -> payment.made), true),
+                stamped(by((event, stamp) -> event.made()).withIdleness(SHIFT), true)))
+        .isTrue();
   }
 }

@@ -26,7 +26,7 @@ class LatenessTest {
             .reduce(Long::sum);
   }
 
-  /** Whether a record that is ten minutes behind the restored watermark counts toward the stop. */
+  /** Whether a record that is ten minutes behind the restored watermark counts against it. */
   private static boolean counts(Reader... readers) {
     var flink = new StreamExecutionEnvironment();
     var guarded = WatermarkGuard.of(flink.fromSequence(0, 9).keyBy(number -> number, Types.LONG));
@@ -40,11 +40,11 @@ class LatenessTest {
   }
 
   @Test
-  void aRecordThatAnOpenSessionMayTakeDoesNotCount() {
+  void aRecordThatASessionMayDropCounts() {
     Reader sessions =
         guarded -> guarded.window(EventTimeSessionWindows.withGap(MINUTE)).reduce(Long::sum);
 
-    assertThat(counts(sessions)).isFalse();
+    assertThat(counts(sessions)).isTrue();
   }
 
   @Test

@@ -7,10 +7,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.api.java.tuple.Tuple2;
@@ -19,6 +21,7 @@ import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -219,17 +222,46 @@ class SideBySideIT {
     assertThat(lost(GUARDED, story)).isOne();
   }
 
-  @Test
-  void aReleaseThatStampsEarlierIsStoppedAndItsAdviceWorks() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "fixed id", "at least once", "sessions", "no window"})
+  void aDeploymentThatReadsOldEventsCountsThem(String kind) throws Exception {
     Story story =
         job -> {
+          JobID id = new JobID();
+          job.submitting = graph -> graph.setJobID(kind.equals("fixed id") ? id : new JobID());
+          job.windowed = !kind.equals("no window");
+          if (kind.equals("sessions")) {
+            job.windows = EventTimeSessionWindows.withGap(Duration.ofMinutes(1));
+          } else if (kind.equals("at least once")) {
+            job.settings.setString("execution.checkpointing.mode", "AT_LEAST_ONCE");
+          }
+          Feed feed = job.addFeed();
+          job.write(feed, 3_600, 3_900);
+          try (MiniCluster earlier = RealFlink.start()) {
+            job.cluster = earlier;
+            job.start();
+            job.stop(false);
+          }
+          job.cluster = cluster;
+          job.write(feed, 300, 600);
+          job.start();
+          job.awaitRestart();
+        };
+    assertThat(lost(GUARDED, story)).isZero();
+  }
+
+  @Test
+  void oneThatMayNotRestartIsStoppedAndItsAdviceWorks() throws Exception {
+    Story story =
+        job -> {
+          job.settings.setString("restart-strategy.type", "none");
           Feed feed = job.addFeed();
           job.write(feed, 3_600, 3_900);
           job.start();
           job.stop(false);
           job.write(feed, 300, 600);
           job.start();
-          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(FirstRecords.RESET);
+          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(GuardOperator.RESET);
           job.guard = keyed -> WatermarkGuard.of(keyed, "another guard");
           job.dropsUnclaimedState = true;
           job.start();

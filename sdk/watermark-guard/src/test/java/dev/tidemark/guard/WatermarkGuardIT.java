@@ -1,10 +1,10 @@
 package dev.tidemark.guard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -25,7 +25,9 @@ import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.assigners.TumblingProcessingTimeWindows;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -78,15 +80,24 @@ class WatermarkGuardIT {
   }
 
   @Test
-  void theOperatorAloneWouldLoseTheRecordsThatABarrierOvertook() {
+  void theOperatorAloneLosesTheRecordsThatABarrierOvertook() throws Exception {
+    // Told of a window that drops nothing, it trusts its watermark as it does in a failover.
+    var lenient =
+        new StreamExecutionEnvironment()
+            .fromSequence(0, 1)
+            .windowAll(TumblingProcessingTimeWindows.of(Duration.ofDays(1)))
+            .reduce(Long::sum)
+            .getTransformation();
+    var operator = new GuardOperator<Tuple2<Long, Long>>(new Inputs());
+    operator.protects(
+        Lateness.of(List.of(((OneInputTransformation<?, ?>) lenient).getOperatorFactory())));
     Guard unaligned =
         keyed ->
             DataStreamUtils.reinterpretAsKeyedStream(
-                keyed.transform("guard", keyed.getType(), new GuardOperator<>(new Inputs())),
+                keyed.transform("guard", keyed.getType(), operator),
                 keyed.getKeySelector(),
                 Types.STRING);
-    assertThatThrownBy(() -> countedAcrossARescale(unaligned, UNALIGNED))
-        .hasStackTraceContaining("every record since is behind it");
+    assertThat(countedAcrossARescale(unaligned, UNALIGNED)).isLessThan(EVENTS);
   }
 
   @Test
@@ -133,6 +144,8 @@ class WatermarkGuardIT {
     configuration.setString("execution.checkpointing.interval", "1 h");
     configuration.setString(
         "execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION");
+    // A restart without the watermark would hide a wrong one.
+    configuration.setString("restart-strategy.type", "none");
     var flink = new StreamExecutionEnvironment(configuration);
     flink.setParallelism(1);
     var timesAndCounts =

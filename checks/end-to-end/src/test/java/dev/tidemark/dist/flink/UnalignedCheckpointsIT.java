@@ -20,15 +20,18 @@ class UnalignedCheckpointsIT {
   private static final String COPIED_GUARD = "pipeline.options.copied-guard=true ";
   private static final String IN_FLIGHT = "hosting/with-records-in-flight";
 
+  /** The guard aligns the union's shuffles, so it has records in flight only after its window. */
+  private static final String UNION = "pipeline.options.union=true pipeline.options.rekeyed=true ";
+
   @TempDir Path folder;
 
   @ParameterizedTest
   @CsvSource({
-    "2.3, pipeline.options.union=true",
-    "1.20, pipeline.options.union=true",
+    "2.3, " + UNION,
+    "1.20, " + UNION,
     "2.3, pipeline.options.unguarded=true assume.no-too-late-after-restore=true",
-    "2.3, " + COPIED_GUARD + "faults.exclude=[rescale]",
-    "1.20, pipeline.options.union=true " + CHECKPOINTING + "aligned-checkpoint-timeout=20s"
+    "2.3, " + COPIED_GUARD + UNION + "faults.exclude=[rescale]",
+    "1.20, " + UNION + CHECKPOINTING + "aligned-checkpoint-timeout=20s"
   })
   void aRightJobPassesThoughRecordsWereInFlight(String release, String sets) throws Exception {
     List<Verdict> verdicts = run(release, UNALIGNED + sets);

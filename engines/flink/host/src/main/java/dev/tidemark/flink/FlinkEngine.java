@@ -138,7 +138,7 @@ final class FlinkEngine implements Engine {
         .forEach(
             what -> hazards.leftOut("what main does with " + what + ", which it did not find"));
     bindings().forEach(binding -> binding.report(hazards));
-    trial.lostWatermarks().report(hazards);
+    trial.lostWatermarks().report(versions.own().own().unknownToGuards(), hazards);
     trial.expiries().report(hazards);
     Sandbox.sharedStatics()
         .forEach(

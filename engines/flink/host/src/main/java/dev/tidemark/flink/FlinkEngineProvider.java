@@ -12,6 +12,7 @@ import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
 import dev.tidemark.flink.task.WatermarkGroups;
@@ -91,6 +92,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new Expiries(spec),
             new EventTimers(spec.contract()),
             new WatermarkGroups(),
+            new GuardAggregates(),
             new BackendChanges(spec.assume()),
             spec.assume().has(Assumption.RELIABLE_LOOKUPS),
             Hosting.of(seed).shortcuts(),

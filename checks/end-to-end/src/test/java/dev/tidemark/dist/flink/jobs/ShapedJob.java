@@ -86,6 +86,7 @@ public final class ShapedJob {
               options.get("join", ""));
     }
     results = options.has("rebalanced") ? results.rebalance() : results;
+    results = options.has("rekeyed") ? results.keyBy(row -> row.key) : results;
     if (options.has("files")) {
       results.sinkTo(FileSinks.of(options.get("files", ""))).name("results");
     } else {

@@ -13,6 +13,7 @@ import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRA
 import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRATEGY_FIXED_DELAY_ATTEMPTS;
 import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRATEGY_FIXED_DELAY_DELAY;
 
+import dev.tidemark.flink.internals.GuardInternals;
 import dev.tidemark.flink.release.Release;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.RecoverySettings;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param lookups the names of the asynchronous operators
  * @param stubbed the lookups whose function is replaced, as the spec names them
  * @param hasKeyedState whether the backend can matter
+ * @param unknownToGuards what keeps a guard from restoring its watermark in a deployment
  * @param otherPlanner a sentence, if another release planned its SQL than it is deployed on
  */
 public record OwnSettings(
@@ -51,6 +53,7 @@ public record OwnSettings(
     boolean dropsUnclaimedState,
     List<String> lookups,
     List<String> stubbed,
+    List<String> unknownToGuards,
     @Nullable String otherPlanner) {
   private static final Pattern KEEPS_OBJECTS =
       Pattern.compile("(?i)hashmap|jobmanager|filesystem|^(Fs|Memory)StateBackend");
@@ -96,6 +99,9 @@ public record OwnSettings(
             .map(Landmarks::nameOf)
             .toList(),
         stubbed,
+        graph.getStreamNodes().stream()
+            .flatMap(node -> GuardInternals.unknownInputs(Operators.operator(node)).stream())
+            .toList(),
         Planners.mismatch(release, graph));
   }
 

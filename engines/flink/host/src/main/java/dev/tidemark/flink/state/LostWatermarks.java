@@ -4,6 +4,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -40,7 +41,16 @@ public final class LostWatermarks {
     exposed.add(operator);
   }
 
-  public void report(Hazards hazards) {
+  public void report(List<String> unknownToGuards, Hazards hazards) {
+    // Few seeds have a too-late event just after a deployment, but the guard's answer is certain.
+    if (hasTooLateEvents || compared) {
+      for (String unknown : unknownToGuards) {
+        hazards.notModelled(
+            Assumption.NO_TOO_LATE_AFTER_RESTORE,
+            "WatermarkGuard forgets its watermark at each deployment, since it cannot tell %s."
+                .formatted(unknown));
+      }
+    }
     if (hasTooLateEvents) {
       hazards.exercised(Assumption.NO_TOO_LATE_AFTER_RESTORE, "Some events are too late.");
     }

@@ -2,6 +2,7 @@ package dev.tidemark.flink.state;
 
 import dev.tidemark.flink.doubt.TimeDoubt;
 import dev.tidemark.flink.doubt.TracedOperator;
+import dev.tidemark.flink.internals.GuardInternals;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.OverlappingCalls;
 import dev.tidemark.flink.internals.TableInternals;
@@ -48,7 +49,7 @@ import org.jspecify.annotations.Nullable;
 /** One keyed operator's state: Flink's kinds of state, with lineage, over either storage. */
 final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, OverlappingCalls.Source {
   /** It passes each record on at once, so the register needs no help there. */
-  private static final String GUARD = "dev.tidemark.guard.GuardOperator";
+  private static final String GUARD = GuardInternals.OPERATOR;
 
   private final TypeSerializer<K> keys;
   private final KeyGroupRange range;

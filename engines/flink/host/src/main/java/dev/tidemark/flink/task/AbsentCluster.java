@@ -28,7 +28,6 @@ import org.apache.flink.runtime.operators.coordination.CoordinationRequest;
 import org.apache.flink.runtime.operators.coordination.CoordinationResponse;
 import org.apache.flink.runtime.operators.coordination.OperatorEvent;
 import org.apache.flink.runtime.query.TaskKvStateRegistry;
-import org.apache.flink.runtime.taskexecutor.GlobalAggregateManager;
 import org.apache.flink.runtime.taskmanager.TaskManagerRuntimeInfo;
 import org.apache.flink.util.SerializedValue;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +42,7 @@ abstract class AbsentCluster implements ReleaseEnvironment {
       UnregisteredMetricGroups.createUnregisteredTaskMetricGroup();
   private final SharedResources sharedResources = new SharedResources();
 
-  private static EngineFailure absent(String what) {
+  static EngineFailure absent(String what) {
     return new EngineFailure("The job uses " + what + ", which a trial does not have.");
   }
 
@@ -116,11 +115,6 @@ abstract class AbsentCluster implements ReleaseEnvironment {
   @Override
   public final BroadcastVariableManager getBroadcastVariableManager() {
     throw absent("broadcast variables");
-  }
-
-  @Override
-  public final GlobalAggregateManager getGlobalAggregateManager() {
-    throw absent("global aggregates");
   }
 
   @Override

@@ -39,6 +39,7 @@ import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.JobVertexID;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.scheduler.strategy.ExecutionVertexID;
+import org.apache.flink.runtime.taskexecutor.GlobalAggregateManager;
 import org.apache.flink.runtime.taskmanager.TaskExecutionState;
 import org.apache.flink.runtime.taskmanager.TaskManagerActions;
 import org.apache.flink.shaded.netty4.io.netty.buffer.Unpooled;
@@ -277,6 +278,11 @@ final class TaskEnvironment extends AbsentCluster
   @Override
   public ExecutionConfig getExecutionConfig() {
     return executionConfig;
+  }
+
+  @Override
+  public GlobalAggregateManager getGlobalAggregateManager() {
+    return trial.guardAggregates().seenBy(host);
   }
 
   @Override

@@ -22,6 +22,7 @@ public record Trial(
     Expiries expiries,
     EventTimers eventTimers,
     WatermarkGroups watermarkGroups,
+    GuardAggregates guardAggregates,
     BackendChanges backends,
     boolean reliableLookups,
     boolean shortcuts,
