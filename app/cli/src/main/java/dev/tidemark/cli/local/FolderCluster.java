@@ -33,6 +33,9 @@ public final class FolderCluster {
   public record Plan(int version, int workers, List<String> workerArguments) {
     public Plan {
       SecretFiles.require(version, Map.of("workerArguments", workerArguments != null));
+      // Folders of releases before 0.8.0 may name it, and no worker takes it.
+      workerArguments =
+          workerArguments.stream().filter(word -> !word.startsWith("--warm-up=")).toList();
     }
   }
 

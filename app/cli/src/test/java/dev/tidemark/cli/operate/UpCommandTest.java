@@ -1,7 +1,9 @@
 package dev.tidemark.cli.operate;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.cli.local.FolderCluster;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
@@ -29,5 +31,15 @@ class UpCommandTest {
       assertThatThrownBy(() -> up(restore)).hasMessageContaining("is not a backup");
       assertThatThrownBy(this::up).hasMessageContaining("did not finish. Repeat it");
     }
+  }
+
+  @Test
+  void anEarlierReleasesPlanGivesWorkersOnlyOptionsThatTheyTake() throws Exception {
+    Files.writeString(
+        folder.resolve("cluster.yaml"),
+        "{version: 1, workers: 1, workerArguments: [--runners=2, --warm-up=/job.yaml]}");
+
+    assertThat(new FolderCluster(folder, false).plan().workerArguments())
+        .containsExactly("--runners=2");
   }
 }
