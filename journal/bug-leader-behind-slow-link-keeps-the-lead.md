@@ -10,6 +10,8 @@ Status: fixed.
 
 Watching for a commit index that stands still would miss one that crawls. With a fixed limit, a group whose links are all slow would never commit a large entry. So a node doubles its patience each time that it gives way, until five minutes have passed without.
 
-**Cost.** A stall of every disk or core for over 2.5 s can now cost an election too. Of three members with one down, a slow leader stays, since the other cannot be elected without it.
+That was not enough. With every sync slowed to 2 s, five nodes passed the lead round for a minute. The time now counts from the leader's own sync, and the others get as long again.
+
+**Cost.** A stall of most followers' disks for over 2.5 s can now cost an election too. Of three members with one down, a slow leader stays, since the other cannot be elected without it.
 
 **Test.** `HandoverTest.aLeaderWhoseHeartbeatsGetThroughButNotItsEntriesGivesWay` and `aLeaderThatHasGivenWayIsMorePatientUntilItHasHadCalm`.

@@ -27,13 +27,13 @@ final class CommitWatch {
 
   void run(Raft raft, LeaderHandover handover, Halt halt) {
     while (halt.rest(TICK_MILLIS)) {
-      if (isOverdue(raft.leads(), raft.committedIndex(), raft.lastPosition().index())) {
+      if (isOverdue(
+          raft.leads(), raft.committedIndex(), raft.syncedIndex(), raft.lastPosition().index())) {
         try {
           if (handover.othersCanElect() && raft.leads() && raft.committedIndex() < awaitedIndex) {
             LOG.warn(
-                "This node gives up the lead, because entry {} is not committed after {} ms",
-                awaitedIndex,
-                waitedMillis);
+                "This node gives up the lead, because entry {} was not committed in time",
+                awaitedIndex);
             gaveWay();
             handover.stepDownAtOnce();
           }
@@ -45,7 +45,7 @@ final class CommitWatch {
   }
 
   /** One tick. Says whether an entry has waited too long for its commit. */
-  boolean isOverdue(boolean leads, long committedIndex, long lastIndex) {
+  boolean isOverdue(boolean leads, long committedIndex, long syncedIndex, long lastIndex) {
     calmMillis += TICK_MILLIS;
     if (!leads || committedIndex >= awaitedIndex) {
       awaitedIndex = leads ? lastIndex : -1;
@@ -53,8 +53,9 @@ final class CommitWatch {
       patienceMillis = calmMillis >= CALM_MILLIS ? FIRST_PATIENCE_MILLIS : patienceMillis;
       return false;
     }
-    waitedMillis += TICK_MILLIS;
-    return waitedMillis % patienceMillis == 0;
+    // The others' disks may be as slow as this one, and busy with an earlier write.
+    waitedMillis += syncedIndex < awaitedIndex ? -TICK_MILLIS : TICK_MILLIS;
+    return waitedMillis > 0 && waitedMillis % patienceMillis == 0;
   }
 
   void gaveWay() {

@@ -72,17 +72,25 @@ class HandoverTest {
     List<Integer> patience = new ArrayList<>();
     for (int calmTicks : new int[] {1, 1, 1, 3_000}) {
       for (int tick = 0; tick < calmTicks; tick++) {
-        assertThat(watch.isOverdue(tick > 0, tick, tick + 10)).isFalse();
+        assertThat(watch.isOverdue(tick > 0, tick, tick + 10, tick + 10)).isFalse();
       }
-      watch.isOverdue(false, 0, 0);
+      watch.isOverdue(false, 0, 0, 0);
       int ticks = 0;
       // Commits that only crawl are no better than none.
-      while (!watch.isOverdue(true, ticks, 1_000)) {
+      while (!watch.isOverdue(true, ticks, 1_000, 1_000)) {
         ticks++;
       }
       watch.gaveWay();
       patience.add(ticks);
     }
     assertThat(patience).containsExactly(25, 50, 100, 25);
+  }
+
+  @Test
+  void aLeaderStaysWhileACommitTakesTwiceAsLongAsItsOwnSync() {
+    CommitWatch watch = new CommitWatch();
+    for (int tick = 0; tick < 200; tick++) {
+      assertThat(watch.isOverdue(true, 0, tick < 100 ? 0 : 1, 1)).isFalse();
+    }
   }
 }
