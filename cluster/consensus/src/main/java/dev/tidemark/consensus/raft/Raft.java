@@ -73,9 +73,18 @@ public final class Raft implements AutoCloseable {
     RaftInvariants invariants = new RaftInvariants(config.self(), halt);
     hooks = new RatisHooks(driver, folder, client, invariants, halt);
     sender = new SnapshotSender(folder.snapshots(), driver.audit(), invariants, halt);
-    RatisTransport transport =
-        new RatisTransport(config.bind(), dialer, gate, sender, invariants, () -> abstains, halt);
     RatisStorage storage = new RatisStorage(folder, invariants, halt);
+    RatisTransport transport =
+        new RatisTransport(
+            config.bind(),
+            dialer,
+            gate,
+            sender,
+            invariants,
+            () -> abstains,
+            storage::voteSyncMillis,
+            halt);
+
     RaftServer.Division started = start(config, transport, storage);
     if (!leadsUpTo(started.getRaftLog(), snapshotPosition())) {
       // A crash came between receiving a snapshot and dropping the log that it replaces.
@@ -90,7 +99,8 @@ public final class Raft implements AutoCloseable {
     }
     division = started;
     internals = new RatisInternals(division);
-    VoteHandler voter = new VoteHandler(division, internals, this::lastPosition);
+    VoteHandler voter =
+        new VoteHandler(division, internals, this::lastPosition, storage::voteSyncMillis);
     follower =
         new Follower(division, internals, hooks, voter, gate, folder, driver, invariants, halt);
     Threads.start(

@@ -24,9 +24,8 @@ final class RatisSettings {
     settings.set(RaftConfigKeys.Rpc.TYPE_KEY, RatisTransport.Type.class.getName());
     RaftServerConfigKeys.setStorageDir(settings, List.of(storage.toFile()));
 
-    // ElectionTimer starts elections. These say how long a leader's word holds off a rival, and how
-    // long
-    // a candidate waits for votes, and a leader for a majority, on slow disks or busy cores.
+    // ElectionTimer starts elections. These say how long a leader's word holds off a rival, and
+    // how long a leader waits for a majority, on slow disks or busy cores.
     Rpc.setTimeoutMin(settings, millis(400));
     Rpc.setTimeoutMax(settings, millis(1_600));
     Rpc.setFirstElectionTimeoutMin(settings, millis(alone ? 5 : 400));

@@ -1,6 +1,7 @@
 package dev.tidemark.consensus.raft;
 
 import java.io.IOException;
+import java.util.concurrent.TimeUnit;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.server.RaftServerConfigKeys.Log.CorruptionPolicy;
 import org.apache.ratis.server.storage.ExtensibleRaftStorage;
@@ -16,6 +17,7 @@ final class RatisStorage extends ExtensibleRaftStorage implements RaftStorageMet
   private final TermFile term;
   private final RaftInvariants invariants;
   private final Halt halt;
+  private volatile long voteSyncMillis;
 
   RatisStorage(LogFolder folder, RaftInvariants invariants, Halt halt) throws IOException {
     // A torn end has been cut already. Ratis would take any failed read for one.
@@ -24,6 +26,11 @@ final class RatisStorage extends ExtensibleRaftStorage implements RaftStorageMet
     this.invariants = invariants;
     this.halt = halt;
     term = folder.openTerm();
+  }
+
+  /** How long this disk took over the last term or vote. */
+  long voteSyncMillis() {
+    return voteSyncMillis;
   }
 
   /** The folder is made and locked already. */
@@ -43,7 +50,12 @@ final class RatisStorage extends ExtensibleRaftStorage implements RaftStorageMet
   @Override
   public void persist(RaftStorageMetadata metadata) throws IOException {
     try {
+      long startNanos = System.nanoTime();
+      boolean changes = !metadata.equals(term.getMetadata());
       term.persist(metadata);
+      if (changes) {
+        voteSyncMillis = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      }
       invariants.ownVoteSynced(metadata.getTerm(), metadata.getVotedFor().toString());
     } catch (IOException e) {
       halt.diskFailed(e);

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
@@ -40,6 +41,7 @@ record RatisTransport(
     SnapshotSender snapshots,
     RaftInvariants invariants,
     BooleanSupplier abstains,
+    LongSupplier voteSyncMillis,
     Halt halt)
     implements ServerFactory {
   private static final String KEY = "tidemark.transport";
@@ -91,7 +93,7 @@ record RatisTransport(
 
   private final class Votes implements RaftServerRpc {
     private final RaftServer server;
-    private final VoteRequester requester = new VoteRequester(dialer);
+    private final VoteRequester requester = new VoteRequester(dialer, voteSyncMillis);
 
     Votes(RaftServer server) {
       this.server = server;

@@ -3,6 +3,7 @@ package dev.tidemark.consensus.raft;
 import dev.tidemark.consensus.gate.Position;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.RaftRpcReplyProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
@@ -27,11 +28,17 @@ final class VoteHandler {
   private final RaftServer.Division division;
   private final RatisInternals internals;
   private final Supplier<Position> ownLog;
+  private final LongSupplier voteSyncMillis;
   private volatile long heardAtNanos = System.nanoTime() - TimeUnit.MINUTES.toNanos(1);
   private volatile long encouragedAtNanos = heardAtNanos;
   private volatile @Nullable RaftPeerId heardFrom;
 
-  VoteHandler(RaftServer.Division division, RatisInternals internals, Supplier<Position> ownLog) {
+  VoteHandler(
+      RaftServer.Division division,
+      RatisInternals internals,
+      Supplier<Position> ownLog,
+      LongSupplier voteSyncMillis) {
+    this.voteSyncMillis = voteSyncMillis;
     this.division = division;
     this.internals = internals;
     this.ownLog = ownLog;
@@ -47,9 +54,12 @@ final class VoteHandler {
     return heardAtNanos;
   }
 
-  /** Whether a candidate that was given this node's pre-vote may be about to ask for its vote. */
+  /**
+   * Whether a candidate that was given this node's pre-vote may be about to ask for its vote. It
+   * first syncs its own, perhaps as slowly as this node does.
+   */
   boolean expectsCandidate() {
-    return millisSince(encouragedAtNanos) < CANDIDATE_MILLIS;
+    return millisSince(encouragedAtNanos) < CANDIDATE_MILLIS + voteSyncMillis.getAsLong();
   }
 
   /** No entry may be appended meanwhile. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.consensus.delays.Holds;
 import dev.tidemark.consensus.delays.Holds.Hold;
+import dev.tidemark.consensus.delays.Schedule;
 import dev.tidemark.consensus.delays.WithDelayPoints;
 import dev.tidemark.consensus.raft.Raft;
 import java.io.IOException;
@@ -13,7 +14,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.server.DivisionInfo;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
@@ -199,5 +203,30 @@ class RaceTest {
 
   private static DivisionInfo ratis(Group group, String id) {
     return Ratis.serverOf(group.log(id)).getInfo();
+  }
+
+  @Test
+  void aVoteThatTakesSecondsToSyncStillElects(@TempDir Path root) throws Exception {
+    AtomicBoolean slow = new AtomicBoolean();
+    Schedule.CURRENT.set(
+        site -> {
+          if (slow.get()
+              && site.matches("Durable.overwriteSector.* before write")
+              && Holds.calledFrom("requestVote").getAsBoolean()) {
+            new CompletableFuture<>().completeOnTimeout(true, 2, TimeUnit.SECONDS).join();
+          }
+        });
+    try (Group group = new Group(root, 3).startFounders()) {
+      String old = group.leader();
+      group.cutOff(group.followers().get(0));
+      group.write("X");
+      slow.set(true);
+      group.stop(old);
+      group.heal();
+
+      assertThat(group.agreedKeys()).contains("X");
+    } finally {
+      Schedule.CURRENT.remove();
+    }
   }
 }

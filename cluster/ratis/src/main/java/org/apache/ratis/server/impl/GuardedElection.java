@@ -129,9 +129,10 @@ final class GuardedElection implements ServerInterface {
     unguarded.onNewLeaderElectionCompletion();
   }
 
+  /** How long a round may last. It ends sooner, since the transport limits each call. */
   @Override
   public TimeDuration getRandomElectionTimeout() {
-    return unguarded.getRandomElectionTimeout();
+    return TimeDuration.ONE_MINUTE;
   }
 
   @Override
