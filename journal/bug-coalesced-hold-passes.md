@@ -1,24 +1,16 @@
-# Rows that are minutes late pass if timers are rounded to seconds
+# Rows that were minutes late passed if timers were rounded to seconds
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to trials.
+**Found by** a model, testing the fixes to trials. A job waited 19 minutes for its model's 15, on a grid of 2 s.
 
-**Kind:** false pass. A gap in 06c328d8 (bug-held-rows-pass); 0.7.0 has it too.
+**Cause.** Any grid of over a second was taken to explain the whole wait.
 
-**Promise:** docs/checks.md: a job "may round its timers up by as much as five minutes, but may not delay all rows alike"
+**Fix.** A grid explains one step. Beyond that, the wait counts as uneven. And timers that are the rows' times plus one delay, rounded up, count as a steady wait, which gets a second and not a minute.
 
-**Job:** must publish each payment after 15 minutes, as its model does. It waits 19, and rounds its timers up to 2 s.
+**Dropped.** Treating those exactly as a steady wait would fail a batch that leaves a rounded while after its first row: with many keys, its timers fit the pattern.
+So no checkpoint may have found a row written within half of the delay. A step that the timers only have from the windows before them is left to the rule for steady waits, for the same reason.
 
-**Expected:** FAIL with stalled-result: a grid of 2 s explains 2 s of the 4 minutes.
+**Cost.** None in time. A job that adds a few seconds to each rounded timer needs a `max-delay`, as it does without rounding.
 
-**Happens:** PASS, with "lateness" proved.
-
-**Cause:** ledger/Timers.unroundedAfter takes any stepMillis() over one second for rounding, however long the wait. WindowTimers.closesLate has the right test: the wait
-must be shorter than the step.
-
-**Controls:** 15 minutes on that grid passes, and 19 minutes on a grid of 1 s fails.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run trial-fixes/coalesced-hold-passes` shows it on the packaged product.
+**Test.** `HeldRowsTest`.

@@ -42,6 +42,23 @@ class HeldRowsTest {
     assertPasses(kind, "max-delay: 11m, ", time -> time + Math.floorMod(-time, 10 * MINUTE));
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"WINDOW", "STAGES", "MODEL"})
+  void roundingExplainsNoMoreThanOneStepOfAWait(Kind kind) {
+    for (long step : new long[] {3_000, 7_000, MINUTE}) {
+      LongUnaryOperator rounded = time -> time + Math.floorMod(-time, step);
+      assertPasses(kind, "", rounded);
+      assertFails(kind, "", time -> rounded.applyAsLong(time + 3 * MINUTE));
+      assertPasses(kind, "max-delay: 4m, ", time -> rounded.applyAsLong(time + 3 * MINUTE));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"STAGES", "MODEL"})
+  void aShortWaitThatIsTheSameButForRoundingFails(Kind kind) {
+    assertFails(kind, "", time -> time + 42_000 + Math.floorMod(-time, 3_000));
+  }
+
   @Test
   void aModelIsNotAskedWhenTheRowsOfAnUncheckedOutputAreDue() {
     String spec = spec(Kind.MODEL, "").replace("late: {", "late: {holds: unchecked, ");

@@ -2,6 +2,7 @@ package dev.tidemark.taps;
 
 import java.util.NavigableSet;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeSet;
 
 /**
@@ -63,6 +64,29 @@ public final class TimerTimes {
         && !earliest.isEmpty()
         && first() - others.first() > millis
         && last - others.last > millis;
+  }
+
+  /** Whether their step is one that they have from the others, as those of windows do. */
+  public boolean keepStepWith(TimerTimes others) {
+    return others.step > PATIENCE_MILLIS && step % others.step == 0;
+  }
+
+  /**
+   * If these are the others plus one delay, rounded up to their step: the least that it can be.
+   * Otherwise 0.
+   */
+  public long roundedDelayAfter(TimerTimes others) {
+    long millis = first() - others.first();
+    boolean alike =
+        trails(others, step)
+            && Math.abs(last - others.last - millis) < step
+            && others.earliest.stream()
+                .limit(MANY)
+                .map(
+                    time ->
+                        earliest.subSet(time + millis - step, false, time + millis + step, false))
+                .noneMatch(Set::isEmpty);
+    return alike ? Math.min(millis, last - others.last) - step : 0;
   }
 
   /**

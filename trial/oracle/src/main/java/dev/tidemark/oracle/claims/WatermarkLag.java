@@ -2,7 +2,7 @@ package dev.tidemark.oracle.claims;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
-import dev.tidemark.oracle.ledger.Ledger;
+import dev.tidemark.oracle.ledger.StatedDelays;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.text.Quantities;
@@ -87,7 +87,7 @@ public final class WatermarkLag {
     }
 
     boolean lags() {
-      return terms.time() != null
+      return (contract.hasEventTime(name) || terms.watermarks().disorderMillis() > 0)
           && steps >= MANY_STEPS
           && !isCleared()
           && (excessMillis() > steadyPatienceMillis
@@ -216,6 +216,7 @@ public final class WatermarkLag {
     }
   }
 
+  private final Contract contract;
   private final List<Input> inputs;
   private final long endMillis;
 
@@ -230,8 +231,9 @@ public final class WatermarkLag {
 
   public WatermarkLag(Spec spec, long endMillis) {
     this.endMillis = endMillis;
+    contract = spec.contract();
     isScript = spec.pipeline().isScript();
-    Long stated = Ledger.statedDelay(spec.contract());
+    Long stated = StatedDelays.ofEventTime(spec.contract());
     patienceMillis = Objects.requireNonNullElse(stated, PATIENCE_MILLIS);
     steadyPatienceMillis = Math.max(STEADY_PATIENCE_MILLIS, stated == null ? 0 : stated);
     inputs = spec.contract().inputs().entrySet().stream().map(Input::new).toList();

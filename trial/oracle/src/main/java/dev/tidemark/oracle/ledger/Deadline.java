@@ -30,7 +30,7 @@ import java.util.stream.LongStream;
  *   <caption>When a row is too late</caption>
  *   <tr><td>Held<td>It has waited for {@code max-delay}, and the job has a later timer than any
  *       row's. By default that is five minutes, as timers may be rounded up. A wait that is the
- *       same for all rows is no rounding, and gets a second. One that spares no row gets a minute.
+ *       same for all rows, but for rounding, gets a second. One that spares no row gets a minute.
  *   <tr><td>Stalled<td>It missed two more checkpoints. Under a window or a stated {@code max-delay}
  *       that needs no timer.
  *   <tr><td>Stranded<td>It was due in the first half, and came only because the input ends. A model
@@ -206,7 +206,11 @@ public final class Deadline {
 
   /** If a timer is behind all rows: the time of one that it held at a checkpoint. */
   private LongStream inAHold(NavigableSet<Long> due, long behind) {
-    boolean steady = timers.steadilyAfter(times, patience.steadyMillis()).isPresent();
+    boolean steady =
+        timers
+            .steadilyAfter(times, patience.steadyMillis())
+            .or(() -> timers.roundedAfter(times, delay -> delay > patience.steadyMillis()))
+            .isPresent();
     long allowed = steady ? patience.steadyMillis() : patience.throughoutMillis();
     return IntStream.range(1, timeline.epoch())
         .mapToLong(timeline::reached)
@@ -251,7 +255,8 @@ public final class Deadline {
                 () ->
                     timers
                         .unroundedAfter(times, patience.throughoutMillis())
-                        .filter(any -> allHaveWaited()))
+                        .filter(any -> allHaveWaited(patience.throughoutMillis())))
+            .or(() -> timers.roundedAfter(times, this::hasHeldAll))
             .or(() -> timers.longerThan(graceMillis))
             .map("a timer of \"%s\""::formatted);
     if (culprit.isPresent() || (patience.forbids(timers.holdMillis()) && hasWaitedTooLong())) {
@@ -259,9 +264,15 @@ public final class Deadline {
     }
   }
 
+  /** Half must do, as a checkpoint shows only the slowest task's event time. */
+  private boolean hasHeldAll(long delayMillis) {
+    return delayMillis > patience.steadyMillis()
+        && longestWaitMillis >= patience.steadyMillis()
+        && allHaveWaited(delayMillis / 2);
+  }
+
   /** A batch lets its last rows go at once, so some checkpoint finds a recent one written. */
-  private boolean allHaveWaited() {
-    long millis = patience.throughoutMillis();
+  private boolean allHaveWaited(long millis) {
     return longestWaitMillis >= millis
         && (knowsAllTimes
             || newest.int2LongEntrySet().stream()

@@ -8,10 +8,8 @@ import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.Scenario;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -100,26 +98,13 @@ public final class Ledger {
 
   /** For the records that a stage takes or emits. */
   public Deadline deadlineAt(String stage, boolean modelled) {
-    return add(stage, patienceOfStages(modelled));
+    return add(stage, patienceOf(stage, modelled));
   }
 
-  private Patience patienceOfStages(boolean modelled) {
-    return new Patience(statedDelay(contract), 0, spanMillis, false, modelled, true);
-  }
-
-  /**
-   * The {@code max-delay} for what lies before all outputs: that of the most patient one. Null if
-   * that one states none.
-   */
-  public static @Nullable Long statedDelay(Contract contract) {
-    return contract.outputs().values().stream()
-        .filter(output -> output.holds() == Contract.Holds.RESULTS)
-        .max(
-            Comparator.comparing(
-                output ->
-                    Objects.requireNonNullElse(output.maxDelayMillis(), Patience.USUAL_MILLIS)))
-        .map(Contract.Output::maxDelayMillis)
-        .orElse(null);
+  private Patience patienceOf(@Nullable String stage, boolean modelled) {
+    Long stated =
+        stage == null ? StatedDelays.ofEventTime(contract) : StatedDelays.ofStage(contract, stage);
+    return new Patience(stated, 0, spanMillis, false, modelled, true);
   }
 
   private Deadline add(String place, Patience patience) {
@@ -151,7 +136,7 @@ public final class Ledger {
 
   /** Reports a window that fires later than it should. */
   public void reportLate(WindowTimers window, String stage) {
-    window.report(stage, patienceOfStages(false), timers.holdMillis(), reporter);
+    window.report(stage, patienceOf(stage, false), timers.holdMillis(), reporter);
   }
 
   /**
@@ -161,9 +146,9 @@ public final class Ledger {
    */
   public void reportLate(ModelTimers model, @Nullable String stage) {
     if (timers.job.isEndless() && stage == null) {
-      model.report(timers.job, patienceOfStages(true), reporter);
+      model.report(timers.job, patienceOf(stage, true), reporter);
     } else if (timers.job.isEndless() && stage != null) {
-      model.report(stage, patienceOfStages(true), reporter);
+      model.report(stage, patienceOf(stage, true), reporter);
     }
   }
 }

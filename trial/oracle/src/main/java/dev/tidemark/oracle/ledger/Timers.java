@@ -6,6 +6,7 @@ import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.taps.TimerTimes;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /** Which of the job's timers may be to blame for a row's wait. Each answer names an operator. */
@@ -61,8 +62,16 @@ final class Timers {
             .filter(operator -> operator.emitting().steadyDelayAfter(rows).orElse(0) > millis));
   }
 
+  /** One of the job's own that rounds up after one delay for all rows, which passes a test. */
+  Optional<String> roundedAfter(TimerTimes rows, LongPredicate delayMillis) {
+    return first(
+        job.eventTimes().stream()
+            .filter(operator -> !operator.builtIn())
+            .filter(operator -> delayMillis.test(operator.emitting().roundedDelayAfter(rows))));
+  }
+
   /**
-   * One of the job's own whose timers begin and end so far behind some rows, and are not rounded.
+   * One of the job's own whose timers begin and end so far behind some rows, and not by rounding.
    */
   Optional<String> unroundedAfter(TimerTimes rows, long millis) {
     return first(
@@ -71,7 +80,13 @@ final class Timers {
                 operator ->
                     !operator.builtIn()
                         && operator.emitting().trails(rows, millis)
-                        && operator.emitting().stepMillis() <= Patience.LEAST_MILLIS));
+                        && !mayBeRounded(operator.emitting(), rows)));
+  }
+
+  private static boolean mayBeRounded(TimerTimes timers, TimerTimes rows) {
+    long step = timers.stepMillis();
+    return step > Patience.LEAST_MILLIS
+        && (timers.keepStepWith(rows) || !timers.trails(rows, step + Patience.LEAST_MILLIS));
   }
 
   /** One of the job's own that waits for longer, and still held rows when the input ended. */

@@ -3,6 +3,7 @@ package dev.tidemark.oracle.claims;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.FakeTask;
+import dev.tidemark.oracle.ScriptedJob;
 import dev.tidemark.oracle.WatermarkClaimsTest;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.spec.Role;
@@ -43,13 +44,34 @@ class WatermarkLagTest {
   }
 
   @Test
+  void eventTimeMayBeTheRecordsOwnTimestamp() {
+    Spec spec =
+        ScriptedJob.parse(
+            """
+            contract:
+              inputs:
+                left: {key: k, timestamp: event-time, fields: {x: long 0..9}, watermarks: 5s}
+              window: {tumbling: 1m, late: dropped}
+              outputs:
+                results: {fields: {k: key, start: window.start, sum: sum(x)}}
+            """);
+
+    assertThat(fails(spec, time -> time, time -> 5_000)).isFalse();
+    assertThat(fails(spec, time -> time, time -> 2 * MINUTE)).isTrue();
+  }
+
+  @Test
   void timestampsInSecondsAreNoShift() {
     assertThat(fails(time -> time / 1_000, time -> 0)).isTrue();
   }
 
   /** Both functions take the time of an event. */
   private static boolean fails(LongUnaryOperator timestamp, LongUnaryOperator wait) {
-    WatermarkLag lag = new WatermarkLag(SPEC, Long.MAX_VALUE);
+    return fails(SPEC, timestamp, wait);
+  }
+
+  private static boolean fails(Spec spec, LongUnaryOperator timestamp, LongUnaryOperator wait) {
+    WatermarkLag lag = new WatermarkLag(spec, Long.MAX_VALUE);
     WatermarkLag.Maker source = lag.taskStarted(new FakeTask("source", Role.SOURCE));
     for (int offset = 0; offset < 50; offset++) {
       long id = EventIds.of(0, 0, offset);
