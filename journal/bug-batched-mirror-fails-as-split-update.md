@@ -9,6 +9,6 @@ A job that batches and splits its updates never does so, and still fails.
 
 **Dropped.** Counting what each keyed operator takes and emits would miss a batch in an operator with no key, and mistake a window for one.
 
-**Cost.** A job that batches, and splits only some updates, passes under `compare` or a query. A model predicts each delete.
+**Cost.** A job that batches, and splits only some updates, [passed](bug-batch-with-some-split-updates-passes.md) under `compare` or a query. A model predicts each delete.
 
 **Test.** `MadeOrderTest.aBatchMayDeleteARowAndBringItBack_unlessThatIsHowItUpdates`.

@@ -1,25 +1,15 @@
-# An endless job with no `finish()` fails at the input's end
+# An endless job with no `finish()` failed at the input's end
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the core.
+**Found by** a model, testing the core. An operator flushed its batch before each barrier, and the trial failed with "Received element after endOfInput".
 
-**Kind:** false fail
+**Cause.** The first barrier after the last record was the final one, when the sink had ended. Production never ends such a job.
 
-**Promise:** operators of your own run; docs/flink.md, "The end of a trial": an endless job never gets an end in production
+**Fix.** In an endless job, `PeriodicFlush` empties each such operator before the final watermark passes it, and again after the last processing-time timers.
 
-**Job:** reads an endless topic. An operator batches records, and flushes before each checkpoint's barrier. No row waits longer than a checkpoint, and no crash loses one.
-It has no finish(), which only an end of input or "stop --drain" would call.
+**Dropped.** Keeping the sources open for one more checkpoint does not help a batch after a window, which the final watermark fills again.
 
-**Expected:** PASS.
+**Cost.** `prepareSnapshotPreBarrier` is called twice with no checkpoint. So an operator that also listens for completed checkpoints is left out, as it may commit. That one still needs a `finish()`.
 
-**Happens:** crash-loop, "throws on every restart: ... Received element after endOfInput", in most trials.
-
-**Cause:** the trial ends its sources with no checkpoint after the last record. state/Expiries.lingerMillis and task/LastTimers wait only for processing-time timers. So
-the flush comes at the final barrier, when the sink has ended.
-
-**Control:** with a finish() that flushes, it passes.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run core/end-of-input-fails-endless-job` shows it on the packaged product.
+**Test.** The habit `batches` in `GeneratedShapesIT`.

@@ -10,6 +10,6 @@ Status: fixed.
 
 **Dropped.** Allowing them once any total is compared: a maximum is the same with a resend, while an ignored count beside it is not.
 
-**Cost.** A right job that filters inside its window's function, and has an ignored field, fails as it did in 0.7.0. It passes if it filters before the window.
+**Cost.** A right job that filters inside its window's function, and has an ignored field, fails as it did in 0.7.0, [unless a sum or a count is compared](bug-ignored-field-fails-other-habits.md). It passes if it filters before the window.
 
 **Test.** `OtherHabitsIT.aForgottenFilterFailsThoughTheTotalIsIgnored`.

@@ -1,27 +1,20 @@
-# A roll-up may count an extended session twice
+# A roll-up counted an extended session twice
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the core.
+**Found by** a model, testing the core. A late event moved a session's end into the next window of a roll-up. The last rows counted 3,212 of 3,000 events, and the run passed.
 
-**Kind:** false pass
+**Cause.** The oracle looked for a superseded total only in the window that its update fell in. That is all that the job can do too, so the two agreed.
 
-**Promise:** roll-ups, nothing twice, lineage reconciles; docs/stages.md: each record "counts once", and "A window over those minutes must count 55, not 95"; spec.md:
-updates: replace
+**Fix.** `RolledUpTotals` remembers where each total has counted. The trial fails if an update goes to another window or key, or if a filter drops one that would have been in time.
+The finding names the cure. It is made only if nothing else is wrong, so it hides no other.
 
-**Job:** rolls sessions with allowed lateness up into tumbling windows. A late event extends or merges a session that has fired, and moves its end into the next window.
-Its old total stays in the earlier one, so its events count in both.
+**Dropped.** Taking the old total out of the oracle's earlier window would demand a firing that Flink's window never makes, and blame a function that cannot be mended. The mistake is in the graph.
 
-**Expected:** no pass, or the gap is named.
+**A wrong guess.** We took every random graph of `GraphAgreesWithNaiveJobTest` for right. Some have this mistake. The naive window now works that out from its own lists, and agrees with the oracle on 3,000 graphs.
+An update that is too late for the roll-up is no such case: the contract says that it is dropped.
 
-**Happens:** PASS, "proved out: values, duplicates, loss". In seed 1 the windows' last rows count 3,212 of 3,000 events.
+**Cost.** One row that spills for each live total, and for each session until the end. A roll-up by `last(desk)` fails if the workload draws several desks for one book, as it then does count twice.
+A roll-up with no `fields`, or in processing time, is not held to this.
 
-**Cause:** graph/NewestTotals.put and takeOut look for the superseded total only inside the one later window that the new total falls in, so the oracle counts twice as
-well. A job that keeps a total whose update a filter between the stages drops also passed (8 trials, not in this script). By reading, so would an update that changes the
-later stage's key.
-
-**Control:** with no lateness no total is superseded; the seed passes, and its rows count no more events than there are.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run core/roll-up-counts-superseded-total` shows it on the packaged product.
+**Tests.** `RollUpTest`, `GraphAgreesWithNaiveJobTest`.

@@ -1,26 +1,17 @@
-# An upsert may keep a row that has left its filter
+# An upsert kept a row that had left its filter
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the core.
+**Found by** a model, testing the core. A late refund took a breach of 3000 to -500. The job that left 3000 in its topic passed, and the one that deleted it failed.
 
-**Kind:** false pass, and a false fail of the cure
+**Cause.** A filtered firing was only "not owed", so the one before it stayed the key's right last row. Only sessions could have tombstones.
 
-**Promise:** upsert needs each key's last row right, an allowed late event refires the whole total.
+**Fix.** `FilteredRows` holds both contracts to one rule: a row is gone in the end just if its last firing was filtered, and vanishes no more often than its total left the filter.
+Under `stages`, a filter passes word of a dropped update downstream, through maps, unions and lookups. A tombstone for a row that is not there is allowed, as the simplest cure keeps no state.
 
-**Job:** keeps a compacted topic of limit breaches: minutes whose net exceeds 1000. An allowed late refund takes a net from 3000 to -500. "stale" just filters, so the
-topic says 3000 for good. "deletes" writes a tombstone then, and only then.
+**Dropped.** Reading the key off the filtered record fails once a formula follows the filter: such a record has no values, since the formula might overflow. The window's id always gets through.
 
-**Expected:** "stale" does not pass: its last row is not the window's total, and the final total has no row. "deletes" passes.
+**Cost.** One more row that spills for each row of such an output. A last write of a rolled-back history is spared unless its lineage shows fewer events than the final total, and under `stages` also if no surviving total ever had a row.
+After an interval join, a window whose partners disagree about the filter is not judged.
 
-**Happens:** the reverse, under window and under stages. "stale": PASS, "proved out: values, loss, order, lateness", and nothing is listed. "deletes": malformed-output,
-"A tombstone deletes a row, and a window never does", in every trial. That also shows that every one of these seeds has the case.
-
-**Cause:** a firing that the filter leaves out is only marked as not owed (checks/ResultCheck and LastTotals; graph/UpsertRecords.offered with Need.FILTERED), so the last
-firing that passed it stays the key's expected last row. Tombstones are allowed for merged sessions alone.
-
-**Control:** with no refunds no total leaves the filter, and "deletes" passes.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run core/upsert-keeps-row-that-left-its-filter` shows it on the packaged product.
+**Test.** `FilteredUpsertTest`.

@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Under `window`, a complete total is not missed if the last row has its values. Under `stages`, a record need not come if its key is already owed the very same row, whichever operator drops it.
 
-**Cost.** A job must still write the row if the output ignores a field, since that may have changed. Otherwise an output that ignores its total would no longer notice a lost update. Sessions under `stages` must too, since a merge may have deleted the row.
+**Cost.** A job must still write the row if the output ignores a field, since that may have changed. Otherwise an output that ignores its total would no longer notice a lost update. Sessions under `stages` must too, since a merge may have deleted the row. [A later fix](bug-ignored-field-fails-other-habits.md) eased both.
 
 **Test.** `OtherHabitsIT.anUpsertMaySkipARowThatHasNotChanged`.

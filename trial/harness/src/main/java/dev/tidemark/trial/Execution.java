@@ -287,7 +287,7 @@ final class Execution {
       if (copies != null) {
         copies.finish(oracle.leftOut());
       }
-      order.ifPresent(rules -> rules.report(findings));
+      order.ifPresent(rules -> rules.report(findings, scenario.workload()));
       noteDurations(scenario, simulation.hazards());
     } else {
       oracle.stopped();

@@ -10,6 +10,7 @@ import dev.tidemark.oracle.checks.PartnerRecords;
 import dev.tidemark.oracle.checks.Passengers;
 import dev.tidemark.oracle.checks.ResultCheck;
 import dev.tidemark.oracle.checks.SideOutputs;
+import dev.tidemark.oracle.checks.WindowUpserts;
 import dev.tidemark.oracle.claims.CheckpointWatermarks;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.findings.Findings;
@@ -21,7 +22,6 @@ import dev.tidemark.oracle.model.Partners;
 import dev.tidemark.oracle.model.RunSummaries;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.model.Windows;
-import dev.tidemark.oracle.records.WindowUpserts;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Invariant;
@@ -202,6 +202,9 @@ public final class Oracle implements Judge {
     sideOutputs.finish();
     audit.finish();
     ledger.settle();
+    if (findings.list().isEmpty()) {
+      upsertRecords.finishFiltered(results::courseOf);
+    }
     if (findings.list().isEmpty()) {
       ledger.reportHeld();
     }

@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.MadeOrder;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.Place;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
+import dev.tidemark.workload.Event;
+import dev.tidemark.workload.EventIds;
+import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.Workload;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -21,7 +28,7 @@ import org.junit.jupiter.api.Test;
 /** One keyed operator stands between a partition and a topic. */
 class MadeOrderTest {
   private static final String COMPARE = "compare: fault-free";
-  private static final String MODEL = "model: com.example.Model";
+  private static final String MODEL = "model: '" + SummingJob.Model.class.getName() + "'";
   private static final String ORDERED = "order: by-key";
   private static final String UPSERT = "guarantee: upsert, key: key, order: by-key";
 
@@ -118,6 +125,38 @@ class MadeOrderTest {
   }
 
   @Test
+  void aBatchThatSplitsOnlySomeUpdatesWritesMoreThanItReads() {
+    Function<Random, List<Boolean>> right = random -> List.of(random.nextInt(3) == 0);
+    Function<Random, List<Boolean>> splits =
+        random -> random.nextInt(10) == 0 ? List.of(true, false) : right.apply(random);
+
+    assertThat(new Job(COMPARE, UPSERT, true).mirror(right).found()).isEmpty();
+    assertThat(new Job(COMPARE, UPSERT, true).mirror(splits).found())
+        .containsExactly(FindingKind.LOST);
+    assertThat(
+            new Job(COMPARE, UPSERT, true)
+                .mirror(random -> Collections.nCopies(2, random.nextInt(3) == 0))
+                .found())
+        .isEmpty();
+    Job repeats = new Job(COMPARE, UPSERT, true);
+    repeats.order.mayRepeatRecords();
+    assertThat(repeats.mirror(splits).found()).isEmpty();
+  }
+
+  @Test
+  void aSplitAfterTheBatchFails_whateverTheKey() {
+    Job job = new Job(COMPARE, UPSERT, true);
+    Place last = job.partition.get();
+    job.send(0, job.operator.emits(0, 0, last), false);
+    job.send(0, job.operator.emits(0, 0, last), false);
+    Place update = job.operator.emits(0, 0, last);
+    job.send(0, update, true);
+    job.send(0, update, false);
+
+    assertThat(job.found()).containsExactly(FindingKind.LOST);
+  }
+
+  @Test
   void aRowThatMovesToAnotherKeyExcusesNoOtherDelete() {
     assertThat(new Job(COMPARE, UPSERT, true).replace(1, 2).found()).isEmpty();
     assertThat(new Job(COMPARE, UPSERT, true).replace(0, 0).replace(1, 2).found())
@@ -126,6 +165,7 @@ class MadeOrderTest {
 
   private static final class Job {
     final MadeOrder order;
+    final Workload input;
     final Supplier<Place> partition;
     final OrderTap.Keyed operator;
     Stretch stretch = new Stretch("sink[0]", 0);
@@ -140,7 +180,9 @@ class MadeOrderTest {
             %s
             outputs: {out: {%s}}
           """;
-      order = MadeOrder.of(ScriptedJob.parse(yaml.formatted(byKey, basis, output))).orElseThrow();
+      Spec spec = ScriptedJob.parse(yaml.formatted(byKey, basis, output));
+      order = MadeOrder.of(spec).orElseThrow();
+      input = Scenarios.of(spec).create(1, getClass().getClassLoader()).workload();
       partition = order.partitionOf("events");
       operator = order.operator("id", "totals");
     }
@@ -160,15 +202,36 @@ class MadeOrderTest {
       return this;
     }
 
-    void send(int key, Place place, boolean tombstone) {
+    /** Takes twenty events at a time. Each gives some records, and true is a tombstone. */
+    Job mirror(Function<Random, List<Boolean>> records) {
+      Random random = new Random(1);
+      Event event = input.newEvent();
+      for (int part = 0; part < input.partitions(0); part++) {
+        Place batch = partition.get();
+        for (int offset = 0; offset < input.length(0, part); offset++) {
+          batch = offset % 20 == 0 ? partition.get() : batch;
+          input.load(EventIds.of(0, part, offset), event);
+          for (boolean tombstone : records.apply(random)) {
+            send(input.keyText(event.key), operator.emits(0, 0, batch), tombstone);
+          }
+        }
+      }
+      return this;
+    }
+
+    void send(Object key, Place place, boolean tombstone) {
       order.sent(
-          "out", new Envelope(0, new byte[] {(byte) key}, List.of(), tombstone), place, stretch, 0);
+          "out",
+          new Envelope(0, key.toString().getBytes(StandardCharsets.UTF_8), List.of(), tombstone),
+          place,
+          stretch,
+          0);
     }
 
     List<FindingKind> found() {
       stretch.decide(Stretch.Fate.SURVIVED);
       Findings findings = new Findings(() -> 0, first -> {});
-      order.report(findings);
+      order.report(findings, input);
       return findings.list().stream().map(Finding::kind).toList();
     }
   }

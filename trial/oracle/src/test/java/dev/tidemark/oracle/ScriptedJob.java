@@ -217,11 +217,20 @@ public final class ScriptedJob {
   }
 
   void deleteFromTable(int output, String key) {
+    Rows rows = tombstone(output, key);
+    rows.markUnordered();
+    commit(rows);
+  }
+
+  void deleteFromTopic(int output, String key) {
+    commit(tombstone(output, key));
+  }
+
+  private Rows tombstone(int output, String key) {
     Rows rows = new Rows(output, "transaction", stretch);
     rows.add(new byte[0], 0, 0, sequence++);
-    rows.markUnordered();
     rows.wrapLast(new Envelope(0, key.getBytes(UTF_8), List.of(), true));
-    commit(rows);
+    return rows;
   }
 
   /** A task that the last restart has replaced writes on. */

@@ -14,7 +14,7 @@ public record Cell(String name, Value value, Style style, Use use) {
   /** After a formula: a row may lack the field. */
   static final String IF_WRITTEN = " if written";
 
-  /** Just before {@link #IF_WRITTEN}: a null counts as not written. */
+  /** Just before {@link #IF_WRITTEN}: a null will do for a version's default. */
   static final String UNLESS_NULL = " unless null";
 
   /** After a formula, and before the other marks: any spelling will do that loses nothing. */

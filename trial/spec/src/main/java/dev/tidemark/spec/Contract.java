@@ -110,12 +110,32 @@ public record Contract(
             output -> output.holds() == Holds.RESULTS && output.guarantee() == Guarantee.UPSERT);
   }
 
+  private @Nullable Output upsert(String name) {
+    Output output = outputs.get(name);
+    return output != null
+            && output.holds() == Holds.RESULTS
+            && output.guarantee() == Guarantee.UPSERT
+        ? output
+        : null;
+  }
+
+  /** Whether an output is the upserts of totals that may leave a filter, and are deleted then. */
+  public boolean upsertsFilteredTotals(String name) {
+    Output output = upsert(name);
+    if (output == null) {
+      return false;
+    }
+    return graph != null
+        ? graph.filtersUpdates(graph.outputs().getOrDefault(name, ""))
+        : basis() == Basis.WINDOW
+            && output.filter() != null
+            && window().latenessMillis() > 0
+            && (join == null || !join.dropUpdates());
+  }
+
   /** Whether an output is the upserts of a session window, which deletes the parts it merges. */
   public boolean upsertsSessions(String name) {
-    Output output = outputs.get(name);
-    if (output == null
-        || output.holds() != Holds.RESULTS
-        || output.guarantee() != Guarantee.UPSERT) {
+    if (upsert(name) == null) {
       return false;
     }
     return graph != null

@@ -66,6 +66,7 @@ public record Formulas(
                   var row =
                       new StreamRowFormula(
                           output,
+                          contract.inputs(),
                           graph.layoutOf(stream),
                           texts,
                           field ->

@@ -5,6 +5,7 @@ import dev.tidemark.spec.expression.Parser;
 import dev.tidemark.spec.expression.Value;
 import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.spec.stages.Projection;
+import dev.tidemark.spec.text.Defaults;
 import dev.tidemark.spec.text.Mistake;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -26,7 +27,8 @@ public final class StreamRowFormula {
   private final List<List<Integer>> reads = new ArrayList<>();
   private final List<@Nullable String> copies = new ArrayList<>();
   private final BitSet optional = new BitSet();
-  private final BitSet nullable = new BitSet();
+  private final Map<String, Contract.Input> inputs;
+  private final List<List<String>> defaults = new ArrayList<>();
   private final List<@Nullable Style> usualStyles = new ArrayList<>();
   private final List<String> ignored = new ArrayList<>();
   private final Map<String, String> opaque = new LinkedHashMap<>();
@@ -38,11 +40,13 @@ public final class StreamRowFormula {
    */
   StreamRowFormula(
       Contract.Output output,
+      Map<String, Contract.Input> inputs,
       Layout stream,
       Texts texts,
       Function<String, Optional<String>> opaquePrefix) {
     this.opaquePrefix = opaquePrefix;
     this.stream = stream;
+    this.inputs = inputs;
     formulas = new Projection(stream, texts::intern);
     output.fields().forEach((name, text) -> add(name, text, false, List.of("fields", name)));
     RecordFields.formulas(output)
@@ -69,7 +73,8 @@ public final class StreamRowFormula {
       boolean spelled = alwaysText && styled.style().equals(Style.PLAIN);
       Style style = spelled ? new Style(Style.Form.TEXT, "") : styled.style();
       optional.set(cells.size(), text.endsWith(Cell.IF_WRITTEN));
-      nullable.set(cells.size(), text.endsWith(Cell.UNLESS_NULL + Cell.IF_WRITTEN));
+      defaults.add(
+          text.endsWith(Cell.UNLESS_NULL + Cell.IF_WRITTEN) ? defaultsOf(name) : List.of());
       boolean anyhow =
           Stream.of("", Cell.IF_WRITTEN, Cell.UNLESS_NULL + Cell.IF_WRITTEN)
               .anyMatch(rest -> text.endsWith(Cell.ANY_SPELLING + rest));
@@ -83,6 +88,21 @@ public final class StreamRowFormula {
     } catch (Mistake mistake) {
       throw mistake.at(path.toArray(String[]::new));
     }
+  }
+
+  private List<String> defaultsOf(String field) {
+    return stream.slots().stream()
+        .filter(slot -> slot.name().equals(field))
+        .flatMap(slot -> inputs.values().stream().filter(input -> holds(input, slot)))
+        .flatMap(input -> input.versions().stream())
+        .flatMap(version -> Stream.ofNullable(version.defaults().get(field)))
+        .toList();
+  }
+
+  /** After a union, several inputs do. */
+  private static boolean holds(Contract.Input input, Layout.Slot slot) {
+    int place = input.indexOf(slot.name());
+    return place >= 0 && input.fields().get(place).type().kind() == slot.type().kind();
   }
 
   /** False if the source is no opaque field. */
@@ -113,9 +133,9 @@ public final class StreamRowFormula {
     return optional.get(cell);
   }
 
-  /** Whether a row may have null for a cell, whatever its formula gives. */
-  public boolean mayBeNull(int cell) {
-    return nullable.get(cell);
+  /** Whether a row may have null for a value, since a version that lacks the field means it. */
+  public boolean mayBeNull(int cell, Object value) {
+    return defaults.get(cell).stream().anyMatch(stored -> Defaults.is(stored, value));
   }
 
   /** If a cell may have any spelling, the one that its input has. Otherwise null. */

@@ -34,6 +34,9 @@ public interface OrderTap {
   /** Says that the job has a window whose sessions merge. */
   void mergesSessions();
 
+  /** Says that the job's checkpoints are not exactly-once, so that it may take a record twice. */
+  default void mayRepeatRecords() {}
+
   /**
    * A commit in a database leaves a row written or deleted.
    *

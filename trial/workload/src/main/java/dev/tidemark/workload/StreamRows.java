@@ -19,6 +19,7 @@ import dev.tidemark.workload.format.RowReader;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -115,10 +116,53 @@ public final class StreamRows extends UnreadRows {
             IntStream.range(0, registers.length).filter(cell -> differs(cell, expected)).count();
   }
 
+  /** A bit for each of the first 64 cells that the row in hand has. */
+  public long cellsShown() {
+    long shown = 0;
+    for (int cell = 0; cell < Math.min(Long.SIZE, registers.length); cell++) {
+      shown |= row.lacks(cell) ? 0 : 1L << cell;
+    }
+    return shown;
+  }
+
+  /** The same for those that it lacks, though their value is none that a serializer leaves out. */
+  public long cellsLeftOut(long[] record) {
+    long lacked = 0;
+    long[] expected = formulas.over(record);
+    for (int cell = 0; cell < Math.min(Long.SIZE, registers.length); cell++) {
+      if (row.lacks(cell) && !isBlank(cell, expected[registers[cell]])) {
+        lacked |= 1L << cell;
+      }
+    }
+    return lacked;
+  }
+
+  private boolean isBlank(int cell, long expected) {
+    Object value = Boxing.box(expected, cells.get(cell).value().type(), texts);
+    return mayBeNull(cell, expected)
+        || (value instanceof String text ? text.isEmpty() : expected == 0);
+  }
+
+  private boolean mayBeNull(int cell, long expected) {
+    Object value = Boxing.box(expected, cells.get(cell).value().type(), texts);
+    return value == null || formula.mayBeNull(cell, value);
+  }
+
+  /** A spec has no type for a float, so a column that nobody has listed may be one. */
+  private boolean isNarrowed(int cell, long expected) {
+    return formula.mayLack(cell)
+        && Boxing.box(expected, cells.get(cell).value().type(), texts) instanceof Double wide
+        && row.actual(cell) instanceof Number written
+        && written.floatValue() == wide.floatValue();
+  }
+
   private boolean differs(int cell, long[] expected) {
     return !row.agrees(cell, expected[registers[cell]])
         && !(formula.mayLack(cell) && row.lacks(cell))
-        && !(formula.mayBeNull(cell) && row.actual(cell) == null)
+        && !(formula.mayLack(cell)
+            && row.actual(cell) == null
+            && mayBeNull(cell, expected[registers[cell]]))
+        && !isNarrowed(cell, expected[registers[cell]])
         && !isRespelled(cell, expected[registers[cell]]);
   }
 
@@ -145,7 +189,10 @@ public final class StreamRows extends UnreadRows {
     for (int register : registers) {
       hash = Dice.mix(hash + expected[register]);
     }
-    return hash;
+    return opaque.isEmpty()
+        ? hash
+        : Dice.mix(
+            hash + opaque.withExpected(new TreeMap<>(), eventsIn(record)).toString().hashCode());
   }
 
   /** The same for two records whose rows replace each other in an upsert. */

@@ -126,6 +126,7 @@ class StageFormulasTest {
           {fields: {x: x * 10}} | {"account": 7, "x": 70}   | true
           {fields: {x: x * 10}} | {"account": 8, "x": 70}   | false
           {defaults: {x: 7}}    | {"account": 7, "x": null} | true
+          {defaults: {x: 1}}    | {"account": 7, "x": null} | false
           {defaults: {x: 7}}    | {"account": 7, "x": 8}    | false
           {defaults: {x: 7}}    | {"account": null, "x": 7} | false
           """)

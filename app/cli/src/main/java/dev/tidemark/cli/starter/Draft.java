@@ -10,6 +10,7 @@ import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.CalledHazards;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
@@ -127,7 +128,10 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     }
     Verdict calm =
         slot.run(Subject.of(load(strict, job, SMALL, CONFIRMED, "faults.search=none")), 1);
-    return calm.outcome() == Outcome.FAIL ? yaml : strict;
+    // A wrong value says nothing of how many records a firing has.
+    return calm.findings().stream().anyMatch(found -> found.kind() != FindingKind.WRONG_TOTAL)
+        ? yaml
+        : strict;
   }
 
   private static LoadedSpec load(String yaml, Deployment job, String... sets) {

@@ -48,6 +48,16 @@ class OtherHabitsIT {
   }
 
   @Test
+  void alsoIfAFieldBesideTheSumIsIgnored() throws Exception {
+    assertOnlyTheRightOnePasses(
+        "filters",
+        Basis.WINDOW,
+        FILTER,
+        fields("window.start", "sum(amount)"),
+        OUTPUT + "fields.time=ignored");
+  }
+
+  @Test
   void aForgottenFilterFailsThoughTheTotalIsIgnored() throws Exception {
     assertThat(
             run("filters", true, Basis.WINDOW, FILTER, fields("window.start", "ignored"))

@@ -22,6 +22,7 @@ final class MissingRows {
   private final Windows windows;
   private final Pairing pairing;
   private final Map<Place, String> strandedIn = new HashMap<>();
+  private boolean maySkipUnchanged;
 
   MissingRows(CheckContext context, ResultRow row, Windows windows, Pairing pairing) {
     this.context = context;
@@ -55,7 +56,7 @@ final class MissingRows {
     Total due = pane.total(place);
     boolean fired = context.hindsight.mayHaveFired(due.lineage());
     if (fired
-        && maySkipUnchanged()
+        && maySkipUnchanged
         && !strandedIn.containsKey(new Place(pane))
         && lastRowLooksLike(pane, due, partner)) {
       return;
@@ -82,9 +83,21 @@ final class MissingRows {
     }
   }
 
-  /** An upsert need not write a row again, unless a field that is ignored may have changed. */
-  private boolean maySkipUnchanged() {
-    return context.contract.upserts() && !row.ignoresFields;
+  /**
+   * An upsert need not write a row again. If a field is ignored, some update must have changed one
+   * that is compared. Otherwise the ignored one may be the total, and no lost update would show.
+   */
+  void beginTheEnd() {
+    maySkipUnchanged = context.contract.upserts() && !row.ignoresFields;
+    if (context.contract.upserts() && row.ignoresFields) {
+      windows.forEachUnsettled(
+          pane -> maySkipUnchanged || pane.totals() == 1,
+          pane -> {
+            Partner any = pairing.anyCandidate(pane);
+            maySkipUnchanged |=
+                !row.fields(pane, pane.total(0), any).equals(row.fields(pane, pane, any));
+          });
+    }
   }
 
   private boolean lastRowLooksLike(Pane pane, Total due, Partner partner) {

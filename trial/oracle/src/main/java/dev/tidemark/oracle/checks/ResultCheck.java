@@ -11,6 +11,7 @@ import dev.tidemark.oracle.ledger.Account;
 import dev.tidemark.oracle.ledger.Counts;
 import dev.tidemark.oracle.ledger.Deadline;
 import dev.tidemark.oracle.ledger.Expected;
+import dev.tidemark.oracle.ledger.FilteredRows.Course;
 import dev.tidemark.oracle.ledger.RowCheck;
 import dev.tidemark.oracle.ledger.WriteOrder;
 import dev.tidemark.oracle.model.Lookups;
@@ -358,6 +359,7 @@ public final class ResultCheck implements RowCheck {
 
   public void finish() {
     undone.forEachWrong(diagnosis::notOfItsHistory);
+    missing.beginTheEnd();
     windows.forEachUnsettled(
         this::settled,
         pane -> {
@@ -365,6 +367,10 @@ public final class ResultCheck implements RowCheck {
           lastTotals.finish(pane);
         });
     lastTotals.finishRolledBack();
+  }
+
+  public Course courseOf(Pane pane) {
+    return new FilteredTotals(row, pairing).courseOf(pane);
   }
 
   /** Why a row could not be judged, or null. */

@@ -98,9 +98,14 @@ final class ResultRow {
     return partnerLineage || pane.hasTotal(rest) ? rest : whole;
   }
 
-  /** Only its values show that a row has not counted them, so all must be compared. */
+  /**
+   * Only its values show that a row has not counted them. So all must be compared, or else a sum or
+   * a count: a maximum is the same with a resend, while an ignored count beside it is not.
+   */
   private long withoutPassengers(long lineage, Pane pane) {
-    return ignoresFields ? lineage : context.passengers.takenFrom(lineage, pane);
+    return ignoresFields && context.scenario.aggregates().onlyExtremes()
+        ? lineage
+        : context.passengers.takenFrom(lineage, pane);
   }
 
   long slot(Partner partner) {

@@ -108,6 +108,11 @@ public final class GraphJudge implements Judge {
     for (int output = 0; output < names.size(); output++) {
       addOutput(names.get(output), contract, scenario, output, hindsight, topics);
     }
+    if (spec.pipeline().consumers().size() == 1 && !hindsight.byValues()) {
+      outputs.entrySet().stream()
+          .filter(output -> !followsAUnion(output.getKey()))
+          .forEach(output -> output.getValue().expectOneShape());
+    }
     commits =
         new Commits(
             ledger,
@@ -119,6 +124,12 @@ public final class GraphJudge implements Judge {
       Objects.requireNonNull(monitor.steps)
           .inspectWith((stage, record) -> run.rule(stage).jobFields.read(record));
     }
+  }
+
+  private boolean followsAUnion(String output) {
+    Graph graph = run.wiring.graph;
+    return graph.upstreamOf(graph.outputs().getOrDefault(output, "")).stream()
+        .anyMatch(stage -> stage.from().size() > 1);
   }
 
   private void addOutput(
@@ -154,7 +165,8 @@ public final class GraphJudge implements Judge {
             row,
             findings,
             topics,
-            contract.upsertsSessions(name));
+            contract.upsertsSessions(name),
+            contract.upsertsFilteredTotals(name));
     outputs.put(name, check);
     run.addOutput(name, check);
   }
@@ -241,6 +253,10 @@ public final class GraphJudge implements Judge {
         });
     ledger.settle();
     ledger.reportStranded();
+    if (!reports.anyFound()) {
+      run.wiring.rules.forEach(Rule::reportSuperseded);
+      outputs.values().forEach(StreamCheck::reportTheRest);
+    }
     if (!reports.anyFound()) {
       run.wiring.rules.forEach(Rule::reportLateTimers);
     }

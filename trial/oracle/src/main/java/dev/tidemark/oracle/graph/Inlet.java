@@ -16,6 +16,11 @@ import java.util.function.Predicate;
 
 /** The way into one operator. Each record that is owed arrives exactly once, and no other does. */
 final class Inlet {
+  /** As {@link Reader#withdraw}. */
+  interface Withdrawals {
+    void withdraw(TrueRecord.Total update, Need need, long lineage);
+  }
+
   private final String name;
   private final String sender;
   private final boolean takesAnything;
@@ -49,8 +54,13 @@ final class Inlet {
   }
 
   /** For the stream at one place among those that the stage reads. */
-  Reader readerOf(int place) {
+  Reader readerOf(int place, Withdrawals withdrawals) {
     return new Reader() {
+      @Override
+      public void withdraw(TrueRecord.Total update, Need wanted, long lineage) {
+        withdrawals.withdraw(update, wanted, lineage);
+      }
+
       @Override
       public void foresee(long lineage) {
         awaited.foresee(lineage);

@@ -120,6 +120,11 @@ final class LookupRule extends HoldingRule {
     }
   }
 
+  @Override
+  void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    outlet.withdraw(update, need, lineage);
+  }
+
   private boolean goesOnAlone() {
     return unmatched.isEmpty() && !join.dropUnmatched();
   }
@@ -131,7 +136,12 @@ final class LookupRule extends HoldingRule {
       return false;
     }
     partners.seek(Keys.of(record.values(), key));
-    return partners.possible(record.time(), arrival).stream()
+    var possible = partners.possible(record.time(), arrival);
+    if (possible.size() == 1) {
+      possible.forEach(
+          only -> only.ifPresent(partner -> outlet.withheld(pairs.of(record, partner))));
+    }
+    return possible.stream()
         .allMatch(
             partner ->
                 partner.isPresent() || goesOnAlone()

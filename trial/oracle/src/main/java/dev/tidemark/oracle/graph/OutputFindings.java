@@ -127,7 +127,10 @@ final class OutputFindings {
       what += " " + suspect.stage().jobFields.describe(suspect);
       stage = suspect.stage().jobFields.meansTheSame(suspect) ? suspect.stage().name : stage;
     }
-    String message = what;
+    String message =
+        fields.formula().mayLack(cell) && stage.equals(name)
+            ? what + " If the job means to change it, list the output's 'fields'."
+            : what;
     Supplier<Evidence> evidence =
         () ->
             in(rows, withRow(reports.about(record, message)))

@@ -9,6 +9,14 @@ interface Reader {
    */
   void offer(TrueRecord record, Need need, String stage);
 
+  /**
+   * A filter has dropped the update of a total, so nothing replaces the records of its earlier
+   * firings.
+   *
+   * @param need {@link Need#OPTIONAL} if the filter is unknown, and only may have dropped it
+   */
+  default void withdraw(TrueRecord.Total update, Need need, long lineage) {}
+
   /** Says that it will be offered a record, as a hint for the cache. */
   default void foresee(long lineage) {}
 

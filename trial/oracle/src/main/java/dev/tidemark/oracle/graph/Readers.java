@@ -30,6 +30,13 @@ final class Readers implements Reader {
   }
 
   @Override
+  public void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    for (Reader reader : all) {
+      reader.withdraw(update, need, lineage);
+    }
+  }
+
+  @Override
   public boolean wants(TrueRecord record) {
     return Stream.of(all).anyMatch(reader -> reader.wants(record));
   }

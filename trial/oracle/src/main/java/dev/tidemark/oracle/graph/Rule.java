@@ -32,7 +32,7 @@ abstract class Rule {
     place = wiring.rules.size();
     reports = wiring.reports;
     stream = wiring.stream(name);
-    inlet = wiring.inletOf(code);
+    inlet = wiring.inletOf(code, this::withdraw);
     outlet = wiring.outletOf(code);
     jobFields = new JobFields(this, wiring.values);
   }
@@ -66,6 +66,9 @@ abstract class Rule {
     }
   }
 
+  /** As {@link Reader#withdraw}, of a stream that it reads. */
+  void withdraw(TrueRecord.Total update, Need need, long lineage) {}
+
   void fired(Seen firing) {}
 
   void timerFired(Seen timer) {}
@@ -84,6 +87,9 @@ abstract class Rule {
 
   /** Reports what the operator still owes. */
   void finish() {}
+
+  /** Reports the totals that still count, though an update has taken their place. */
+  void reportSuperseded() {}
 
   void reportLateTimers() {}
 

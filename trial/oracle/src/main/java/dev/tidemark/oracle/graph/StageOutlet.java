@@ -43,8 +43,28 @@ final class StageOutlet implements Reader {
       stream.offer(formulas == null ? made : made.with(null), need, stage);
     } else {
       TrueRecord record = finished(made);
-      stream.offer(record, need.atMost(needOf(record)), filters ? name : stage);
+      Need own = needOf(record);
+      stream.offer(record, need.atMost(own), filters ? name : stage);
+      withdrawUnlessOwed(record, own);
     }
+  }
+
+  /** The operator has made the record, and has never emitted it. */
+  void withheld(TrueRecord made) {
+    TrueRecord record = finished(made);
+    withdrawUnlessOwed(record, needOf(record));
+  }
+
+  private void withdrawUnlessOwed(TrueRecord record, Need need) {
+    TrueRecord.Total total = record.total();
+    if (need != Need.OWED && total != null && total.isUpdate()) {
+      withdraw(total, need, record.lineage());
+    }
+  }
+
+  @Override
+  public void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    stream.withdraw(update, need, lineage);
   }
 
   @Override

@@ -102,6 +102,14 @@ final class StageSessions {
     standing.clear(tombstone, sequence);
   }
 
+  /** The record whose row a reader is left with, under the record key with this hash. */
+  @Nullable TrueRecord standingAt(long recordKey) {
+    Slot slot = slots.get(recordKey);
+    return slot == null || slot.last == null || slot.last.sequence < slot.deletedAt
+        ? null
+        : byText.get(slot.last.text);
+  }
+
   private Slot slotOf(Envelope record) {
     return slots.computeIfAbsent(UpsertTopic.hash(record), first -> new Slot());
   }

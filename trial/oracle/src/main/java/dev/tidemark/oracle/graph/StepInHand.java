@@ -30,6 +30,11 @@ final class StepInHand {
     next(Keys.mix(-1, id - EventIds.offset(id)), newestRead);
   }
 
+  /** Of the operator that takes the step. No later operator's is higher. */
+  long watermark() {
+    return watermark;
+  }
+
   long newestRead() {
     return newestRead;
   }

@@ -33,6 +33,7 @@ final class StreamCheck implements Predictions, Reader {
   private final boolean hasUpdates;
 
   private final WrittenUpdates updates;
+  private @Nullable RowShapes shapes;
 
   StreamCheck(
       Account account,
@@ -42,7 +43,8 @@ final class StreamCheck implements Predictions, Reader {
       OutputRow row,
       OutputFindings findings,
       Supplier<UpsertTopic> topic,
-      boolean ofSessions) {
+      boolean ofSessions,
+      boolean ofFiltered) {
     step = wiring.step;
     foresight = wiring.spill.foresight;
     this.row = row;
@@ -73,6 +75,7 @@ final class StreamCheck implements Predictions, Reader {
                 topic.get(),
                 new LastRows(account, open.entries, wiring.spill),
                 ofSessions,
+                ofFiltered,
                 awaited.columns,
                 wiring.spill);
     undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
@@ -80,19 +83,46 @@ final class StreamCheck implements Predictions, Reader {
 
   @Override
   public boolean wants(TrueRecord record) {
-    return upserts == null || !upserts.changesNothing(record);
+    return upserts == null || !upserts.unchanged.changesNothing(record);
   }
 
   @Override
   public void offer(TrueRecord record, Need offered, String stage) {
-    Need need = offered == Need.OWED && !wants(record) ? Need.OPTIONAL : offered;
+    boolean spared =
+        offered == Need.OWED
+            && upserts != null
+            && !upserts.unchanged.waitsForTheEnd
+            && !wants(record);
+    Need need = spared ? Need.OPTIONAL : offered;
     if (need.allowed()) {
       row.predicted(record);
     }
     int entry = open.expect(row.addressOf(record), need, step.predict(record));
     awaited.put(entry, record, stage, 0);
     if (upserts != null) {
-      upserts.offered(entry, record, need);
+      upserts.offered(entry, record, need, offered);
+    }
+  }
+
+  @Override
+  public void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    if (upserts != null) {
+      upserts.withdraw(update, need, lineage);
+    }
+  }
+
+  /** Says that one release of the job makes all rows in one way. */
+  void expectOneShape() {
+    shapes = row.fields == null ? null : new RowShapes(row.fields);
+  }
+
+  /** Reports what is worth saying only if nothing else is wrong. */
+  void reportTheRest() {
+    if (shapes != null) {
+      shapes.report(findings);
+    }
+    if (upserts != null) {
+      upserts.reportSuperseded();
     }
   }
 
@@ -156,6 +186,9 @@ final class StreamCheck implements Predictions, Reader {
   @Override
   public void matched(int entry, Expected terms, Rows rows, int index) {
     TrueRecord record = awaited.record(entry);
+    if (shapes != null && record.values() != null) {
+      shapes.matched(record.values());
+    }
     TrueRecord.Total total = record.total();
     if (hasUpdates && total != null && total.window().firings.hasOneRecord(total.firing())) {
       // A session that has grown is another window.
@@ -198,6 +231,9 @@ final class StreamCheck implements Predictions, Reader {
   @Override
   public void reportMissing(int entry, @Nullable String transaction) {
     TrueRecord record = awaited.record(entry);
+    if (transaction == null && upserts != null && upserts.unchanged.standsFor(record)) {
+      return;
+    }
     // An upsert's key says which row replaces which.
     if (transaction != null
         || upserts != null

@@ -58,6 +58,10 @@ final class Tallies {
     width = newestAt + (newest == null ? 0 : newest.width);
   }
 
+  boolean replacesUpdates() {
+    return newest != null;
+  }
+
   /** Makes it the tally of no record, with an id of its own. */
   void begin(long[] cells, int at) {
     Arrays.fill(cells, at, at + width, 0);

@@ -2,6 +2,7 @@ package dev.tidemark.oracle.graph;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,19 @@ record TrueRecord(
       long end,
       long[] key,
       long @Nullable [] withUpdatesAdded) {
+
+    /** Whether it takes the place of the one record of some earlier firing. */
+    boolean isUpdate() {
+      return window.hasOneRow() && (update > 0 || replaces.length > 0);
+    }
+
+    /** Gives an action its id, and those of the sessions that were merged into it. */
+    void forEachId(LongConsumer action) {
+      action.accept(id);
+      for (long merged : replaces) {
+        action.accept(merged);
+      }
+    }
 
     /** Whether a later firing has held its records. */
     boolean isReplaced() {

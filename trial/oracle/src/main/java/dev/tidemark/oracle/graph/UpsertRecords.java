@@ -1,5 +1,8 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.oracle.ledger.FilteredRows;
+import dev.tidemark.oracle.ledger.FilteredRows.Course;
 import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.KeyedRows;
@@ -45,17 +48,22 @@ final class UpsertRecords implements LastRows.Keys {
 
   private final RecordColumns columns;
 
-  /** By predicted key, a hash of the row that a reader is sure to be left with so far, or 0. */
-  private final @Nullable KeyedRows standing;
+  final UnchangedRows unchanged;
 
   /** The keys whose records are not all totals of one window. */
   private final BitSet mixed = new BitSet();
+
+  private final WithdrawnTotals withdrawn;
+
+  /** Null unless a total may leave a filter. */
+  private final @Nullable FilteredRows filtered;
 
   private boolean leftOut;
 
   /**
    * @param variesWithOrder whether the same events may rightly give other values in another history
    * @param ofSessions whether some of its records are sessions, whose parts the job must remove
+   * @param ofFiltered whether some are totals that may leave a filter
    */
   UpsertRecords(
       List<String> key,
@@ -65,9 +73,12 @@ final class UpsertRecords implements LastRows.Keys {
       UpsertTopic topic,
       LastRows lastRows,
       boolean ofSessions,
+      boolean ofFiltered,
       RecordColumns columns,
       Spill spill) {
     this.columns = columns;
+    withdrawn = new WithdrawnTotals(spill);
+    filtered = ofFiltered ? new FilteredRows(spill) : null;
     offered = new ListedSet(spill);
     newestByKey = new KeyedRows(1, 1 + columns.width, spill);
     this.topic = topic;
@@ -78,27 +89,22 @@ final class UpsertRecords implements LastRows.Keys {
     fields = Objects.requireNonNull(row.fields);
     this.findings = findings;
     sessions = ofSessions ? new StageSessions(key, fields, findings) : null;
-    // A merge may delete a row, and an ignored field may change it.
-    standing =
-        ofSessions || !fields.formula().ignored().isEmpty() ? null : new KeyedRows(1, 2, spill);
+    unchanged = new UnchangedRows(fields, sessions, spill);
   }
 
-  /** Whether its key is already owed the very same row. */
-  boolean changesNothing(TrueRecord record) {
-    if (standing == null || record.values() == null) {
-      return false;
-    }
-    int kept = standing.find(fields.keyOf(record.values()));
-    return kept != KeyedRows.NONE && standing.get(kept, 1) == fields.exactHashOf(record.values());
+  /** As {@link Reader#withdraw}. */
+  void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    withdrawn.add(update, need, lineage);
   }
 
-  void offered(int entry, TrueRecord record, Need need) {
-    if (standing != null && need.allowed() && record.values() != null && !changesNothing(record)) {
-      standing.set(
-          standing.findOrInsert(fields.keyOf(record.values())),
-          1,
-          need == Need.OWED ? fields.exactHashOf(record.values()) : 0);
+  /**
+   * @param sent its need, had it changed its key's row
+   */
+  void offered(int entry, TrueRecord record, Need need, Need sent) {
+    if (filtered != null && sent == Need.OWED && record.total() != null) {
+      withdrawn.owed(record.total());
     }
+    unchanged.offered(record, need);
     if (sessions != null) {
       sessions.offered(record, need);
     }
@@ -110,19 +116,24 @@ final class UpsertRecords implements LastRows.Keys {
     }
   }
 
-  /** Takes a committed record if it deletes a session's row. */
+  /** Takes a committed record if it deletes the row of a session or a filtered total. */
   boolean deletes(Rows rows, int index) {
     Envelope record = rows.envelope(index);
-    if (sessions == null
-        || record == null
+    if (record == null
         || !record.tombstone()
-        || !topic.isReadByKey(rows, record)) {
+        || record.key() == null
+        || (filtered == null && (sessions == null || !topic.isReadByKey(rows, record)))) {
       return false;
     }
     topic.free(
         record,
         message -> findings.ofRecord(rows, message, UpsertTopic.describe("a tombstone", record)));
-    sessions.deleted(record, rows.sequence(index));
+    if (sessions != null) {
+      sessions.deleted(record, rows.sequence(index));
+    }
+    if (filtered != null) {
+      filtered.delete(record, rows, index);
+    }
     return true;
   }
 
@@ -152,6 +163,9 @@ final class UpsertRecords implements LastRows.Keys {
         sessions.written(actual.toString(), record, rows.sequence(index));
       }
     }
+    if (filtered != null) {
+      filtered.write(new UpsertTopic.Identity(number, 0, 0), rows, index);
+    }
     lastRows.written(number, shown.look, rows, index);
   }
 
@@ -170,6 +184,7 @@ final class UpsertRecords implements LastRows.Keys {
       mixed.set(number);
     }
     if (lastRows.matched(number, shown.look, entry, rows, index)) {
+      unchanged.written(record, envelope == null ? 0 : UpsertTopic.hash(envelope));
       int kept = newestByKey.findOrInsert(number);
       columns.write(record, newestByKey.edit(kept), newestByKey.start(kept) + 1);
     }
@@ -212,6 +227,31 @@ final class UpsertRecords implements LastRows.Keys {
     if (sessions != null) {
       sessions.finish();
     }
+  }
+
+  void reportSuperseded() {
+    if (filtered != null) {
+      filtered.finish(
+          shown -> courseOf((int) shown.key()),
+          findings::ofTheTable,
+          (shown, message) -> {
+            TrueRecord.Total total = Objects.requireNonNull(newestOf((int) shown.key())).total();
+            return total == null ? new Evidence(message) : total.window().about(total, message);
+          });
+    }
+  }
+
+  private @Nullable Course courseOf(int number) {
+    TrueRecord newest = newestOf(number);
+    if (newest == null) {
+      return null;
+    }
+    Course course = withdrawn.courseOf(newest);
+    if (sessions != null) {
+      return course.ofASession();
+    }
+    // Any of the key's earlier windows may have left the filter.
+    return mixed.get(number) ? new Course(course.need(), Long.MAX_VALUE, course.events()) : course;
   }
 
   @Override

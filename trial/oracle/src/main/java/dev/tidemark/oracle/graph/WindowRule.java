@@ -49,6 +49,7 @@ final class WindowRule extends Rule {
   private final Ledger ledger;
   private final WindowTimers timers;
   private final @Nullable Extremes extremes;
+  private final @Nullable RolledUpTotals rolledUp;
 
   /** What the last firing made, while the job may still emit records for it. */
   private @Nullable TrueRecord fired;
@@ -77,6 +78,10 @@ final class WindowRule extends Rule {
     ledger = wiring.ledger;
     timers = new WindowTimers(window.early());
     extremes = Extremes.of(code, wiring.spill);
+    rolledUp =
+        contents.tallies.replacesUpdates() && !window.byClock()
+            ? new RolledUpTotals(name, window.shape() == Stage.Shape.SESSION, wiring.spill)
+            : null;
   }
 
   @Override
@@ -110,6 +115,9 @@ final class WindowRule extends Rule {
     boolean added = false;
     boolean skipped = false;
     boolean update = false;
+    long firstStart = Long.MAX_VALUE;
+    long firstEnd = Long.MAX_VALUE;
+    long lastEnd = Long.MIN_VALUE;
     for (boolean more = bounds.first(time); more; more = bounds.next()) {
       if (!windows.enter(jobKey, key, bounds, purgedBy(watermark))) {
         skipped = true;
@@ -123,7 +131,14 @@ final class WindowRule extends Rule {
         }
         update |= watermark >= contents.stamp();
         added = true;
+        firstStart = Math.min(firstStart, contents.start());
+        firstEnd = Math.min(firstEnd, contents.end());
+        lastEnd = Math.max(lastEnd, contents.end());
       }
+    }
+    TrueRecord.Total total = record.total();
+    if (added && rolledUp != null && total != null && total.window().hasOneRow()) {
+      rolledUp.counted(total, jobKey, time, firstStart, firstEnd, lastEnd);
     }
     if (added) {
       return skipped ? Route.PARTLY_SKIPPED : update ? Route.UPDATE : Route.ON_TIME;
@@ -133,6 +148,16 @@ final class WindowRule extends Rule {
     }
     late.offer(record, Need.OWED, name);
     return Route.TOO_LATE;
+  }
+
+  @Override
+  void withdraw(TrueRecord.Total update, Need need, long lineage) {
+    if (rolledUp != null
+        && need == Need.FILTERED
+        && bounds.first(update.end() - 1)
+        && bounds.end > purgedBy(step.watermark())) {
+      rolledUp.withdrawn(update, bounds.end);
+    }
   }
 
   /** The record, without its values if it has come wrongly. */
@@ -230,6 +255,13 @@ final class WindowRule extends Rule {
   private boolean isAfterTheEnd(Seen firing) {
     return firing.time <= firing.passed
         || (lateTimer > firing.time + 1 && lateTimer != Long.MAX_VALUE);
+  }
+
+  @Override
+  void reportSuperseded() {
+    if (rolledUp != null) {
+      rolledUp.report(reports);
+    }
   }
 
   @Override
@@ -338,6 +370,9 @@ final class WindowRule extends Rule {
     settle();
     if (!window.byClock() && watermark != Long.MIN_VALUE && watermark != Long.MAX_VALUE) {
       windows.forget(purgedBy(watermark));
+      if (rolledUp != null) {
+        rolledUp.forget(purgedBy(watermark));
+      }
     }
   }
 
@@ -369,6 +404,10 @@ final class WindowRule extends Rule {
   /** Of several records for one firing, it is unknown which replaces which. */
   boolean hasOneRow() {
     return window.rows() == Stage.Rows.ONE;
+  }
+
+  boolean hasSessions() {
+    return window.shape() == Stage.Shape.SESSION;
   }
 
   /** Whether a firing holds all that its window's earlier ones did. */

@@ -92,16 +92,16 @@ final class Wiring {
     return new StageOutlet(code, values.watch(), stream(code.stage().name()));
   }
 
-  Inlet inletOf(StageCode code) {
+  Inlet inletOf(StageCode code, Inlet.Withdrawals withdrawals) {
     Inlet inlet = newInlet(code.stage(), code.stage().from(), code.incoming());
-    connect(code, inlet::readerOf);
+    connect(code, place -> inlet.readerOf(place, withdrawals));
     return inlet;
   }
 
   Inlet partnerInletOf(StageCode code) {
     String with = Objects.requireNonNull(code.stage().join()).with();
     Inlet inlet = newInlet(code.stage(), List.of(with), code.partners());
-    stream(with).add(inlet.readerOf(0));
+    stream(with).add(inlet.readerOf(0, (update, need, lineage) -> {}));
     return inlet;
   }
 
@@ -159,6 +159,11 @@ final class Wiring {
     @Override
     public void offer(TrueRecord record, Need need, String stage) {
       step.onBranch(source, () -> next.offer(picked(record), need, stage));
+    }
+
+    @Override
+    public void withdraw(TrueRecord.Total update, Need need, long lineage) {
+      next.withdraw(update.beside(source), need, lineage);
     }
 
     @Override

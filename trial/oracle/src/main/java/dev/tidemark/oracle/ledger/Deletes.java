@@ -19,6 +19,9 @@ import java.util.function.Supplier;
  * session, as {@link StandingSessions} has it, and any other tombstone is a malformed row there.
  */
 public final class Deletes {
+  public static final String VANISHES =
+      "A row was deleted and then written again, though the contract does not delete it, so a reader sees it vanish. Write an update as one record.";
+
   // What is kept of each key.
   private static final int ALLOWED = 0;
   private static final int STATE = 1;
@@ -70,12 +73,7 @@ public final class Deletes {
   public void written(long key, Write write) {
     load(key, write);
     if (kept[STATE] == VANISHED && !(write.inTable && kept[DELETED_IN] == commitOf(write))) {
-      onBreach.accept(
-          () ->
-              write
-                  .about(
-                      "A row was deleted and then written again, though the contract does not delete it, so a reader sees it vanish. Write an update as one record.")
-                  .expected("no delete before this row"));
+      onBreach.accept(() -> write.about(VANISHES).expected("no delete before this row"));
     }
     kept[STATE] = write.batch().survived() ? STANDS : NO_SURVIVING_ROW;
     byKey.write(key, kept);

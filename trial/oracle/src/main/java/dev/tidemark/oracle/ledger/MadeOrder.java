@@ -12,6 +12,7 @@ import dev.tidemark.taps.Place;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
+import dev.tidemark.workload.Workload;
 import java.nio.charset.StandardCharsets;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,7 +45,19 @@ public final class MadeOrder implements OrderTap {
     ordersKeys = spec.contract().outputs().values().stream().anyMatch(Contract.Output::ordersKeys);
     spec.contract().outputs().entrySet().stream()
         .filter(output -> hasOnlyLastRows(spec, output.getValue()))
-        .forEach(output -> updates.put(output.getKey(), new SplitUpdates()));
+        .forEach(
+            output ->
+                updates.put(
+                    output.getKey(),
+                    new SplitUpdates(isKeyedAsTheInput(spec.contract(), output.getValue()))));
+  }
+
+  private static boolean isKeyedAsTheInput(Contract contract, Contract.Output output) {
+    return contract.inputs().size() == 1
+        && contract.inputs().values().stream()
+            .map(Contract.Input::key)
+            .toList()
+            .equals(output.key());
   }
 
   /** Empty if no output needs it. */
@@ -84,6 +97,11 @@ public final class MadeOrder implements OrderTap {
   }
 
   @Override
+  public void mayRepeatRecords() {
+    updates.values().forEach(SplitUpdates::mayRepeatRecords);
+  }
+
+  @Override
   public void stored(
       String output,
       List<?> key,
@@ -100,11 +118,12 @@ public final class MadeOrder implements OrderTap {
       // The sink holds rows back, so the record in hand is not the one that caused them.
       updates.remove(output);
     } else if (place.isKnown() && deleted) {
-      deletes.deleted(hash, place.call());
+      deletes.deleted(hash, () -> String.valueOf(key.get(0)), place, stretch);
     } else if (place.isKnown()) {
       deletes.written(
           hash,
-          place.call(),
+          () -> String.valueOf(key.get(0)),
+          place,
           stretch,
           message -> new Evidence(message).at(nowMillis).output(output).actual("the key " + key));
     }
@@ -120,10 +139,12 @@ public final class MadeOrder implements OrderTap {
     Function<String, Evidence> about =
         message -> new Evidence(message).at(nowMillis).output(output).actual(record.fields());
     SplitUpdates deletes = updates.get(output);
+    Supplier<String> text =
+        () -> record.key() == null ? "" : new String(record.key(), StandardCharsets.UTF_8);
     if (deletes != null && record.tombstone()) {
-      deletes.deleted(key, place.call());
+      deletes.deleted(key, text, place, stretch);
     } else if (deletes != null) {
-      deletes.written(key, place.call(), stretch, about);
+      deletes.written(key, text, place, stretch, about);
     }
     if (terms.ordersKeys()) {
       // A last row that depends on the order of its causes differs from the query's or baseline's.
@@ -154,13 +175,13 @@ public final class MadeOrder implements OrderTap {
   }
 
   /** Call it last. A contract that has found something says more than these rules can. */
-  public void report(Findings findings) {
+  public void report(Findings findings, Workload input) {
     if (findings.list().isEmpty()) {
       suspicions
           .first(between -> between.stream().allMatch(makers::passesOrderOn))
           .ifPresent(evidence -> findings.add(FindingKind.OUT_OF_ORDER, () -> evidence));
       updates.values().stream()
-          .flatMap(output -> output.breach().stream())
+          .flatMap(output -> output.breach(input).stream())
           .forEach(evidence -> findings.add(FindingKind.LOST, () -> evidence));
     }
   }

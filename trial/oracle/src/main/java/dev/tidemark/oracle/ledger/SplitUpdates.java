@@ -1,58 +1,64 @@
 package dev.tidemark.oracle.ledger;
 
 import dev.tidemark.oracle.findings.Evidence;
+import dev.tidemark.taps.Place;
 import dev.tidemark.taps.Stretch;
+import dev.tidemark.workload.Workload;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * The rule for one upsert's deletes where the contract predicts none: one record or timer must not
- * delete a row and write it again. A job with session windows that puts one key's row in the place
- * of another's is left alone: it deletes what an event merges with, also if the bounds stay. So is
- * one that writes batches, and an update in them as one record. No single record has cause to write
- * a row twice, so a call that does is such a batch.
+ * delete a row and write it again. A batch may, for two of its records. So a job that batches is
+ * held to each row that its last keyed operator emits, and to the {@link SurplusWrites}.
  */
 final class SplitUpdates {
-  /** What is kept of a key that has a row. Of a deleted one it is the call that deleted it. */
-  private static final long STANDS = -1;
+  private final SplitCalls byCause = new SplitCalls();
+  private final SplitCalls byRow = new SplitCalls();
+  private final SurplusWrites surplus = new SurplusWrites();
+  private boolean countsEvents;
 
-  private final LatestValues byKey = new LatestValues();
-  private final LatestValues deletingCalls = new LatestValues();
-  private final Suspicions<Boolean> suspicions = new Suspicions<>();
-  private final LatestValues writingCalls = new LatestValues();
-  private boolean overwritesInABatch;
-  private boolean replacesRows;
-  private boolean hasSessions;
+  /**
+   * @param keyedAsTheInput whether the output's key is that of the events
+   */
+  SplitUpdates(boolean keyedAsTheInput) {
+    countsEvents = keyedAsTheInput;
+  }
 
   void mayMergeSessions() {
-    hasSessions = true;
+    byCause.mayMergeSessions();
+    byRow.mayMergeSessions();
   }
 
-  void deleted(long key, long call) {
-    writingCalls.put(key, LatestValues.NONE);
-    long before = byKey.put(key, LatestValues.NONE);
-    if (before == STANDS || before == call) {
-      byKey.put(key, call);
-      deletingCalls.put(call, STANDS);
+  void mayRepeatRecords() {
+    countsEvents = false;
+  }
+
+  void deleted(long key, Supplier<String> keyText, Place place, Stretch stretch) {
+    if (countsEvents) {
+      surplus.add(key, keyText, place.call(), stretch, true);
+    }
+    byCause.deleted(key, place.call());
+    byRow.deleted(key, place.rank());
+  }
+
+  void written(
+      long key,
+      Supplier<String> keyText,
+      Place place,
+      Stretch stretch,
+      Function<String, Evidence> about) {
+    byCause.written(key, place.call(), stretch, about);
+    byRow.written(key, place.rank(), stretch, about);
+    if (countsEvents) {
+      surplus.add(key, keyText, place.call(), stretch, false);
     }
   }
 
-  void written(long key, long call, Stretch stretch, Function<String, Evidence> about) {
-    boolean hasDeleted = deletingCalls.put(call, LatestValues.NONE) != LatestValues.NONE;
-    overwritesInABatch |= writingCalls.put(key, call) == call;
-    if (byKey.put(key, STANDS) == call) {
-      suspicions.add(
-          stretch,
-          true,
-          () ->
-              about.apply(
-                  "A row was deleted and at once written again, so a reader sees it vanish. Write an update as one record."));
-    } else {
-      replacesRows |= hasDeleted;
-    }
-  }
-
-  Optional<Evidence> breach() {
-    return suspicions.first(any -> !overwritesInABatch && !(hasSessions && replacesRows));
+  Optional<Evidence> breach(Workload input) {
+    return byCause
+        .breach(() -> countsEvents && surplus.areOfSplits(input))
+        .or(() -> byRow.breach(() -> false));
   }
 }

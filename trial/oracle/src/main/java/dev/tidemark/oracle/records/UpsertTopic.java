@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 public final class UpsertTopic {
   /** By what rows replace each other: a key and a window, which is empty if there is none. */
   public record Identity(long key, long start, long end) {
-    long hash() {
+    public long hash() {
       return HashCommon.murmurHash3(
           HashCommon.murmurHash3(HashCommon.murmurHash3(key + 1) + start) + end);
     }

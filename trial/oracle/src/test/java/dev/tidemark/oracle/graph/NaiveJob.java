@@ -49,6 +49,7 @@ final class NaiveJob {
   BiFunction<String, Item, List<Item>> doctor = (where, item) -> List.of(item);
 
   @Nullable String doubt;
+  boolean filteredAnUpdate;
 
   private final RandomGraph graph;
   private final Random random;
@@ -106,6 +107,7 @@ final class NaiveJob {
           earlier,
           item -> {
             Item made = function.apply(plain.from.size() > 1 ? item.onBranch(earlier) : item);
+            filteredAnUpdate |= made == null && !item.replaces().isEmpty();
             if (made != null) {
               items.accept(made);
             }

@@ -34,6 +34,12 @@ final class NaiveWindow extends NaiveStage {
   /** Whether the mistake has changed what it did. */
   boolean erred;
 
+  /** Whether an update has missed a window that holds the total which it replaces. */
+  boolean countsTwice;
+
+  /** Also those that are purged, but none that another has merged. */
+  private final Set<Window> everFilled = new HashSet<>();
+
   private final boolean byG;
   private final boolean session;
   private final long size;
@@ -90,6 +96,7 @@ final class NaiveWindow extends NaiveStage {
           || (!purged && !errs(Mistake.SKIPS_UPDATES, due))) {
         taken = true;
         window.items.add(item);
+        everFilled.add(window);
         window.timerSet = !due;
         if (due || errs(Mistake.FIRES_EARLY, true)) {
           fire(window, port);
@@ -97,9 +104,23 @@ final class NaiveWindow extends NaiveStage {
       }
       windows.removeIf(each -> each.items.isEmpty());
     }
+    countsTwice |=
+        taken
+            && !item.replaces().isEmpty()
+            && everFilled.stream()
+                .filter(window -> !window.items.contains(item) && !isTooLateFor(window, item))
+                .anyMatch(window -> window.items.stream().anyMatch(old -> replaces(item, old)));
     if (!taken && item.time() + lateness <= watermark) {
       port.emitAside(".late", item, keyOf(item));
     }
+  }
+
+  /** Of a window that has not taken it. */
+  private boolean isTooLateFor(Window window, Item item) {
+    return !session
+        && window.key == keyOf(item)
+        && window.start <= item.time()
+        && item.time() < window.end;
   }
 
   private boolean errs(Mistake which, boolean when) {
@@ -119,6 +140,7 @@ final class NaiveWindow extends NaiveStage {
           return other;
         }
         windows.remove(other);
+        everFilled.remove(other);
         wanted.start = Math.min(wanted.start, other.start);
         wanted.end = Math.max(wanted.end, other.end);
         wanted.items.addAll(other.items);

@@ -152,6 +152,20 @@ public record Graph(Map<String, Stage> stages, Map<String, String> outputs) {
         && (pairs ? stage.reads() : stage.from()).stream().anyMatch(this::holdsSessions);
   }
 
+  /** Whether a filter may drop the update of a total that it has let into a stream. */
+  public boolean filtersUpdates(String stream) {
+    return hasUpdates(stream)
+        && !unchecked(stream)
+        && producerOf(stream)
+            .filter(stage -> stream.equals(stage.name()))
+            .anyMatch(
+                stage ->
+                    stage.filter() != null
+                        || ((stage.kind() == Stage.Kind.PLAIN
+                                || (stage.join() != null && stage.join().looksUp()))
+                            && stage.from().stream().anyMatch(this::filtersUpdates)));
+  }
+
   /** Whether a stream may hold several totals of one window, each of which replaces the last. */
   public boolean hasUpdates(String stream) {
     return producerOf(stream)

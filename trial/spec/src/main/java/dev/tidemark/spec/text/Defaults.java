@@ -14,6 +14,14 @@ public final class Defaults {
     return text.equals(NULL) ? TEXT_NULL : text;
   }
 
+  /** Whether a field's value is the one that is stored. */
+  public static boolean is(String stored, Object value) {
+    return !stored.equals(NULL)
+        && (value instanceof Number number
+            ? Quantities.number(stored).doubleValue() == number.doubleValue()
+            : text(stored).equals(value.toString()));
+  }
+
   /** The inverse of {@link #ofText}. */
   public static String text(String stored) {
     return stored.equals(TEXT_NULL) ? NULL : stored;

@@ -23,8 +23,10 @@ import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
  * @param emptiedBeforeIdle those that the job's own checkpoints empty before all of their inputs
  *     can go idle
  * @param beforeAssigners those that no watermark empties, since the watermarks are made after them
+ * @param own those of the job's own, wherever they are. Unlike Flink's, they need expect no end
  */
-public record Buffers(Set<Integer> emptiedBeforeIdle, Set<Integer> beforeAssigners) {
+public record Buffers(
+    Set<Integer> emptiedBeforeIdle, Set<Integer> beforeAssigners, Set<Integer> own) {
   static Buffers of(
       StreamGraph graph,
       Contract contract,
@@ -32,7 +34,11 @@ public record Buffers(Set<Integer> emptiedBeforeIdle, Set<Integer> beforeAssigne
       long checkpointPeriodMillis) {
     Set<Integer> emptiedBeforeIdle = new HashSet<>();
     Set<Integer> beforeAssigners = new HashSet<>();
+    Set<Integer> own = new HashSet<>();
     for (StreamNode node : graph.getStreamNodes()) {
+      if (emitsAtBarriers(node) && isTheJobs(node)) {
+        own.add(node.getId());
+      }
       if (!emitsAtBarriers(node)
           || after(graph, node).noneMatch(next -> next.getStateKeySerializer() != null)) {
         continue;
@@ -50,7 +56,12 @@ public record Buffers(Set<Integer> emptiedBeforeIdle, Set<Integer> beforeAssigne
         emptiedBeforeIdle.add(node.getId());
       }
     }
-    return new Buffers(emptiedBeforeIdle, beforeAssigners);
+    return new Buffers(emptiedBeforeIdle, beforeAssigners, own);
+  }
+
+  private static boolean isTheJobs(StreamNode node) {
+    Object operator = Operators.operator(node);
+    return operator != null && !operator.getClass().getName().startsWith("org.apache.");
   }
 
   private static boolean emitsAtBarriers(StreamNode node) {

@@ -89,7 +89,8 @@ public final class HostedTask implements SimTask {
     flushes = new PeriodicFlush(host, job, this::call);
     environment = new TaskEnvironment(trial, job, host, network, register, checkpoint);
     LastTimers last = new LastTimers(host, timers, environment.clockTimers(), this::call);
-    network.deferEnd(job.isEndless() ? last::waitThen : this::endAsInProduction);
+    network.deferEnd(
+        job.isEndless() ? end -> last.waitThen(flushes.before(end)) : this::endAsInProduction);
     running.letSpareReadersIdle(stage.idlesWithoutPartitions() || host.rescaled());
     running.lingerFor(
         List.of(
@@ -137,7 +138,7 @@ public final class HostedTask implements SimTask {
                 UnkeyedOperators.trace(created, stage.tracing(), register);
                 FlushBeforeIdle.attach(created, job.buffers().emptiedBeforeIdle());
                 flushes.attach(created);
-                PlacedRows.attach(created, running, job.retractions());
+                PlacedRows.attach(created, running, job);
               });
           created.restore();
           boolean headRestored =

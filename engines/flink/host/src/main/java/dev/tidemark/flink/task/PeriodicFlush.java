@@ -15,13 +15,15 @@ import org.apache.flink.util.OutputTag;
 
 /**
  * Empties a task's buffers before a watermark assigner as often as the job's own checkpoints would.
- * Between a trial's checkpoints the assigner would go idle, and their records turn late.
+ * Between a trial's checkpoints the assigner would go idle, and their records turn late. It also
+ * empties them, and the job's own, before a trial ends an endless job.
  */
 final class PeriodicFlush {
   private final TaskHost host;
   private final JobPlan job;
   private final SimulatedTimers.Caller caller;
   private final List<AbstractStreamOperator<?>> buffers = new ArrayList<>();
+  private final List<AbstractStreamOperator<?>> own = new ArrayList<>();
   private boolean scheduled;
 
   PeriodicFlush(TaskHost host, JobPlan job, SimulatedTimers.Caller caller) {
@@ -33,13 +35,25 @@ final class PeriodicFlush {
   /** Call it before the operators open. */
   void attach(StreamTask<?, ?> flink) {
     for (AbstractStreamOperator<?> operator : Internals.operatorsOf(flink)) {
-      if (job.buffers().beforeAssigners().contains(operator.getOperatorConfig().getVertexID())) {
+      int node = operator.getOperatorConfig().getVertexID();
+      if (job.buffers().beforeAssigners().contains(node)) {
         buffers.add(operator);
-        if (job.isEndless()) {
-          Internals.wrapOutput(operator, output -> new BeforeTheEnd<>(output, operator));
-        }
+      }
+      if (job.buffers().own().contains(node)) {
+        own.add(operator);
+      }
+      if (job.isEndless() && (buffers.contains(operator) || own.contains(operator))) {
+        Internals.wrapOutput(operator, output -> new BeforeTheEnd<>(output, operator));
       }
     }
+  }
+
+  /** Timers may have filled the buffers again since the final watermark. */
+  TaskHost.Action before(TaskHost.Action end) {
+    return () -> {
+      own.forEach(FlushBeforeIdle::flush);
+      end.run();
+    };
   }
 
   /** The task may have read records. */
@@ -62,6 +76,7 @@ final class PeriodicFlush {
   /** The simulator remembers dead tasks, which must not keep their operators alive. */
   void forget() {
     buffers.clear();
+    own.clear();
   }
 
   /** Only a trial ends an endless job's time. In production another checkpoint would come. */

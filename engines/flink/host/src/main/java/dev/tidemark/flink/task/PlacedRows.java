@@ -4,6 +4,7 @@ import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.chain.ForwardingOutput;
 import dev.tidemark.flink.doubt.TracedOperator;
 import dev.tidemark.flink.internals.Internals;
+import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.Retractions;
 import dev.tidemark.flink.plan.Retractions.Chosen;
 import dev.tidemark.taps.OrderTap;
@@ -29,7 +30,8 @@ record PlacedRows<T>(
     implements ForwardingOutput<T> {
 
   /** Call it once the task has made its operators, and after all else that wraps their outputs. */
-  static void attach(StreamTask<?, ?> chain, RunningTask task, Retractions retractions) {
+  static void attach(StreamTask<?, ?> chain, RunningTask task, JobPlan job) {
+    Retractions retractions = job.retractions();
     OrderTap order = task.order();
     if (order == null) {
       return;
@@ -37,6 +39,9 @@ record PlacedRows<T>(
     if (retractions.allPlanned() && !order.planned()) {
       task.showOrderTo(null);
       return;
+    }
+    if (!job.aligned()) {
+      order.mayRepeatRecords();
     }
     if (retractions.mergesSessions()) {
       order.mergesSessions();

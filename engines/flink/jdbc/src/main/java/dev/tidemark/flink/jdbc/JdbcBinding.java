@@ -172,6 +172,7 @@ public final class JdbcBinding implements Binding, Postgres.Source {
     Contract.Basis basis = spec.contract().basis();
     return terms.holds() == Contract.Holds.UNCHECKED
         || spec.contract().upsertsSessions(output)
+        || spec.contract().upsertsFilteredTotals(output)
         || ((basis == Contract.Basis.MODEL || basis == Contract.Basis.FAULT_FREE)
             && terms.guarantee() == Contract.Guarantee.UPSERT);
   }

@@ -1,13 +1,18 @@
-package dev.tidemark.oracle.records;
+package dev.tidemark.oracle.checks;
 
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.ledger.FilteredRows;
+import dev.tidemark.oracle.ledger.FilteredRows.Course;
+import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.model.Total;
 import dev.tidemark.oracle.model.Windows;
+import dev.tidemark.oracle.records.StandingSessions;
 import dev.tidemark.oracle.records.StandingSessions.Fate;
+import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.oracle.records.UpsertTopic.Identities;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
@@ -17,10 +22,12 @@ import dev.tidemark.workload.RowShape;
 import dev.tidemark.workload.Scenario;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a window's upserts to the rules of an {@link UpsertTopic}, and of {@link StandingSessions}.
+ * Holds a window's upserts to the rules of an {@link UpsertTopic}, of {@link StandingSessions} and
+ * of {@link FilteredRows}.
  */
 public final class WindowUpserts {
   private final Scenario scenario;
@@ -33,6 +40,12 @@ public final class WindowUpserts {
   /** The place of the output that upserts sessions, or -1. */
   private final int ofSessions;
 
+  /** The place of the output whose totals may leave its filter, or -1. */
+  private final int ofFiltered;
+
+  private final FilteredRows filteredRows;
+  private final Windows windows;
+
   public WindowUpserts(
       Spec spec, Scenario scenario, Windows windows, Findings findings, Spill spill) {
     this.scenario = scenario;
@@ -40,6 +53,9 @@ public final class WindowUpserts {
     outputs = List.copyOf(spec.contract().outputs().values());
     topic = new UpsertTopic(spec.assume(), identities(spec.contract()), findings, spill);
     ofSessions = names.stream().map(spec.contract()::upsertsSessions).toList().indexOf(true);
+    ofFiltered = names.stream().map(spec.contract()::upsertsFilteredTotals).toList().indexOf(true);
+    filteredRows = new FilteredRows(spill);
+    this.windows = windows;
     boolean filtered = ofSessions >= 0 && outputs.get(ofSessions).filter() != null;
     sessions =
         new StandingSessions(
@@ -70,17 +86,24 @@ public final class WindowUpserts {
         : Identities.DISTINCT;
   }
 
-  /** The rows that have values to check. Only a session's row may be deleted. */
+  /**
+   * The rows that have values to check. Only that of a session or a filtered total may be deleted.
+   */
   public Rows withoutDeletes(Rows rows) {
-    if (rows.output() != ofSessions) {
+    if (rows.output() != ofSessions && rows.output() != ofFiltered) {
       return rows;
     }
     BitSet deletes = new BitSet();
     for (int row = 0; row < rows.size(); row++) {
       Envelope record = rows.envelope(row);
-      deletes.set(row, record != null && record.tombstone() && isKeyedSession(rows, record));
+      deletes.set(row, record != null && deletes(rows, record));
     }
     return deletes.isEmpty() ? rows : rows.without(deletes);
+  }
+
+  private boolean deletes(Rows rows, Envelope record) {
+    return record.tombstone()
+        && (isKeyedSession(rows, record) || (rows.output() == ofFiltered && record.key() != null));
   }
 
   private boolean isKeyedSession(Rows rows, Envelope record) {
@@ -101,29 +124,63 @@ public final class WindowUpserts {
     shape.select(Lookups.MOST);
     for (int row = 0; row < rows.size(); row++) {
       Envelope record = rows.envelope(row);
-      if (record == null) {
-        continue;
-      }
-      if (record.tombstone() && isKeyedSession(rows, record)) {
-        topic.free(
-            record,
-            message -> about(rows, message).actual(UpsertTopic.describe("a tombstone", record)));
-        sessions.clear(record, rows.sequence(row));
-      } else if (rows.read(row, shape) && shape.key() >= 0) {
-        UpsertTopic.Identity identity =
-            new UpsertTopic.Identity(shape.key(), shape.windowStart(), shape.windowEnd());
-        topic.add(
-            identity,
-            shape.actual().hashCode(),
-            record,
-            message ->
-                of(identity, about(rows, message))
-                    .actual(UpsertTopic.describe(shape.actual(), record)));
-        if (isKeyedSession(rows, record)) {
-          sessions.write(identity, record, rows.sequence(row));
-        }
+      if (record != null && deletes(rows, record)) {
+        deleted(record, rows, row);
+      } else if ((record != null || rows.output() == ofFiltered)
+          && rows.read(row, shape)
+          && shape.key() >= 0) {
+        written(shape, rows, row);
       }
     }
+  }
+
+  private void deleted(Envelope record, Rows rows, int row) {
+    topic.free(
+        record,
+        message -> about(rows, message).actual(UpsertTopic.describe("a tombstone", record)));
+    if (isKeyedSession(rows, record)) {
+      sessions.clear(record, rows.sequence(row));
+    }
+    if (rows.output() == ofFiltered) {
+      filteredRows.delete(record, rows, row);
+    }
+  }
+
+  private void written(RowShape shape, Rows rows, int row) {
+    UpsertTopic.Identity identity =
+        new UpsertTopic.Identity(shape.key(), shape.windowStart(), shape.windowEnd());
+    if (rows.output() == ofFiltered) {
+      filteredRows.write(identity, rows, row);
+    }
+    Envelope record = rows.envelope(row);
+    if (record == null) {
+      return;
+    }
+    topic.add(
+        identity,
+        shape.actual().hashCode(),
+        record,
+        message ->
+            of(identity, about(rows, message))
+                .actual(UpsertTopic.describe(shape.actual(), record)));
+    if (isKeyedSession(rows, record)) {
+      sessions.write(identity, record, rows.sequence(row));
+    }
+  }
+
+  public void finishFiltered(Function<Pane, Course> courses) {
+    filteredRows.finish(
+        row -> {
+          Pane pane = windows.find(row.key(), row.start(), row.end());
+          if (pane == null || ofSessions < 0) {
+            return pane == null ? null : courses.apply(pane);
+          }
+          // A part must go also if the session that merged it has no row.
+          return (pane.excused() ? new Course(Need.FILTERED, 0, pane.count()) : courses.apply(pane))
+              .ofASession();
+        },
+        findings::add,
+        (row, message) -> of(row, new Evidence(message).output(names.get(ofFiltered))));
   }
 
   public void finish() {
