@@ -1,21 +1,13 @@
-# Flink 1.20's Commons Text does not link
+# Flink 1.20's Commons Text did not link
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to trials.
+Found by a model, testing the fixes to trials. A right job that called `StringEscapeUtils` was inconclusive, with a `NoSuchMethodError`.
 
-**Kind:** a right job is stopped. 0.7.0 has it too, as a false crash-loop.
+**Cause.** The harness has Commons Text 1.15.0, which won Maven's choice over Flink's 1.10.0. It needs a newer Commons Lang than Flink 1.20 has.
 
-**Promise:** the deployed jar runs unchanged.
+**Fix.** Both hosts name Flink's version. That of 2.3 had the wrong one too, which linked, and so offered methods that a cluster lacks. The other Commons jars match Flink's POMs.
 
-**Job:** calls StringEscapeUtils of the Commons Text that flink-core 1.20.3 brings.
+**Cost.** None.
 
-**Happens:** INCONCLUSIVE, "The job does not link against Flink 1.20.3 (NoSuchMethodError ... lang3.Range.of)".
-
-**Cause:** packaging. flink/1.20 holds commons-text-1.15.0 (the version in trial/spec/pom.xml) beside Flink's commons-lang3-3.12.0. Flink 1.20.3 has commons-text 1.10.0.
-
-**Control:** without the call the job passes.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run trial-fixes/flinks-commons-text-does-not-link` shows it on the packaged product.
+**Test.** `FlinksLibrariesIT`.

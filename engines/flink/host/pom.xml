@@ -97,6 +97,12 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <!-- Flink's version. That of the harness's modules would win. -->
+    <dependency>
+      <groupId>org.apache.commons</groupId>
+      <artifactId>commons-text</artifactId>
+      <version>1.10.0</version>
+    </dependency>
     <!-- A job gets the cluster's SLF4J whatever its own jars hold, so this is Flink's version. -->
     <dependency>
       <groupId>org.slf4j</groupId>
