@@ -1,26 +1,16 @@
-# Processing time never moves within a call
+# Processing time never moved within a call
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the core.
+Found by a model, testing the core. A job read `currentProcessingTime()` once for its map's key, and again for its timer. It passed, and lost 140 of 200,000 payments on Flink 1.20.3.
 
-**Kind:** false pass
+**Cause.** Every clock gave the simulator's instant, which stands still during a step.
 
-**Promise:** docs/determinism.md: "What differs between real processes also differs between seeds. So a job whose rows depend on it fails".
+**Fix.** In the seeds with several machines, one in eight of a task's repeated reads at one instant finds that the millisecond has ended. The JDK's clocks and Flink's tick together.
+That happens once an instant at most, so no clock goes back when the simulator moves on. Each `nanoTime` of the job's also takes 25 ns, so dividing by an elapsed time no longer throws.
 
-**Job:** holds each payment for a second. It reads currentProcessingTime() once for its map's key, and again for its timer. Whenever a millisecond ends between the two,
-the timer finds no entry, and the payment can be lost for good. On a MiniCluster of 1.20.3, in one run with a key for each payment, it lost 140 of 200,000. With one read
-it lost none.
+Only reads in the job's own code count. Ticking inside the clocks would have been simpler, but how often a library reads one depends on its caches, and so on the runner's past.
 
-**Expected:** FAIL with lost in some seeds, or the gap is named.
+**Cost.** A job that reads a clock twice in a step has other digests. Reads through a method reference or a library cause no tick.
 
-**Happens:** PASS, "proved out: values, duplicates, loss".
-
-**Cause:** TaskClock.absoluteTimeMillis and runtime/World.readClock give the scheduler's instant, which never moves within a task's step. Two reads in one call are equal
-in every seed. (So is nanoTime: dividing by an elapsed time is a crash-loop.)
-
-**Controls:** with one read it passes. With a forced tick between the two reads, of System's clock, it fails.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run core/clock-never-ticks-within-a-call` shows it on the packaged product.
+**Test.** `TaskClocksTest`.

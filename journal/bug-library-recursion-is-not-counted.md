@@ -1,10 +1,16 @@
-# A library's deep recursion can pass warm and overflow cold
+# A library's deep recursion could pass warm and overflow cold
 
-Status: open.
+Status: fixed.
 
-Found by a model, mending the stack's limit. [Frames are counted](bug-warm-runner-hides-stack-overflow.md) only where the job's own code, a regular expression or Java's serialization takes part.
-A recursion wholly inside a known library, such as Kryo copying a very long linked list, still meets a limit in bytes.
+Found by a model, mending the stack's limit.
 
-Counting there means parsing every method of every library as it loads, and a counter on Flink's hottest paths. That has not been tried.
+**Cause.** [Frames were counted](bug-warm-runner-hides-stack-overflow.md) only where the job's own code, a regular expression or Java's serialization took part. A recursion within a library met a limit in bytes.
 
-**Test.** `WarmJvmTest`, expected to fail.
+**Fix.** `LibraryRecursions` counts the calls of a library's methods that can reach themselves within their class, and of those with a codec's or visitor's usual names, such as `write` and `serialize`.
+That goes for the job's jars, and for Flink's Kryo, Commons, Guava and Jackson. The count is apart from the job's, so that a library's caches cannot move that.
+
+I dropped counting every method. Each class would be parsed as it loads, and the stack would be walked every few records.
+
+**Cost.** One more scan of each library class, and a counter in those methods. [Some cycles across classes are missed](bug-recursion-across-library-classes.md).
+
+**Test.** `WarmJvmTest.aLibrarysOwnRecursionIsCounted`.

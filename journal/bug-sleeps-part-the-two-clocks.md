@@ -1,25 +1,18 @@
-# A sleep moves the system's clock and not Flink's
+# A sleep moved the system's clock, and not Flink's
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the core.
+Found by a model, testing the core. A right job slept for 2% of its time, and set timers by `System.currentTimeMillis()`. Its rows came ten minutes late, and it failed.
 
-**Kind:** false fail
+**Cause.** That clock added up all the sleeps of all tasks, for the rest of the trial.
 
-**Promise:** clocks are simulated, sleeps are free; docs/determinism.md: "Any clock: it gets simulated time"
+**Fix.** A sleep moves its own task's clock ahead, which then waits for the simulator to catch up. `ClockLead` has the rule. `nanoTime` has one lead for all tasks, since a library's static limiter serves them all.
 
-**Job:** right. It throttles with Thread.sleep (2% of each task's time), and holds each row for a second, by a timer at System.currentTimeMillis() + 1000. On Flink, that
-is the clock of processing time. The output has max-delay: 1m.
+| Option | Why not |
+|---|---|
+| Add the sleeps to Flink's clock too | Its timers would drift from the oracle's deadlines, and jobs that pass now would fail |
+| Forget the sleep when the step ends | The clock would go back |
 
-**Expected:** PASS.
+**Cost.** A job that sleeps and reads a clock has other digests. A task that sleeps for longer than time passes still drifts ahead, as it would fall behind on a cluster.
 
-**Happens:** stalled-result in every trial. With no max-delay and 40,000 events, 7 of 8 trials are inconclusive.
-
-**Cause:** runtime/World.millis adds all sleeps of all tasks, for the rest of the trial. TaskClock.absoluteTimeMillis, which Flink's timers go by, adds none. The two
-clocks end ten minutes apart.
-
-**Controls:** it passes without the sleep, and with the sleep if it asks the timer service for the time.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run core/sleeps-part-the-two-clocks` shows it on the packaged product.
+**Test.** `TaskClocksTest.aSleepHoldsUpItsOwnTask_untilTheSimulatorHasCaughtUp`.

@@ -6,10 +6,12 @@ import java.io.UncheckedIOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
@@ -23,11 +25,14 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * How the classes of a source file use one of its fields, once it is initialised. It recognises the
  * idioms that are right on any cluster.
+ *
+ * @param methods those of the classes that touch the field
  */
-record FieldUses(Field field, List<MethodNode> methods) {
+record FieldUses(Field field, List<ClassNode> classes, List<MethodNode> methods) {
   private static final Set<String> FILL = Set.of("computeIfAbsent", "putIfAbsent");
   private static final Set<String> LOOK_UP = Set.of("get", "containsKey");
   private static final Set<String> OVERWRITE = Set.of("put", "putAll", "merge", "compute");
+  private static final Set<String> SUBTASK = Set.of("getIndexOfThisSubtask", "getSubtaskId");
   private static final Set<String> AT_START =
       Set.of("<init>", "initializeState", "open", "readObject");
   private static final Set<String> CONFIGURE =
@@ -46,17 +51,18 @@ record FieldUses(Field field, List<MethodNode> methods) {
     String initialiser = Modifier.isStatic(field.getModifiers()) ? "<clinit>" : "<init>";
     List<MethodNode> methods = new ArrayList<>();
     ClassNode owner = read(type, Type.getInternalName(type).replaceFirst("[$].+", ""), methods);
+    List<ClassNode> classes = new ArrayList<>(List.of(owner));
     Stream.concat(
             Stream.of(Type.getInternalName(type)),
             owner.innerClasses.stream().map(inner -> inner.name))
         .filter(name -> name.startsWith(owner.name + "$"))
         .distinct()
-        .forEach(name -> read(type, name, methods));
+        .forEach(name -> classes.add(read(type, name, methods)));
     methods.removeIf(
         method ->
             method.name.equals(initialiser)
                 || code(method).noneMatch(step -> touches(step, field)));
-    return new FieldUses(field, methods);
+    return new FieldUses(field, classes, methods);
   }
 
   /** A class that was generated, or left out of a minimised jar, has no file and shows no use. */
@@ -73,9 +79,14 @@ record FieldUses(Field field, List<MethodNode> methods) {
     }
   }
 
-  /** As in {@code synchronized (FORMAT) {...}}. */
-  boolean allLock() {
-    return all(methods, method -> locksItsOwner(method) || locks(method));
+  /**
+   * As in {@code synchronized (FORMAT) {...}}.
+   *
+   * @param guarded the object in or under the field that needs the lock, if it is not the field
+   *     alone
+   */
+  boolean allLock(@Nullable Object guarded) {
+    return !methods.isEmpty() && new FieldLocks(this, guarded).hold();
   }
 
   static boolean locks(MethodNode method) {
@@ -87,10 +98,47 @@ record FieldUses(Field field, List<MethodNode> methods) {
                         && call.owner.startsWith("java/util/concurrent/locks/")));
   }
 
-  /** A synchronized method of a function locks only that task's copy of it. */
-  private boolean locksItsOwner(MethodNode method) {
-    return Modifier.isSynchronized(method.access)
-        && Modifier.isStatic(method.access) == Modifier.isStatic(field.getModifiers());
+  /** As a cache of one entry does, which another task may overwrite between the two. */
+  boolean readsBackItsArgument() {
+    return methods.stream().anyMatch(this::readsBackItsArgument) && !allLock(null);
+  }
+
+  private boolean readsBackItsArgument(MethodNode method) {
+    ValueFlow flow = new ValueFlow(ownerOf(method).name, method);
+    return code(method).anyMatch(step -> writes(step) && flow.usesArgument(step))
+        && methods.stream()
+                .flatMap(FieldUses::code)
+                .filter(step -> touches(step, field) && !writes(step))
+                .count()
+            > 1;
+  }
+
+  ClassNode ownerOf(MethodNode method) {
+    return classes.stream().filter(type -> type.methods.contains(method)).findFirst().orElseThrow();
+  }
+
+  /** Whether {@code package/Class.method} assigns the field, or calls a method that does. */
+  boolean maySetIn(String place) {
+    List<MethodNode> known = new ArrayList<>();
+    int dot = place.lastIndexOf('.');
+    ClassNode type = read(field.getDeclaringClass(), place.substring(0, dot), known);
+    classes.forEach(each -> known.addAll(each.methods));
+    Set<String> setters = new HashSet<>();
+    Predicate<MethodNode> sets =
+        method -> code(method).anyMatch(this::writes) || calls(method, "", setters);
+    boolean grew = true;
+    while (grew) {
+      grew =
+          setters.addAll(
+              known.stream()
+                  .filter(sets)
+                  .map(method -> method.name)
+                  .filter(name -> !name.startsWith("<"))
+                  .toList());
+    }
+    return type.methods.stream()
+        .filter(method -> method.name.equals(place.substring(dot + 1)))
+        .anyMatch(sets);
   }
 
   /** Each task may set a shared mapper up in the same way, before it has any record. */
@@ -110,10 +158,24 @@ record FieldUses(Field field, List<MethodNode> methods) {
   private boolean testsBeforeItWrites(MethodNode method) {
     boolean isNumber = field.getType().isPrimitive() && field.getType() != boolean.class;
     return !isNumber
+        && !writesInSomeSubtasks(method)
         && code(method)
             .takeWhile(step -> !writes(step))
             .dropWhile(step -> !touches(step, field))
             .anyMatch(JumpInsnNode.class::isInstance);
+  }
+
+  private boolean writesInSomeSubtasks(MethodNode method) {
+    ValueFlow flow = new ValueFlow(ownerOf(method).name, method);
+    List<AbstractInsnNode> before = code(method).takeWhile(step -> !writes(step)).toList();
+    return before.stream()
+        .filter(
+            step ->
+                step instanceof JumpInsnNode jump
+                    && (!before.contains(jump.label)
+                        || jump.getNext().getOpcode() == Opcodes.RETURN))
+        .flatMap(jump -> flow.ancestry(jump, any -> true, Integer.MAX_VALUE).stream())
+        .anyMatch(step -> step instanceof MethodInsnNode call && SUBTASK.contains(call.name));
   }
 
   /** Whether every method that reads or writes an entry fills in what it lacks. */
@@ -130,12 +192,12 @@ record FieldUses(Field field, List<MethodNode> methods) {
     return !methods.isEmpty() && methods.stream().allMatch(test);
   }
 
-  private boolean writes(AbstractInsnNode step) {
+  boolean writes(AbstractInsnNode step) {
     return (step.getOpcode() == Opcodes.PUTSTATIC || step.getOpcode() == Opcodes.PUTFIELD)
         && touches(step, field);
   }
 
-  private static boolean touches(AbstractInsnNode step, Field field) {
+  static boolean touches(AbstractInsnNode step, Field field) {
     return step instanceof FieldInsnNode use
         && use.name.equals(field.getName())
         && use.owner.equals(Type.getInternalName(field.getDeclaringClass()));
@@ -150,7 +212,7 @@ record FieldUses(Field field, List<MethodNode> methods) {
                     && names.contains(call.name));
   }
 
-  private static Stream<AbstractInsnNode> code(MethodNode method) {
+  static Stream<AbstractInsnNode> code(MethodNode method) {
     return Stream.of(method.instructions.toArray());
   }
 }

@@ -97,13 +97,18 @@ final class ObjectGraph {
       return -1;
     }
 
-    /** The first of its fields that is not as it was read, or -1. */
-    int differingField() {
-      return IntStream.range(0, fields.size()).filter(this::differs).findFirst().orElse(-1);
+    /** The first of its fields or elements that is not as it was read, or -1. */
+    int differingSlot() {
+      int count = object.getClass().isArray() ? slots.size() : fields.size();
+      return IntStream.range(0, count).filter(this::differs).findFirst().orElse(-1);
     }
 
-    boolean differs(int field) {
-      return !isSame(slots.get(field), valueOf(fields.get(field), object));
+    boolean differs(int slot) {
+      return !isSame(
+          slots.get(slot),
+          slot < fields.size()
+              ? valueOf(fields.get(slot), object)
+              : slotsOf(object, fields).get(slot));
     }
   }
 

@@ -152,13 +152,14 @@ public final class Sandbox implements AutoCloseable {
   /** Says whose code runs from now on. Call it on the trial's thread. */
   public static void enterTask(int stage, int subtask, int attempt) {
     TaskLocals.enter((long) attempt << Integer.SIZE | stage << 16 | subtask);
-    TaskManagers.enter(subtask);
+    TaskManagers.enter(stage << 16 | subtask, subtask);
     statics.taskRuns(stage << 16 | subtask);
   }
 
   /** Says that no task's code runs from now on. */
   public static void leaveTask() {
     TaskLocals.leave();
+    TaskManagers.leave();
     statics.taskPauses();
   }
 
@@ -237,7 +238,7 @@ public final class Sandbox implements AutoCloseable {
     statics = new SharedStatics(own);
     Statics.onInitialised(statics::initialised);
     FieldWrites.onObject(null);
-    FieldWrites.onStatic(statics::beforeWrite);
+    FieldWrites.onStatic(statics::beforeWrite, statics::beforeRead);
   }
 
   private <T> T controlled(World trial, Supplier<T> work) {

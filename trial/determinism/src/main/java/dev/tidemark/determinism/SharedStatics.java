@@ -29,6 +29,8 @@ final class SharedStatics {
 
   private static final String ASSIGNED = "is assigned by a task";
 
+  private static final int NO_TASK = -1;
+
   private final OwnCode own;
   private final List<Reading> watched = new ArrayList<>();
   private final NavigableMap<String, String> found = new TreeMap<>();
@@ -38,7 +40,9 @@ final class SharedStatics {
   private final Map<String, Reading> unassigned = new HashMap<>();
 
   private SharedWrites writes;
+  private LazyStatics lazy = new LazyStatics();
   private boolean tasksRun;
+  private int runningTask = NO_TASK;
 
   SharedStatics(OwnCode own) {
     this.own = own;
@@ -72,12 +76,23 @@ final class SharedStatics {
   private void expectUnchanged(Reading reading) {
     Field field = reading.place.field;
     if (reading.place.owner == null) {
-      unassigned.put(field.getDeclaringClass().getName() + "." + field.getName(), reading);
+      String name = field.getDeclaringClass().getName() + "." + field.getName();
+      unassigned.put(name, reading);
+      lazy.watch(name, field, reading.value == null);
+    }
+  }
+
+  void beforeRead(String field, String method) {
+    if (runningTask != NO_TASK) {
+      lazy.read(field, runningTask, method);
     }
   }
 
   /** A value that a task assigns and takes back within one step shows at the second write. */
   void beforeWrite(String field) {
+    if (runningTask != NO_TASK) {
+      lazy.written(field);
+    }
     Reading before = tasksRun ? unassigned.get(field) : null;
     if (before != null) {
       Sandbox.runExempt(
@@ -85,7 +100,7 @@ final class SharedStatics {
             if (isAssigned(before, read(before.place))) {
               unassigned.remove(field);
               FieldUses uses = FieldUses.of(before.place.field);
-              if (!uses.setsOnDemand() && !uses.allLock()) {
+              if (!uses.setsOnDemand() && !uses.allLock(null)) {
                 found.putIfAbsent(before.place.name, ASSIGNED);
               }
             }
@@ -107,16 +122,19 @@ final class SharedStatics {
       Sandbox.runExempt(() -> watched.replaceAll(before -> read(before.place)));
       watched.forEach(this::expectUnchanged);
     }
+    runningTask = task;
     writes.turnBegins(task);
   }
 
   void taskPauses() {
+    runningTask = NO_TASK;
     writes.turnEnds();
   }
 
   void processEnds() {
     compare();
     writes = new SharedWrites(own, foundDeeper::putIfAbsent);
+    lazy = new LazyStatics();
     watched.clear();
     unassigned.clear();
     FieldWrites.onObject(null);
@@ -136,6 +154,7 @@ final class SharedStatics {
       objection(before, read(before.place))
           .ifPresent(why -> found.putIfAbsent(before.place.name, why));
     }
+    lazy.judge((field, why) -> found.putIfAbsent(nameOf(field), why));
   }
 
   private static Optional<String> objection(Reading before, Reading now) {
@@ -146,7 +165,7 @@ final class SharedStatics {
         && JdkSafety.isNotThreadSafe(value)
         && (changed || !(value instanceof DateFormat))) {
       return unless(
-          FieldUses.of(field).allLock(),
+          FieldUses.of(field).allLock(value),
           "holds a " + value.getClass().getSimpleName() + ", which is not thread-safe");
     }
     if (value instanceof ThreadLocal<?> local && isOfItsOwnKind(field, local)) {
@@ -177,6 +196,6 @@ final class SharedStatics {
     FieldUses uses = FieldUses.of(field);
     return value instanceof Map<?, ?>
         && uses.fillsOnDemand()
-        && (uses.allLock() || JdkObjects.isConcurrent(value));
+        && (uses.allLock(value) || JdkObjects.isConcurrent(value));
   }
 }

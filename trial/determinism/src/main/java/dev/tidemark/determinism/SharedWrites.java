@@ -26,6 +26,9 @@ final class SharedWrites {
   /** The same, once some task has been seen to change something. */
   private static final long EFFORT_IF_WRITTEN = 8_000;
 
+  /** In one turn. Each reads the whole array. */
+  private static final int MOST_ARRAY_LOOKS = 32;
+
   private static final int NOBODY = -1;
 
   private final OwnCode own;
@@ -38,6 +41,7 @@ final class SharedWrites {
 
   private @Nullable ObjectGraph before;
   private int watchedTask;
+  private int arrayLooks;
   private long turns;
   private long nextWatchedTurn;
 
@@ -61,6 +65,7 @@ final class SharedWrites {
       ObjectGraph graph = Sandbox.exempt(() -> new ObjectGraph(roots, own));
       before = graph;
       watchedTask = task;
+      arrayLooks = 0;
       FieldWrites.onObject(target -> beforeWrite(graph.nodeOf(target)));
       nextWatchedTurn =
           turns + 1 + turns * graph.cost() / (writers.isEmpty() ? EFFORT : EFFORT_IF_WRITTEN);
@@ -79,8 +84,10 @@ final class SharedWrites {
 
   /** The write that undoes a change finds that change in place. */
   private void beforeWrite(@Nullable Node node) {
-    if (node != null && !changedMeanwhile.containsKey(new ByIdentity(node.object()))) {
-      int field = Sandbox.exempt(node::differingField);
+    if (node != null
+        && !changedMeanwhile.containsKey(new ByIdentity(node.object()))
+        && (!node.object().getClass().isArray() || ++arrayLooks <= MOST_ARRAY_LOOKS)) {
+      int field = Sandbox.exempt(node::differingSlot);
       if (field >= 0) {
         changedMeanwhile.put(new ByIdentity(node.object()), field);
       }
@@ -157,7 +164,7 @@ final class SharedWrites {
   }
 
   private boolean isLocked(Node node) {
-    return ownFields(node.path()).anyMatch(field -> FieldUses.of(field).allLock());
+    return ownFields(node.path()).anyMatch(field -> FieldUses.of(field).allLock(node.object()));
   }
 
   private Stream<Field> ownFields(List<Field> path) {

@@ -81,21 +81,44 @@ class WarmJvmTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"length", "even", "Codec.serialize"})
+  void aLibrarysOwnRecursionIsCounted(String method, @TempDir Path folder) throws Exception {
+    assertThat(overflowsInALibrary(folder, method + "(30_000)")).isTrue();
+    assertThat(overflowsInALibrary(folder, method + "(15_000)")).isFalse();
+  }
+
   @Test
-  void aLibrarysOwnRecursionIsNotCounted(@TempDir Path folder) throws Exception {
-    String code =
+  void aRecursionAcrossALibrarysClassesIsNotCounted(@TempDir Path folder) throws Exception {
+    assertThat(overflowsInALibrary(folder, "ping(30_000)"))
+        .as("expected to fail: recursion-across-library-classes")
+        .isFalse();
+  }
+
+  private static boolean overflowsInALibrary(Path folder, String call) throws Exception {
+    String chain =
         """
         static long length(int links) { return links == 0 ? 0 : 1 + length(links - 1); }
-        public static Object deep() { return length(30_000); }
+        static long even(int links) { return links == 0 ? 0 : 1 + odd(links - 1); }
+        static long odd(int links) { return 1 + even(links - 1); }
+        static long field(int links) { return 1 + Codec.serialize(links - 1); }
+        static long ping(int links) { return links == 0 ? 0 : 1 + Codec.pong(links - 1); }
+        public static Object deep() { return %s; }
+        """
+            .formatted(call);
+    String codec =
+        """
+        static long serialize(int links) { return links == 0 ? 0 : 1 + Chain.field(links - 1); }
+        static long pong(int links) { return 1 + Chain.ping(links - 1); }
         """;
-    Path library = Compiled.jar(folder, "com.google.Chain", code);
-
+    Troubles.forgetExhaustion();
+    Path library = Compiled.jar(folder, "com.google.Chain", chain, "com.google.Codec", codec);
     try (Sandbox sandbox = Sandbox.open(List.of(library), Probes.jdkOnly())) {
-      String answer =
+      String unused =
           sandbox.runTrial(1, () -> 0, loader -> Probes.call(loader, "com.google.Chain.deep"));
-      assertThat(answer)
-          .as("expected to fail: library-recursion-is-not-counted")
-          .isEqualTo("30000");
+      return Troubles.exhaustion() != null;
+    } finally {
+      Troubles.forgetExhaustion();
     }
   }
 }

@@ -17,9 +17,12 @@ public final class TaskManagers {
   /** Ahead and not behind, so that no timer fires before its time by the task's own clock. */
   private static final long SKEW_MILLIS = 50;
 
+  private static final long NANOS_PER_READ = 25;
+
   private static Predicate<String> isOwn = name -> false;
   private static boolean several;
   private static boolean onSecond;
+  private static boolean inTask;
 
   private TaskManagers() {}
 
@@ -27,13 +30,41 @@ public final class TaskManagers {
     several = manyProcesses;
     isOwn = isOwnClass;
     onSecond = false;
+    inTask = false;
   }
 
-  public static void enter(int subtask) {
+  public static void enter(int task, int subtask) {
+    inTask = true;
     onSecond = several && subtask % 2 == 1;
     World trial = Control.trial();
     if (trial != null) {
+      trial.enterTask(task);
       trial.skew(onSecond ? SKEW_MILLIS : 0);
+    }
+  }
+
+  public static void leave() {
+    inTask = false;
+  }
+
+  /** The job's own code is about to read the time of day, from the JDK or from Flink. */
+  public static void beforeMillis() {
+    World trial = Control.trial();
+    if (trial != null && several && inTask) {
+      trial.mayTick();
+    }
+  }
+
+  /** Takes what Flink has answered to such a read. */
+  public static long processingTime(long millis) {
+    World trial = Control.trial();
+    return trial == null ? millis : trial.afterTick(millis);
+  }
+
+  public static void beforeNanos() {
+    World trial = Control.trial();
+    if (trial != null) {
+      trial.work(NANOS_PER_READ);
     }
   }
 

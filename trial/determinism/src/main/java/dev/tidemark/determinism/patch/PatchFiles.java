@@ -39,7 +39,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
   private static final int SEAL_BYTES = 8;
   private static final String ROOT = "dev/tidemark/determinism/";
   private static final String RUNTIME_CLASSES =
-      "Annotations Troubles Action Background Clocks Control Dice Gate Hashes IdentityTable IdentityTable$Entry Orders SuppliedFiles"
+      "Annotations Troubles Action Background ClockLead Clocks Control Dice Gate Hashes IdentityTable IdentityTable$Entry Orders SuppliedFiles"
           + " Orders$BySignature Pins PipelineLoader ResettingLoader StackDepth Referee References World"
           + " Definitions Names Reflected Services Services$Table AskedHashes Pools Pools$Forked DefaultCharset"
           + " WrittenFiles WrittenFiles$Disk ClientFiles ParallelStreams Java17 CollectionHashes";

@@ -9,17 +9,19 @@ import org.objectweb.asm.Opcodes;
 /** Tells {@code StackDepth} of each call of a method. */
 final class CallCounter extends MethodVisitor {
   private final Label start = new Label();
+  private final String hook;
   private boolean hasLine;
 
-  CallCounter(MethodVisitor next) {
+  CallCounter(MethodVisitor next, String hook) {
     super(Opcodes.ASM9, next);
+    this.hook = hook;
   }
 
   @Override
   public void visitCode() {
     super.visitCode();
     super.visitLabel(start);
-    super.visitMethodInsn(Opcodes.INVOKESTATIC, RUNTIME + "StackDepth", "called", "()V", false);
+    super.visitMethodInsn(Opcodes.INVOKESTATIC, RUNTIME + "StackDepth", hook, "()V", false);
   }
 
   /** The added call belongs to the method's first line, in the stack of an overflow. */

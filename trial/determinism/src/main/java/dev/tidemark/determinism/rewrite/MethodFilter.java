@@ -69,27 +69,15 @@ final class MethodFilter {
 
   private BitSet readMethods() {
     BitSet selected = new BitSet();
-    int offset = reader.header + 8 + 2 * reader.readUnsignedShort(reader.header + 6);
-    // Fields and methods are laid out alike, and only methods have code.
-    for (int table = 0; table < 2; table++) {
-      int members = reader.readUnsignedShort(offset);
-      offset += 2;
-      for (int member = 0; member < members; member++) {
-        String name = reader.readUTF8(offset + 2, buffer);
-        int attributes = reader.readUnsignedShort(offset + 6);
-        offset += 8;
-        for (int i = 0; i < attributes; i++) {
-          if (reader.readUTF8(offset, buffer).equals("Code")
-              && (isJobsOwn
-                  || name.equals("<clinit>")
-                  || isRecordsHash(name)
-                  || AppenderCall.is(className, name)
-                  || mayChange(offset + 6))) {
-            selected.set(member);
-          }
-          offset += 6 + reader.readInt(offset + 2);
-        }
-      }
+    for (MethodCode method : MethodCode.allIn(reader)) {
+      String name = method.name();
+      selected.set(
+          method.position(),
+          isJobsOwn
+              || name.equals("<clinit>")
+              || isRecordsHash(name)
+              || AppenderCall.is(className, name)
+              || mayChange(method));
     }
     return selected;
   }
@@ -98,10 +86,9 @@ final class MethodFilter {
     return method.equals("hashCode") && "java/lang/Record".equals(reader.getSuperName());
   }
 
-  private boolean mayChange(int codeAttribute) {
-    int end = codeAttribute + 8 + reader.readInt(codeAttribute + 4);
-
-    for (int at = codeAttribute + 8; at < end - 2; at++) {
+  private boolean mayChange(MethodCode method) {
+    int end = method.end();
+    for (int at = method.start(); at < end - 2; at++) {
       int opcode = bytes[at] & 0xFF;
       if (opcode >= Opcodes.GETSTATIC
           && opcode <= Opcodes.INVOKEDYNAMIC

@@ -26,12 +26,14 @@ public final class Rewriter {
 
   /** For a long-lived class, whose static fields are left alone unless the plans reset them. */
   public static byte[] trusted(byte[] compiled, Plans plans) {
-    byte[] classFile = NativeLoaders.withUniqueNames(compiled);
+    String name = new ClassReader(compiled).getClassName();
+    boolean takesData = EngineLibraries.has(name) || name.startsWith("com/esotericsoftware/kryo/");
+    byte[] classFile =
+        NativeLoaders.withUniqueNames(takesData ? LibraryRecursions.counted(compiled) : compiled);
     ClassReader reader = new ClassReader(classFile);
     if (Control.isPatched() && reader.getClassName().equals(KeyGroupsVisitor.CLASS)) {
       return KeyGroupsVisitor.rewrite(reader);
     }
-    String name = reader.getClassName();
     Redirects redirects =
         EngineLibraries.seesTheJobsMachine(name) ? Redirects.PIPELINE : Redirects.TRUSTED;
     BitSet selected = MethodFilter.select(classFile, reader, redirects, plans);
@@ -53,6 +55,10 @@ public final class Rewriter {
       return new Result(trusted(classFile, plans), NONE, false);
     }
     Shape shape = plans.remember(reader.getClassName(), classFile);
+    if (!WriteAnnouncer.appliesTo(shape.name())) {
+      classFile = LibraryRecursions.counted(classFile);
+      reader = new ClassReader(classFile);
+    }
     if (Control.isPatched() && plans.isCollection(shape.name())) {
       classFile = CollectionHashVisitor.rewrite(reader);
       reader = new ClassReader(classFile);

@@ -109,7 +109,7 @@ final class StaticsVisitor extends ClassVisitor {
     MethodVisitor guarded =
         new GuardInserter(next, plans, className, guardOnEntry(access, name), hasFrames, origin);
     return origin == Origin.JARS && WriteAnnouncer.appliesTo(className)
-        ? new CallCounter(WriteAnnouncer.around(guarded, name))
+        ? new CallCounter(new ClockReads(new WriteAnnouncer(guarded, className, name)), "called")
         : guarded;
   }
 

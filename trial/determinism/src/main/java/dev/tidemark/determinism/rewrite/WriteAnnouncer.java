@@ -6,17 +6,29 @@ import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 
-/** Tells {@code FieldWrites} of each write to a field, so that one which is undone is seen too. */
+/**
+ * Tells {@code FieldWrites} of each write to a field, so that one which is undone is seen too, and
+ * of each read of a static object.
+ */
 final class WriteAnnouncer extends MethodVisitor {
   private static final String HOOK = HOOKS + "FieldWrites";
 
-  private WriteAnnouncer(MethodVisitor next) {
-    super(Opcodes.ASM9, next);
-  }
+  /**
+   * Of reads and array writes, so that a table of constants keeps within the 64 KiB of a method.
+   */
+  private static final int MOST_EXTRAS = 100;
+
+  private final String place;
 
   /** An initialiser writes to what no task has yet, and may not hand on its object. */
-  static MethodVisitor around(MethodVisitor next, String method) {
-    return method.startsWith("<") ? next : new WriteAnnouncer(next);
+  private final boolean initialises;
+
+  private int extras;
+
+  WriteAnnouncer(MethodVisitor next, String className, String method) {
+    super(Opcodes.ASM9, next);
+    place = className + "." + method;
+    initialises = method.startsWith("<");
   }
 
   static boolean appliesTo(String internalName) {
@@ -25,13 +37,39 @@ final class WriteAnnouncer extends MethodVisitor {
 
   @Override
   public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
-    if (opcode == Opcodes.PUTFIELD) {
-      CallRewriter.copyToTop(mv, Type.getType(descriptor).getSize());
-      super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOK, "toObject", "(Ljava/lang/Object;)V", false);
-    } else if (opcode == Opcodes.PUTSTATIC) {
+    if (opcode == Opcodes.GETSTATIC
+        && descriptor.length() > 1
+        && appliesTo(owner)
+        && ++extras <= MOST_EXTRAS) {
+      super.visitLdcInsn(owner.replace('/', '.') + "." + name);
+      super.visitLdcInsn(place);
+      super.visitMethodInsn(
+          Opcodes.INVOKESTATIC,
+          HOOK,
+          "fromStatic",
+          "(Ljava/lang/String;Ljava/lang/String;)V",
+          false);
+    } else if (opcode == Opcodes.PUTFIELD) {
+      announce(Type.getType(descriptor).getSize());
+    } else if (opcode == Opcodes.PUTSTATIC && !initialises) {
       super.visitLdcInsn(owner.replace('/', '.') + "." + name);
       super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOK, "toStatic", "(Ljava/lang/String;)V", false);
     }
     super.visitFieldInsn(opcode, owner, name, descriptor);
+  }
+
+  @Override
+  public void visitInsn(int opcode) {
+    if (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE && ++extras <= MOST_EXTRAS) {
+      announce(opcode == Opcodes.LASTORE || opcode == Opcodes.DASTORE ? 3 : 2);
+    }
+    super.visitInsn(opcode);
+  }
+
+  private void announce(int slotsAboveTarget) {
+    if (!initialises) {
+      CallRewriter.copyToTop(mv, slotsAboveTarget);
+      super.visitMethodInsn(Opcodes.INVOKESTATIC, HOOK, "toObject", "(Ljava/lang/Object;)V", false);
+    }
   }
 }

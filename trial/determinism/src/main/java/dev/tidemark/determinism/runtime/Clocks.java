@@ -28,7 +28,7 @@ public final class Clocks {
     }
   }
 
-  /** How far sleeps have moved the trial's clock on. */
+  /** The sum of the trial's sleeps. */
   public static long sleptMillis() {
     World world = Control.trial();
     return world == null ? 0 : world.sleptMillis();

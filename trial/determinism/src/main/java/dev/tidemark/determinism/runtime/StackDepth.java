@@ -11,24 +11,36 @@ public final class StackDepth {
   /** Counting frames is dear, but each call may bring a dozen of the JDK's with it. */
   private static final int CALLS_PER_COUNT = 1_024;
 
+  /** Apart, since a library's caches may spare it some. */
+  private static int libraryCalls;
+
   private static int calls;
 
   private StackDepth() {}
 
   /** So that no step's calls move the moments at which a later one is counted. */
   public static void nextStep() {
+    libraryCalls = 0;
     calls = 0;
   }
 
   /** Begins each method of the job's own, and those in which the JDK recurses on a job's data. */
   public static void called() {
     if (Control.trial() != null && ++calls >= CALLS_PER_COUNT) {
+      calls = 0;
+      count();
+    }
+  }
+
+  /** Begins each method of a library that may recurse. */
+  public static void calledInLibrary() {
+    if (Control.trial() != null && ++libraryCalls >= CALLS_PER_COUNT) {
+      libraryCalls = 0;
       count();
     }
   }
 
   private static void count() {
-    calls = 0;
     Control.suspend();
     try {
       if (Control.services().isDeeperThan(MOST_FRAMES)) {

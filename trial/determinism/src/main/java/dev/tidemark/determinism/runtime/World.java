@@ -23,11 +23,15 @@ public final class World {
   static final int SECURE = 2;
   static final int GENERATOR_SEEDS = 3;
   private static final int LOGGING = 4;
+  private static final int TICKS = 5;
+
+  /** Of the repeated reads at one instant, one in so many finds that a millisecond has ended. */
+  private static final int READS_PER_TICK = 8;
 
   private final long seed;
   private final @Nullable LongSupplier clockMillis;
   private final @Nullable Referee referee;
-  private final long[] draws = new long[5];
+  private final long[] draws = new long[6];
   private final Map<Integer, long[]> hashesByType = new HashMap<>();
   private final Pins pinned = new Pins();
 
@@ -41,6 +45,14 @@ public final class World {
 
   /** Logging has real threads and is never reset, so what it does differs between replays. */
   int loggingDepth;
+
+  private final Map<Integer, ClockLead> wallLeads = new HashMap<>();
+
+  /** Of the task that runs, or ran last. */
+  private ClockLead wallLead = new ClockLead();
+
+  /** Of all tasks, since a library's static limiter or timer serves them all. */
+  private final ClockLead nanoLead = new ClockLead();
 
   private long salt;
   private long sleptNanos;
@@ -84,9 +96,30 @@ public final class World {
     if (loggingDepth > 0) {
       return;
     }
-    // A century, so that waiting "for ever" cannot overflow the clock.
-    long limitNanos = 100L * 365 * 24 * 3600 * 1_000_000_000L;
-    sleptNanos = Math.min(limitNanos, sleptNanos + Math.max(0, Math.min(nanos, limitNanos)));
+    sleptNanos = ClockLead.sum(sleptNanos, nanos);
+    wallLead.add(instantMillis(), nanos);
+    nanoLead.add(instantMillis(), nanos);
+  }
+
+  /** Too little time passes for any clock but {@code nanoTime} to show it. */
+  public void work(long nanos) {
+    if (loggingDepth == 0) {
+      nanoLead.add(instantMillis(), nanos);
+    }
+  }
+
+  /** The task is about to read the time of day. A millisecond may end first, once an instant. */
+  public void mayTick() {
+    if (loggingDepth == 0
+        && wallLead.isReadAgain(instantMillis())
+        && draw(TICKS) % READS_PER_TICK == 0) {
+      wallLead.tick(instantMillis());
+    }
+  }
+
+  /** What the task is told of the simulator's time. */
+  public long afterTick(long millis) {
+    return wallLead.hasTicked(millis) ? millis + 1 : millis;
   }
 
   long sleptMillis() {
@@ -96,6 +129,15 @@ public final class World {
   /** Sets how far the wall clock of the machine whose code runs now is ahead. */
   public void skew(long aheadMillis) {
     skewMillis = aheadMillis;
+  }
+
+  public void enterTask(int task) {
+    ClockLead own = wallLeads.get(task);
+    if (own == null) {
+      own = new ClockLead();
+      wallLeads.put(task, own);
+    }
+    wallLead = own;
   }
 
   boolean isTrial() {
@@ -122,16 +164,22 @@ public final class World {
   }
 
   long millis() {
-    return readClock() + sleptMillis() + skewMillis;
+    long now = readClock();
+    return now + wallLead.nanosAt(now) / 1_000_000 + skewMillis;
   }
 
   /** Its origin is arbitrary and moves at a restart, as the real one's does. */
   long nanos() {
-    return readClock() * 1_000_000 + sleptNanos + (salt >>> 14);
+    long now = readClock();
+    return now * 1_000_000 + nanoLead.nanosAt(now) + (salt >>> 14);
+  }
+
+  private long instantMillis() {
+    return clockMillis == null ? CONSTANT_MILLIS : clockMillis.getAsLong();
   }
 
   private long readClock() {
-    long millis = clockMillis == null ? CONSTANT_MILLIS : clockMillis.getAsLong();
+    long millis = instantMillis();
     if (millis != lastReadMillis) {
       lastReadMillis = millis;
       readsAtOneInstant = 0;

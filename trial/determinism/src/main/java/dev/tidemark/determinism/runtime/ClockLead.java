@@ -1,0 +1,49 @@
+package dev.tidemark.determinism.runtime;
+
+/**
+ * How far a clock is ahead of the simulator's, which stands still during a step. A sleep moves it
+ * ahead, and it then waits for the simulator to catch up. So it neither drifts nor goes back.
+ */
+final class ClockLead {
+  /** A century, so that waiting "for ever" cannot overflow a clock. */
+  private static final long MOST_NANOS = 100L * 365 * 24 * 3600 * 1_000_000_000L;
+
+  private static final long MILLI = 1_000_000;
+  private static final long NEVER = Long.MIN_VALUE;
+
+  private long nanos;
+  private long asOfMillis;
+  private long readAtMillis = NEVER;
+  private long tickedAtMillis = NEVER;
+
+  static long sum(long nanos, long moreNanos) {
+    return Math.min(MOST_NANOS, nanos + Math.max(0, Math.min(moreNanos, MOST_NANOS)));
+  }
+
+  long nanosAt(long nowMillis) {
+    long passedMillis = Math.min(Math.max(0, nowMillis - asOfMillis), MOST_NANOS / MILLI);
+    nanos = Math.max(0, nanos - passedMillis * MILLI);
+    asOfMillis = nowMillis;
+    return nanos;
+  }
+
+  void add(long nowMillis, long moreNanos) {
+    nanos = sum(nanosAt(nowMillis), moreNanos);
+  }
+
+  /** Notes a read, and returns whether one before it found the clock as it still is. */
+  boolean isReadAgain(long nowMillis) {
+    boolean again = readAtMillis == nowMillis && !hasTicked(nowMillis);
+    readAtMillis = nowMillis;
+    return again;
+  }
+
+  void tick(long nowMillis) {
+    tickedAtMillis = nowMillis;
+    add(nowMillis, MILLI);
+  }
+
+  boolean hasTicked(long nowMillis) {
+    return tickedAtMillis == nowMillis;
+  }
+}
