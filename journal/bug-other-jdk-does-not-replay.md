@@ -6,8 +6,11 @@ Found by a model, testing the workers. A worker on JDK 25 saved a seed whose row
 
 **Cause.** The two ship different locale data, and nothing recorded which had run.
 
-**Fix.** A commit's notes name the JDK of the first worker to load it, and a replay that differs on another names both.
+**Fix.** Each saved verdict has its JDK, in a cluster and in a local run's history. A replay that differs on another names both.
 
-I kept the JDK out of the verdict, whose bytes are the same on every JDK for nearly all jobs. So in a fleet of mixed JDKs, the note may not be that seed's. Such a job still needs one JDK, as [the manual says](../docs/determinism.md#libraries).
+The first fix noted only the JDK of a commit's first worker, which in a mixed fleet may not be that seed's. It now lies beside the verdict, whose own bytes are the same on every JDK for nearly all jobs.
+Such a job still needs one JDK, as [the manual says](../docs/determinism.md#libraries).
 
-**Test.** `JdkNoteTest`.
+**Cost.** One more byte in a stored row, from cluster version 0.8 on.
+
+**Test.** `JdkOfAVerdictTest` and `ReplaysJdkTest`.

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
 /** The machines, commits and users of one history, all drawn from its seed. */
 final class Cluster {
   static final String HARNESS = "model";
+  private static final long RETURN_MILLIS = 10_000;
 
   final Events events;
   final Network network;
@@ -140,6 +141,11 @@ final class Cluster {
 
   boolean isCalm() {
     return events.nowMillis() >= calmAtMillis;
+  }
+
+  /** Whether no fault has struck yet, or every worker has had the time to come back. */
+  boolean isUndisturbed() {
+    return !counts.containsKey("faults") || events.nowMillis() - RETURN_MILLIS >= calmAtMillis;
   }
 
   int newRunner() {

@@ -59,6 +59,7 @@ final class Promises {
   /** By commit, when a failure of it was first acknowledged. */
   private final Map<String, Long> failedAtMillis = new HashMap<>();
 
+  private final Corroborations corroborations = new Corroborations();
   private History.@Nullable Breach breach;
 
   Promises(Cluster cluster) {
@@ -89,7 +90,20 @@ final class Promises {
     return cluster.pipeline(cluster.commit(commit).spec());
   }
 
-  void executed(Pipeline pipeline, Verdict verdict, int runner, boolean shared) {
+  private long epoch() {
+    return cluster.log.term() + accepted.size() + cluster.counts.getOrDefault("faults", 0L);
+  }
+
+  void executed(Pipeline pipeline, Verdict verdict, String machine, int runner, boolean shared) {
+    corroborations.executed(
+        new Corroborations.Execution(
+            pipeline,
+            verdict,
+            machine,
+            shared,
+            cluster.events.nowMillis(),
+            epoch(),
+            cluster.isUndisturbed()));
     Trial trial = trial(pipeline, verdict.seed());
     trial.executed.add(verdict);
     if (isConclusive(verdict)) {
@@ -117,6 +131,10 @@ final class Promises {
             Promise.SAVED_IS_DURABLE,
             "A conclusion was dropped",
             verdict);
+        if (isConclusive(verdict) && verdict.ending() != Ending.Kind.CRASH_LOOP) {
+          corroborations.unconfirmed(
+              report.results().get(i).commit(), verdict, cluster.events.nowMillis(), epoch());
+        }
         continue;
       }
       require(
@@ -224,6 +242,15 @@ final class Promises {
     if (earlier.isEmpty() || earlier.get(earlier.size() - 1).status.revision() != run.revision()) {
       earlier.add(new Sight(cluster.events.nowMillis(), run));
     }
+    if (!run.ended()) {
+      corroborations
+          .droppedBy(run, earlier.get(0).atMillis, askedAtMillis)
+          .ifPresent(
+              verdict ->
+                  broken(
+                      Promise.SAVED_IS_DURABLE,
+                      "Two machines' conclusion was dropped: " + verdict));
+    }
     checkOutcome(run, askedAtMillis);
   }
 
@@ -278,7 +305,6 @@ final class Promises {
   void abandonedInCalm(RunStatus run) {
     require(
         hasInconclusiveSeed(run)
-            || pipelineOf(run.commitId()).nature() == Pipeline.Nature.ERRATIC
             || (pipelineOf(run.commitId()).nature() == Pipeline.Nature.THROWS
                 && cluster.lacksASecondWitness()),
         Promise.RUNS_END,

@@ -196,7 +196,7 @@ final class WorkerNode {
               ? Verdict.inconclusive(seed, "the JVM crashed on " + host.name)
               : spoilt(pipeline, pipeline.run(seed, heapMebibytes(), events.random));
       unacknowledged++;
-      cluster.promises.executed(pipeline, verdict, process, lastWasShared);
+      cluster.promises.executed(pipeline, verdict, host.name, process, lastWasShared);
       events.note(
           () -> host.name + " ran " + pipeline.spec() + " seed " + seed + ": " + verdict.outcome());
       return verdict;

@@ -28,8 +28,8 @@ class PlantedMistakesTest {
     ACKNOWLEDGING_A_REPORT_WHOSE_ENTRY_FAILED(
         Promise.SAVED_IS_DURABLE,
         "coordinator/service/GroupCommit",
-        "each.receipt().completeExceptionally(failure);",
-        "each.receipt().complete(new Receipt(java.util.Collections.nCopies(to - from, Receipt.Fate.BESIDE)));"),
+        "each.receipt().completeExceptionally(failure)",
+        "each.receipt().complete(new Receipt(java.util.Collections.nCopies(each.rulings().size(), Receipt.Fate.BESIDE)))"),
     TAKING_A_DISAGREEING_RERUN_FOR_A_DUPLICATE(
         Promise.ONE_VERDICT_PER_SEED,
         "coordinator/state/VerdictRule",
@@ -74,6 +74,11 @@ class PlantedMistakesTest {
         "coordinator/schedule/WithheldFailures",
         "result.provisional()",
         "false"),
+    IGNORING_A_SECOND_MACHINE(
+        Promise.SAVED_IS_DURABLE,
+        "coordinator/schedule/Testimony",
+        "ownWordCounts || !each.isBy(agent)",
+        "ownWordCounts"),
     LEAVING_BEFORE_THE_LAST_RECEIPT(Promise.NO_BUG, "worker/Departure", " && !held.hasNews()", ""),
     READING_WITHOUT_A_BARRIER_WHILE_BELIEVING_TO_LEAD(
         Promise.PROGRESS_NEVER_FALLS,

@@ -132,7 +132,8 @@ public final class Executions {
         null,
         false,
         slot.lastWasShared(),
-        true);
+        true,
+        Runtime.version().feature());
   }
 
   /** A refusal ends the run, so one runner's word is not enough. */

@@ -160,7 +160,8 @@ final class Explainer {
                         null,
                         false,
                         slot.lastWasShared(),
-                        false)));
+                        false,
+                        Runtime.version().feature())));
     return Explanation.account(lab, spec, saved, PATIENCE, s -> {});
   }
 

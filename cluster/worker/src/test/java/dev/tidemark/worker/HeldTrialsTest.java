@@ -123,7 +123,8 @@ class HeldTrialsTest {
     lease(recheckOf(other));
     TrialId id = held.poll(slot).trial().id();
     var early =
-        new Report.Result("a", Verdict.inconclusive(id.seed(), ""), 0, 0, null, true, false, true);
+        new Report.Result(
+            "a", Verdict.inconclusive(id.seed(), ""), 0, 0, null, true, false, true, null);
 
     held.forewarn(early);
     Report report = held.news();

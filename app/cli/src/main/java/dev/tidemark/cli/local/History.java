@@ -1,12 +1,14 @@
 package dev.tidemark.cli.local;
 
 import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.Installation;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.jar.SplitJar;
+import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
@@ -29,6 +31,7 @@ import java.util.Optional;
  */
 public final class History {
   private static final int KEPT_RUNS = 50;
+  private static final String JDK = "jdk";
   private static final int KEPT_VERDICTS_OF_EACH_OUTCOME = 20_000;
 
   private final Path folder = Installation.cache().resolve("history-1");
@@ -47,7 +50,7 @@ public final class History {
 
   /** A cache that cannot be written costs a warning, and not the run's result. */
   public void save(ClusterClient client, String run) {
-    List<Verdict> kept = new ArrayList<>();
+    List<ObjectNode> kept = new ArrayList<>();
     int[] counts = new int[Outcome.values().length];
     client.verdicts(
         run,
@@ -55,7 +58,8 @@ public final class History {
           Verdict verdict = saved.verdict();
           if (verdict.outcome() != Outcome.INCONCLUSIVE
               && counts[verdict.outcome().ordinal()]++ < KEPT_VERDICTS_OF_EACH_OUTCOME) {
-            kept.add(digestsOnly(verdict));
+            kept.add(
+                Json.MAPPER.<ObjectNode>valueToTree(digestsOnly(verdict)).put(JDK, saved.jdk()));
           }
         });
     try {
@@ -66,17 +70,19 @@ public final class History {
   }
 
   /** The seed's verdict in the newest run that has one, without its findings. */
-  public Optional<Verdict> find(long seed) throws IOException {
+  public Optional<SavedVerdict> find(long seed) throws IOException {
     for (Path file : Files.isDirectory(folder) ? newestFirst() : List.<Path>of()) {
       if (!file.toString().endsWith(suffix)) {
         continue;
       }
-      try (MappingIterator<Verdict> verdicts =
-          Json.MAPPER.readerFor(Verdict.class).readValues(Files.newInputStream(file))) {
+      try (MappingIterator<ObjectNode> verdicts =
+          Json.MAPPER.readerFor(ObjectNode.class).readValues(Files.newInputStream(file))) {
         while (verdicts.hasNextValue()) {
-          Verdict verdict = verdicts.nextValue();
+          ObjectNode line = verdicts.nextValue();
+          Verdict verdict = Json.MAPPER.treeToValue(line, Verdict.class);
           if (verdict.seed() == seed) {
-            return Optional.of(verdict);
+            Integer jdk = line.hasNonNull(JDK) ? line.get(JDK).asInt() : null;
+            return Optional.of(new SavedVerdict(verdict, false, List.of(), jdk));
           }
         }
       } catch (NoSuchFileException droppedMeanwhile) {
@@ -86,11 +92,11 @@ public final class History {
     return Optional.empty();
   }
 
-  private void write(List<Verdict> verdicts) throws IOException {
+  private void write(List<ObjectNode> verdicts) throws IOException {
     String now = Long.toString(System.currentTimeMillis());
     Path partial = Files.createTempFile(Files.createDirectories(folder), now, ".partial");
     try (Writer out = Files.newBufferedWriter(partial)) {
-      for (Verdict verdict : verdicts) {
+      for (ObjectNode verdict : verdicts) {
         out.write(Json.MAPPER.writeValueAsString(verdict) + "\n");
       }
     }

@@ -8,11 +8,11 @@ import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.report.text.VerdictText;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.verdict.Agreement;
-import dev.tidemark.verdict.JdkNote;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -24,6 +24,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +34,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param saved null if no verdict of this seed was kept
  * @param gaps what a pass leaves open, beside what its trial knows of
- * @param notes those of the commit, if a cluster saved the verdict
+ * @param jdk that of the saved verdict, if it is known
  */
 public record Replay(
-    Subject subject, long seed, @Nullable Verdict saved, List<Scope.Gap> gaps, List<String> notes) {
+    Subject subject,
+    long seed,
+    @Nullable Verdict saved,
+    List<Scope.Gap> gaps,
+    @Nullable Integer jdk) {
   private static final List<String> FILES =
       List.of(
           "verdict.json",
@@ -52,8 +57,13 @@ public record Replay(
           "spec.json",
           "timeline.json");
 
-  public Replay(Subject subject, long seed, @Nullable Verdict saved) {
-    this(subject, seed, saved, List.of(), List.of());
+  public Replay(Subject subject, long seed, @Nullable SavedVerdict saved) {
+    this(
+        subject,
+        seed,
+        saved == null ? null : saved.verdict(),
+        List.of(),
+        saved == null ? null : saved.jdk());
   }
 
   /** What a replay found, and what it has to say about the comparison. */
@@ -68,8 +78,7 @@ public record Replay(
       throws IOException {
     RunStatus status = client.status(run);
     Subject subject = subjectOf(client, client.commit(status.commitId()), folder);
-    return new Replay(
-        subject, seed, client.verdict(run, seed).verdict(), List.of(), status.notes());
+    return new Replay(subject, seed, client.verdict(run, seed));
   }
 
   /** A case on the jars and the spec that it was loaded with. The slot may run trials for it. */
@@ -82,7 +91,7 @@ public record Replay(
         trial.seed(),
         null,
         saved.gaps(),
-        List.of());
+        null);
   }
 
   /** A commit's spec and jars, which are put in the folder. */
@@ -157,10 +166,18 @@ public record Replay(
             + lines.line("trace", other.traceSha256())
             + lines.line("outputs", other.outputSha256())
             + lines.line("where", Divergence.locate(slot, subject, seed))
-            + JdkNote.difference(notes, Runtime.version().feature())
-                .map(why -> lines.line("JDK", why))
-                .orElse(""),
+            + otherJdk().map(why -> lines.line("JDK", why)).orElse(""),
         ExitCode.INCONCLUSIVE);
+  }
+
+  Optional<String> otherJdk() {
+    int own = Runtime.version().feature();
+    return Optional.ofNullable(jdk)
+        .filter(other -> other != own)
+        .map(
+            other ->
+                "This is JDK %d, but the verdict is from JDK %d. Their locale formats and zone rules differ, so set JAVA_HOME to that one."
+                    .formatted(own, other));
   }
 
   /** A pass without the fault that was asked for says nothing about that fault. */

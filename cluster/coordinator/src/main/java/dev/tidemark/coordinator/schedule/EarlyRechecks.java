@@ -24,11 +24,14 @@ final class EarlyRechecks {
     this.fleet = fleet;
   }
 
+  static boolean isShort(Plan plan, Fleet fleet) {
+    return plan.seeds().size() <= (long) MOST_TRIALS_PER_SLOT * fleet.slots();
+  }
+
   boolean wanted(long seed) {
     return plan.samples(seed)
         && fleet.all().size() > 1
-        && (clean.isSample(seed)
-            || plan.seeds().size() <= (long) MOST_TRIALS_PER_SLOT * fleet.slots())
+        && (clean.isSample(seed) || isShort(plan, fleet))
         && !firstResults.containsKey(seed);
   }
 

@@ -78,8 +78,11 @@ final class FreshSeeds {
     return (costlyIsDue ? costly : cheap).take();
   }
 
-  void remove(int index) {
+  /** Returns whether it was fresh. */
+  boolean remove(int index) {
+    boolean wasFresh = laneOf(index).fresh.get(index);
     laneOf(index).remove(index);
+    return wasFresh;
   }
 
   int left() {

@@ -125,8 +125,9 @@ final class RunQueue {
             nowMillis);
     firstRemaining = run.remaining();
     loops = new LoopWatch(fleet, pace);
-    clean = new CleanRechecks(plan, () -> this.run.failedSeed());
+    clean = new CleanRechecks(plan, fleet, () -> this.run.failedSeed());
     clean.sample.ifPresent(returned::add);
+
     earlyRechecks = new EarlyRechecks(plan, fleet, clean);
     fresh = new FreshSeeds(plan.seeds());
   }
@@ -270,11 +271,11 @@ final class RunQueue {
   /** Whether the execution of the seed that goes out now is to be a clean one. */
   boolean takesClean(long seed) {
     if (withheld.isContested(seed)) {
-      return true;
+      return !withheld.wantsWarmRunner(seed);
     }
     return rechecks.containsKey(seed)
         ? awaitsClean(seed)
-        : unsaved(seed) && earlyRechecks.wanted(seed) && clean.beginsWith(seed);
+        : unsaved(seed) && clean.beginsWith(seed, earlyRechecks.wanted(seed));
   }
 
   boolean awaitsClean(long seed) {
@@ -315,7 +316,7 @@ final class RunQueue {
       }
     }
     while (fresh.left() > 0 && quorum.trustsWithFreshSeeds(agent) && !endsSoonerWithout(agent)) {
-      long seed = plan.seeds().at(fresh.take());
+      long seed = takeFresh();
       if (!returned.contains(seed)) {
         if (claims.copies(id(seed)) == 0) {
           return trial(agent, seed);
@@ -324,6 +325,15 @@ final class RunQueue {
       }
     }
     return null;
+  }
+
+  private long takeFresh() {
+    for (long seed : clean.ahead.keySet()) {
+      if (fresh.remove(plan.seeds().indexOf(seed))) {
+        return seed;
+      }
+    }
+    return plan.seeds().at(fresh.take());
   }
 
   boolean hasReturnedSeedFor(WorkerState agent, long nowMillis) {
@@ -407,6 +417,9 @@ final class RunQueue {
       return withheld.isNextToRetry(agent, seed, each -> isItsOwnWitness(agent, each, nowMillis));
     }
     Saved first = rechecks.get(seed);
+    if (first != null && !clean.isDue(first, fresh.left())) {
+      return false;
+    }
     if (first != null && first.worker() == agent.id.hashCode()) {
       return quorum.isLeftTo(
           agent,
@@ -434,7 +447,8 @@ final class RunQueue {
 
   private Lease.Trial trial(WorkerState agent, long seed) {
     if (withheld.awaitsWitness(agent, seed)) {
-      return new Lease.Trial(id(seed), new Lease.Recheck(withheld.retry(agent, seed), null, null));
+      Lease.Recheck inNewRunner = new Lease.Recheck(withheld.retry(agent, seed), null, null);
+      return new Lease.Trial(id(seed), withheld.wantsWarmRunner(seed) ? null : inNewRunner);
     }
     Saved first = rechecks.get(seed);
     return new Lease.Trial(

@@ -22,7 +22,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,14 +42,23 @@ public final class Scheduler {
    *
    * @param locating the result does not end its seed's recheck
    * @param withheld the result must not reach the state at all
+   * @param dissent is saved beside the result, in the same entry
    */
-  public record Ruling(boolean confirmed, boolean alone, boolean locating, boolean withheld) {
-    static final Ruling WITHHELD = new Ruling(false, false, false, true);
+  public record Ruling(
+      boolean confirmed,
+      boolean alone,
+      boolean locating,
+      boolean withheld,
+      @Nullable Dissent dissent) {
+    static final Ruling WITHHELD = new Ruling(false, false, false, true, null);
 
     public Ruling(boolean confirmed, boolean alone, boolean locating) {
-      this(confirmed, alone, locating, false);
+      this(confirmed, alone, locating, false, null);
     }
   }
+
+  /** A failure that was withheld, and has turned out to show that the job does not replay. */
+  public record Dissent(String worker, Report.Result result) {}
 
   private final Queries queries;
   private final NodeClock clock;
@@ -228,6 +236,7 @@ public final class Scheduler {
     boolean recheck = hold != null && hold.recheck();
     boolean confirmed = false;
     boolean locating = false;
+    Dissent dissent = null;
     Set<String> wrong = new HashSet<>();
     Set<String> outvoted = new HashSet<>();
     for (RunQueue queue : active.of(trial.commit())) {
@@ -243,6 +252,7 @@ public final class Scheduler {
         }
         if (conclusive) {
           wrong.addAll(queue.quorum.concluded(agent, seed));
+          dissent = queue.withheld.dissentFrom(result.verdict()).orElse(dissent);
           outvoted.addAll(queue.withheld.concluded(agent, result.verdict()));
           locating |= !recheck && hold != null && queue.earlyRechecks.disagrees(result.verdict());
         } else if (result.verdict().ending() == Ending.Kind.DIVERGED) {
@@ -280,7 +290,7 @@ public final class Scheduler {
           agent.id);
       strikeAll(outvoted, "Other workers contradict its results", nowMillis);
     }
-    return new Ruling(confirmed, recheck, locating);
+    return new Ruling(confirmed, recheck, locating, false, dissent);
   }
 
   private void noteExecution(WorkerState agent, Report.Result result, long nowMillis) {
@@ -301,12 +311,14 @@ public final class Scheduler {
 
   private boolean lacksWitness(Report.Result result) {
     Optional<String> claim = WithheldFailures.claimOf(result);
-    Stream<WithheldFailures> runs =
-        active.of(result.commit()).stream().map(queue -> queue.withheld);
+    long seed = result.verdict().seed();
+    List<WithheldFailures> runs =
+        active.of(result.commit()).stream().map(queue -> queue.withheld).toList();
     return claim.isPresent()
-        ? runs.noneMatch(run -> run.isConfirmed(claim.get()))
+        ? runs.stream().noneMatch(run -> run.isConfirmed(claim.get()))
         : result.verdict().outcome() == Outcome.PASS
-            && runs.anyMatch(run -> run.isContested(result.verdict().seed()));
+            && runs.stream().anyMatch(run -> run.isContested(seed))
+            && runs.stream().noneMatch(run -> run.isSeconded(seed));
   }
 
   private void strikeAll(Set<String> ids, String why, long nowMillis) {

@@ -3,17 +3,20 @@ package dev.tidemark.coordinator.schedule;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * The executions of one seed since a worker found a failure in it. None outranks another: a pass
  * needs a second witness as the failure does, or one sick machine could pass a wrong job.
+ *
+ * <p>If they disagree, a machine is sick or the job does not replay. The job is blamed once no
+ * single machine can account for it.
  */
 final class Testimony {
-  /** By one worker. */
+  /** By one worker. It has one more once the others have been waited for. */
   private static final int MOST_TRIES = 6;
 
   /**
@@ -21,16 +24,27 @@ final class Testimony {
    */
   private static final int ENOUGH_FAILURES = 4;
 
+  /** A worker that is asked for a warm runner may have none. */
+  private static final int ENOUGH_CLEAN_PASSES = 4;
+
   /** After so long, a new runner's equal digests do in place of a worker that is away. */
   private static final long PATIENCE_MILLIS = 60_000;
 
-  private record Execution(WorkerState worker, int process, Verdict verdict) {
-    boolean backs(Verdict other) {
-      return Agreement.of(verdict, other) != Agreement.CONTRADICTION;
+  private record Execution(WorkerState worker, Report.Result result) {
+    boolean backs(Execution other) {
+      return Agreement.of(result.verdict(), other.result.verdict()) != Agreement.CONTRADICTION;
     }
 
     boolean fails() {
-      return verdict.outcome() == Outcome.FAIL;
+      return result.verdict().outcome() == Outcome.FAIL;
+    }
+
+    boolean passes() {
+      return !fails();
+    }
+
+    boolean isWarm() {
+      return result.sharedRunner();
     }
 
     boolean isBy(WorkerState agent) {
@@ -42,10 +56,16 @@ final class Testimony {
   final String claim;
 
   private final long sinceMillis;
+  private final List<Execution> reports = new ArrayList<>();
+
+  /** The reports, but for repeats. */
   private final List<Execution> executions = new ArrayList<>();
 
-  /** Whether the latest has its second witness. */
+  /** Whether the latest is believed. */
   private boolean seconded;
+
+  private boolean failureRecurred;
+  private boolean erratic;
 
   Testimony(String claim, long nowMillis) {
     this.claim = claim;
@@ -56,39 +76,77 @@ final class Testimony {
    * @param alone whether the worker was asked to be its own witness
    */
   void add(WorkerState agent, Report.Result result, boolean alone) {
-    Verdict verdict = result.verdict();
-    // A report may come twice.
+    Execution latest = new Execution(agent, result);
     executions.removeIf(
-        each -> each.isBy(agent) && each.process == result.process() && each.backs(verdict));
-    boolean ownWordCounts = alone && !isDenied(agent, verdict);
-    seconded =
-        executions.stream()
-            .anyMatch(each -> each.backs(verdict) && (ownWordCounts || !each.isBy(agent)));
-    executions.add(new Execution(agent, result.process(), verdict));
-    seconded |=
-        keepsFailing()
-            && (alone || by(agent).count() < executions.size())
-            && verdict.outcome() == Outcome.FAIL;
+        each ->
+            each.isBy(agent) && each.result.process() == result.process() && each.backs(latest));
+    boolean ownWordCounts = alone && !isDenied(latest);
+    boolean backed = any(each -> each.backs(latest) && (ownWordCounts || !each.isBy(agent)));
+    reports.add(latest);
+    executions.add(latest);
+
+    failureRecurred |= backed && latest.fails();
+    erratic = differ(those(Execution::passes)) && noMachineExplains(agent, alone);
+    boolean believed =
+        latest.passes()
+            ? backed && !wantsWarmRunner()
+            : (backed && !mayLeak())
+                || (keepsFailing() && (alone || any(each -> !each.isBy(agent))));
+    seconded = believed || erratic;
+  }
+
+  private boolean noMachineExplains(WorkerState agent, boolean alone) {
+    return (alone && (!any(each -> !each.isBy(agent)) || triesOf(agent) > MOST_TRIES))
+        || executions.stream()
+            .allMatch(suspect -> differ(those(each -> !each.isBy(suspect.worker))));
+  }
+
+  /** Whether it has failed in all the warm runners, and passed in all the clean ones. */
+  private boolean mayLeak() {
+    return any(Execution::passes) && !any(each -> each.fails() != each.isWarm());
+  }
+
+  /** Clean runners alone would outvote a failure that earlier trials cause, and hide the leak. */
+  boolean wantsWarmRunner() {
+    return mayLeak() && !failureRecurred && those(Execution::passes).size() < ENOUGH_CLEAN_PASSES;
   }
 
   private boolean keepsFailing() {
-    return executions.stream().filter(Execution::fails).count() >= ENOUGH_FAILURES
-        && executions.stream().allMatch(each -> by(each.worker).anyMatch(Execution::fails));
+    return those(Execution::fails).size() >= ENOUGH_FAILURES
+        && executions.stream().allMatch(each -> any(own -> own.isBy(each.worker) && own.fails()));
   }
 
   boolean isSeconded() {
     return seconded;
   }
 
-  /** Whether another worker, which has never wavered, gives something else. */
-  private boolean isDenied(WorkerState agent, Verdict verdict) {
-    return executions.stream()
-        .filter(each -> !each.isBy(agent) && !each.backs(verdict))
-        .anyMatch(each -> by(each.worker).allMatch(own -> own.backs(each.verdict)));
+  /** The failure to save beside the pass that is believed, if the job is to blame for it. */
+  Optional<Scheduler.Dissent> dissent() {
+    boolean leaks = mayLeak() && failureRecurred;
+    String difference =
+        erratic
+            ? "It failed once, and its passes differ from each other too."
+            : "It fails in runners that have run other trials, and passes in a JVM that has run none.";
+    return those(Execution::fails).stream()
+        .findFirst()
+        .filter(failure -> seconded && (erratic || leaks))
+        .map(
+            failure ->
+                new Scheduler.Dissent(
+                    failure.worker.id, failure.result.located(difference, false)));
   }
 
-  boolean mayTryAgain(WorkerState agent) {
-    return by(agent).count() < MOST_TRIES;
+  /** Whether another worker, which has never wavered, gives something else. */
+  private boolean isDenied(Execution word) {
+    return any(
+        each ->
+            !each.isBy(word.worker)
+                && !each.backs(word)
+                && !any(own -> own.isBy(each.worker) && !own.backs(each)));
+  }
+
+  boolean mayTryAgain(WorkerState agent, long nowMillis) {
+    return triesOf(agent) < MOST_TRIES + (hasWaitedEnough(nowMillis) ? 1 : 0);
   }
 
   boolean hasWaitedEnough(long nowMillis) {
@@ -96,19 +154,31 @@ final class Testimony {
   }
 
   boolean isDivided() {
-    return !executions.stream().allMatch(each -> each.backs(executions.get(0).verdict));
+    return differ(executions);
   }
 
-  /** The workers that gave another outcome than the one which is believed. */
+  /** The workers that are to blame for another outcome than the one which is believed. */
   List<String> outvoted(Outcome believed) {
-    return executions.stream()
-        .filter(each -> each.verdict.outcome() != believed)
+    return those(each -> each.result.verdict().outcome() != believed && dissent().isEmpty())
+        .stream()
         .map(each -> each.worker.id)
         .distinct()
         .toList();
   }
 
-  private Stream<Execution> by(WorkerState agent) {
-    return executions.stream().filter(each -> each.isBy(agent));
+  private long triesOf(WorkerState agent) {
+    return reports.stream().filter(each -> each.isBy(agent)).count();
+  }
+
+  private static boolean differ(List<Execution> some) {
+    return !some.stream().allMatch(each -> each.backs(some.get(0)));
+  }
+
+  private boolean any(Predicate<Execution> test) {
+    return executions.stream().anyMatch(test);
+  }
+
+  private List<Execution> those(Predicate<Execution> test) {
+    return executions.stream().filter(test).toList();
   }
 }

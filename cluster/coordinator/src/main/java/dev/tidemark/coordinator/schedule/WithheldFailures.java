@@ -101,6 +101,23 @@ final class WithheldFailures {
     return testimony != null && !testimony.isSeconded() && !confirmed.contains(testimony.claim);
   }
 
+  /** One run's count will do, since a worker is asked to be its own witness by one at a time. */
+  boolean isSeconded(long seed) {
+    Testimony testimony = testimonies.get(seed);
+    return testimony != null && testimony.isSeconded();
+  }
+
+  /** Whether the seed's next witness is to be a runner that has run other trials. */
+  boolean wantsWarmRunner(long seed) {
+    return isContested(seed) && Objects.requireNonNull(testimonies.get(seed)).wantsWarmRunner();
+  }
+
+  Optional<Scheduler.Dissent> dissentFrom(Verdict believed) {
+    return Optional.ofNullable(testimonies.get(believed.seed()))
+        .filter(any -> believed.outcome() == Outcome.PASS)
+        .flatMap(Testimony::dissent);
+  }
+
   void saved(Verdict verdict) {
     exceptionOf(verdict).or(() -> findingOf(verdict)).ifPresent(confirmed::add);
   }
@@ -243,7 +260,7 @@ final class WithheldFailures {
     }
     Testimony testimony = testimonies.get(seed);
     return testimony != null && word.claim.equals(testimony.claim)
-        ? testimony.mayTryAgain(agent)
+        ? testimony.mayTryAgain(agent, nowMillis)
             && (testimony.hasWaitedEnough(nowMillis) || awaitsNobody(agent, nowMillis))
         : !isDisputed(seed, word) && awaitsNobody(agent, nowMillis);
   }
@@ -292,7 +309,7 @@ final class WithheldFailures {
                     && !other.getValue().claim.equals(word.claim));
   }
 
-  /** Notes that the worker is to run the seed in a new runner, and returns its former one. */
+  /** Notes that the worker is to be its own witness, and returns its former runner. */
   int retry(WorkerState agent, long seed) {
     askedForNewRunner.put(seed, agent.id);
     return Objects.requireNonNull(openWord(agent, seed)).process;

@@ -20,7 +20,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -141,35 +140,26 @@ final class GroupCommit {
 
   private Command.Save command(List<Waiting> batch) {
     Map<String, Integer> cells = new LinkedHashMap<>();
-    Function<String, Integer> nextIndex = cell -> cells.size();
+
     List<Command.Execution> executions = new ArrayList<>();
     Map<String, Report.Loaded> loaded = new LinkedHashMap<>();
     Set<String> commits = new HashSet<>();
     for (Waiting each : batch) {
       each.report().loaded().forEach(notes -> loaded.putIfAbsent(notes.commit(), notes));
       for (int i = 0; i < each.verdicts().size(); i++) {
-        if (each.rulings().get(i).withheld()) {
+        Scheduler.Ruling ruling = each.rulings().get(i);
+        if (ruling.withheld()) {
           continue;
         }
         Report.Result result = each.report().results().get(i);
-        BitSet coverage = new BitSet();
-        for (String cell : result.verdict().coverage()) {
-          coverage.set(cells.computeIfAbsent(cell, nextIndex));
-        }
         commits.add(result.commit());
         executions.add(
-            new Command.Execution(
-                result.commit(),
-                result.verdict().seed(),
-                each.verdicts().get(i),
-                coverage.toByteArray(),
-                each.report().worker().id().hashCode(),
-                result.process(),
-                result.wallMillis(),
-                each.rulings().get(i).confirmed(),
-                each.rulings().get(i).alone(),
-                result.difference(),
-                each.rulings().get(i).locating()));
+            execution(each.report().worker().id(), result, each.verdicts().get(i), ruling, cells));
+        Scheduler.Dissent dissent = ruling.dissent();
+        if (dissent != null) {
+          byte[] verdict = VerdictCodec.encode(dissent.result().verdict());
+          executions.add(execution(dissent.worker(), dissent.result(), verdict, ruling, cells));
+        }
       }
     }
     return new Command.Save(
@@ -180,29 +170,57 @@ final class GroupCommit {
         leadership.clock().epochMillis());
   }
 
+  private Command.Execution execution(
+      String worker,
+      Report.Result result,
+      byte[] verdict,
+      Scheduler.Ruling ruling,
+      Map<String, Integer> cells) {
+    BitSet coverage = new BitSet();
+    for (String cell : result.verdict().coverage()) {
+      coverage.set(cells.computeIfAbsent(cell, unseen -> cells.size()));
+    }
+    return new Command.Execution(
+        result.commit(),
+        result.verdict().seed(),
+        verdict,
+        coverage.toByteArray(),
+        worker.hashCode(),
+        result.process(),
+        result.wallMillis(),
+        ruling.confirmed(),
+        ruling.alone(),
+        result.difference(),
+        ruling.locating(),
+        proposer.allows(Command.Execution.WITH_JDK) ? result.jdk() : null);
+  }
+
   private void answer(List<Waiting> batch, Command.@Nullable Reply reply, Throwable failure) {
     synchronized (this) {
       inFlight--;
     }
     sendNext();
     land(batch);
-    int from = 0;
-    for (Waiting each : batch) {
-      int to = from + (int) each.rulings().stream().filter(ruling -> !ruling.withheld()).count();
-      if (reply == null) {
-        each.receipt().completeExceptionally(failure);
-      } else {
-        each.receipt().complete(receiptOf(each, reply.fates().subList(from, to).iterator()));
-      }
-      from = to;
+    if (reply == null) {
+      batch.forEach(each -> each.receipt().completeExceptionally(failure));
+    } else {
+      Iterator<Receipt.Fate> fates = reply.fates().iterator();
+      batch.forEach(each -> each.receipt().complete(receiptOf(each, fates)));
     }
   }
 
-  /** The entry has a fate for each result but those that were withheld from it. */
+  /**
+   * The entry has a fate for each result but those that were withheld from it, and for each
+   * dissent.
+   */
   private static Receipt receiptOf(Waiting report, Iterator<Receipt.Fate> fates) {
-    return new Receipt(
-        report.rulings().stream()
-            .map(ruling -> ruling.withheld() ? Receipt.Fate.UNCONFIRMED : fates.next())
-            .toList());
+    List<Receipt.Fate> own = new ArrayList<>();
+    for (Scheduler.Ruling ruling : report.rulings()) {
+      own.add(ruling.withheld() ? Receipt.Fate.UNCONFIRMED : fates.next());
+      if (ruling.dissent() != null) {
+        fates.next();
+      }
+    }
+    return new Receipt(own);
   }
 }

@@ -79,6 +79,10 @@ final class WorkerRules {
   }
 
   private static Report.Result check(Report.Result result) {
+    Integer jdk = result.jdk();
+    SubmissionRules.require(
+        jdk == null || (jdk > 0 && jdk <= Byte.MAX_VALUE),
+        "'jdk' is not a feature release, such as 17");
     return new Report.Result(
         commit(result.commit()),
         check(result.verdict()),
@@ -87,7 +91,8 @@ final class WorkerRules {
         cut(result.difference()),
         result.locating(),
         result.sharedRunner(),
-        result.provisional());
+        result.provisional(),
+        jdk);
   }
 
   private static Verdict check(Verdict verdict) {

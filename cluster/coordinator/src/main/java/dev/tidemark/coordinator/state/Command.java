@@ -164,6 +164,7 @@ public sealed interface Command {
    * @param confirmed whether an inconclusive result was seen widely enough to blame the trial
    * @param alone whether there is no other worker to recheck on
    * @param locating as in {@link Report.Result}
+   * @param jdk null while the cluster is below {@link #WITH_JDK}, and so in all older logs
    */
   record Execution(
       String commit,
@@ -176,7 +177,10 @@ public sealed interface Command {
       boolean confirmed,
       boolean alone,
       @Nullable String difference,
-      boolean locating) {}
+      boolean locating,
+      @Nullable Integer jdk) {
+    public static final ClusterVersion WITH_JDK = new ClusterVersion(0, 8);
+  }
 
   /** When a run's first seed was leased, its first trial began, and its last seed was leased. */
   record Milestones(long run, long leasedAtMillis, long begunAtMillis, long drainedAtMillis) {}

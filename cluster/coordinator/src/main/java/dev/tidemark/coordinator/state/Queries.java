@@ -210,7 +210,8 @@ public final class Queries {
     return new SavedVerdict(
         saved.verdict().withCoverage(book.namesOf(saved.coverage())),
         saved.has(Saved.RECHECKED),
-        reruns.stream().map(Reruns.Rerun::verdict).toList());
+        reruns.stream().map(Reruns.Rerun::verdict).toList(),
+        saved.jdk());
   }
 
   public RunPage runs(@Nullable String pipeline, @Nullable String before, int limit) {

@@ -15,8 +15,10 @@ import org.jspecify.annotations.Nullable;
  * @param verdict without its coverage
  * @param coverage a bitmap over the commit's {@link Book#cells}
  * @param worker the hash of the id of the worker that computed it
+ * @param jdk that worker's, if it is known
  */
-public record Saved(Verdict verdict, BitSet coverage, int worker, int process, int marks) {
+public record Saved(
+    Verdict verdict, BitSet coverage, int worker, int process, int marks, @Nullable Integer jdk) {
   /** Another process ran it again, to a conclusion. */
   static final int RECHECKED = 1;
 
@@ -32,26 +34,35 @@ public record Saved(Verdict verdict, BitSet coverage, int worker, int process, i
   /** Its spec has a previous release, which its trial never ran. */
   static final int WITHOUT_PREVIOUS = 16;
 
+  /** Only among the stored marks: a byte for the JDK ends the row. */
+  private static final int HAS_JDK = 32;
+
   private static final int HEADER_BYTES = 1 + 2 * Integer.BYTES + Short.BYTES;
+
+  Saved(Verdict verdict, BitSet coverage, int worker, int process, int marks) {
+    this(verdict, coverage, worker, process, marks, null);
+  }
 
   boolean has(int mark) {
     return (marks & mark) != 0;
   }
 
   Saved marked(int mark) {
-    return new Saved(verdict, coverage, worker, process, marks | mark);
+    return new Saved(verdict, coverage, worker, process, marks | mark, jdk);
   }
 
   byte[] encode() {
     byte[] cells = coverage.toByteArray();
     byte[] body = VerdictCodec.encode(verdict);
-    return ByteBuffer.allocate(HEADER_BYTES + cells.length + body.length)
-        .put((byte) marks)
+    byte[] end = jdk == null ? new byte[0] : new byte[] {jdk.byteValue()};
+    return ByteBuffer.allocate(HEADER_BYTES + cells.length + body.length + end.length)
+        .put((byte) (jdk == null ? marks : marks | HAS_JDK))
         .putInt(worker)
         .putInt(process)
         .putShort((short) cells.length)
         .put(cells)
         .put(body)
+        .put(end)
         .array();
   }
 
@@ -61,12 +72,14 @@ public record Saved(Verdict verdict, BitSet coverage, int worker, int process, i
     int worker = in.getInt();
     int process = in.getInt();
     int bodyAt = HEADER_BYTES + in.getShort();
+    boolean hasJdk = (marks & HAS_JDK) != 0;
     return new Saved(
-        VerdictCodec.decode(seed, Arrays.copyOfRange(row, bodyAt, row.length)),
+        VerdictCodec.decode(seed, Arrays.copyOfRange(row, bodyAt, row.length - (hasJdk ? 1 : 0))),
         BitSet.valueOf(Arrays.copyOfRange(row, HEADER_BYTES, bodyAt)),
         worker,
         process,
-        marks);
+        marks & ~HAS_JDK,
+        hasJdk ? Integer.valueOf(row[row.length - 1]) : null);
   }
 
   static @Nullable Saved load(Rows rows, long commitNumber, long seed) {

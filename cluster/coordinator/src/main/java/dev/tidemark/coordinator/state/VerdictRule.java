@@ -70,7 +70,8 @@ final class VerdictRule {
       int marks = alarm | (ranWithoutPrevious(execution) ? Saved.WITHOUT_PREVIOUS : 0);
       write(
           null,
-          new Saved(verdict, cells, execution.worker(), execution.process(), marks),
+          new Saved(
+              verdict, cells, execution.worker(), execution.process(), marks, execution.jdk()),
           concerned);
       concerned.stream()
           .filter(Run::running)

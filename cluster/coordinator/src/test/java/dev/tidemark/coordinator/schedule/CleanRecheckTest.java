@@ -51,13 +51,29 @@ class CleanRecheckTest {
   }
 
   @Test
-  void aFailureThatTheLeakCausesIsNotSaved() {
+  void aFailureThatTheLeakCausesRaisesAnAlarm_andIsNotTheVerdict() {
     for (Model worker : fleet.add(4, 2, 100)) {
       worker.verdict = seed -> seed == 37 ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
       worker.cleanVerdict = Stubs::pass;
     }
 
-    assertThat(fleet.finish(fleet.submit("a", 200)).passed()).isEqualTo(200);
+    RunStatus ended = fleet.finish(fleet.submit("a", 200));
+
+    assertThat(ended.alarmCount()).isOne();
+    assertThat(ended.passed()).isEqualTo(200);
+    assertThat(ended.outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aFailureThatRecursInTheOnlyWarmRunnerBarsAPass() {
+    Model worker = fleet.add(1, 1, 100).get(0);
+    worker.verdict = seed -> seed == 7 ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
+    worker.cleanVerdict = Stubs::pass;
+
+    RunStatus ended = fleet.finish(fleet.submit("a", 20));
+
+    assertThat(ended.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+    assertThat(ended.reason()).contains("Seed 7", "does not replay");
   }
 
   @Test
@@ -89,15 +105,26 @@ class CleanRecheckTest {
   }
 
   @Test
-  void fourColdJvmsAreStarted_theLastSoonAfterHalfTheRun() {
+  void fourColdJvmsLengthenNoTail() {
     for (Model worker : fleet.add(100, 4, 500)) {
       worker.cleanVerdict = Stubs::pass;
       worker.coldMillis = 6_000;
     }
 
     assertThat(fleet.finish(fleet.submit("a", 5_000)).outcome()).isEqualTo(RunStatus.Result.PASS);
-    assertThat(fleet.nowMillis).isLessThan(6_250 * 9 / 16 + 6_000 + 1_500);
+    assertThat(fleet.nowMillis).isLessThan(6_250 + 1_500);
     assertThat(fleet.workers.stream().mapToInt(worker -> worker.cleanExecutions).sum())
         .isEqualTo(4);
+  }
+
+  @Test
+  void aLeakThatGrowsWithTheRunnersAgeIsCaught() {
+    for (Model worker : fleet.add(20, 2, 100)) {
+      worker.verdict =
+          seed -> fleet.executions() < 600 ? Stubs.pass(seed) : Stubs.pass(seed, "aged");
+      worker.cleanVerdict = Stubs::pass;
+    }
+
+    assertThat(fleet.finish(fleet.submit("a", 1_000)).alarmCount()).isPositive();
   }
 }

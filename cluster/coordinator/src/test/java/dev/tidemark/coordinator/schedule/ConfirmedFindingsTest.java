@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,5 +94,26 @@ class ConfirmedFindingsTest {
     assertThat(fleet.finish(fleet.state.submit("a", RunOptions.of(6, 0L, 1))).outcome())
         .as("expected to fail: sick-machine-is-believed-alone")
         .isEqualTo(Result.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "20"})
+  void aJobThatFailsOnceAndNeverReplaysFailsWithAnAlarm(int workers) {
+    AtomicInteger executions = new AtomicInteger();
+    for (Model worker : fleet.add(workers, 1, 50)) {
+      worker.verdict =
+          seed ->
+              seed != 3
+                  ? Stubs.pass(seed)
+                  : executions.incrementAndGet() == 1
+                      ? lost(seed)
+                      : Stubs.pass(seed, "try " + executions);
+    }
+
+    RunStatus ended = fleet.finish(fleet.submit("a", 6));
+
+    assertThat(ended.state()).isEqualTo(RunStatus.State.COMPLETE);
+    assertThat(ended.outcome()).isEqualTo(Result.FAIL);
+    assertThat(ended.alarmCount()).isOne();
   }
 }

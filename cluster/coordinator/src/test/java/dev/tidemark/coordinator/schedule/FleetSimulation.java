@@ -231,11 +231,21 @@ final class FleetSimulation implements AutoCloseable {
             null,
             false,
             worker.cleanVerdict != null && !trial.clean(),
-            true);
+            true,
+            null);
     Scheduler.Ruling ruling =
         scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())).get(0);
     if (!ruling.withheld()) {
       state.save(result.commit(), result.verdict(), worker.info.id().hashCode(), process, ruling);
+    }
+    Scheduler.Dissent dissent = ruling.dissent();
+    if (dissent != null) {
+      state.save(
+          result.commit(),
+          dissent.result().verdict(),
+          dissent.worker().hashCode(),
+          dissent.result().process(),
+          ruling);
     }
     scheduler.landed(List.of(trial.id()));
   }

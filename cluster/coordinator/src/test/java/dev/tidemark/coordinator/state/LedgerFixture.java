@@ -117,7 +117,8 @@ public final class LedgerFixture implements AutoCloseable {
             ruling.confirmed(),
             ruling.alone(),
             ruling.locating() ? null : "They part at event 12.",
-            ruling.locating());
+            ruling.locating(),
+            null);
     return apply(
             new Command.Save(List.of(execution), verdict.coverage(), List.of(), List.of(), 2_000))
         .fates()

@@ -19,6 +19,7 @@ public record Report(
    *     saved beside the verdict at once, but does not end the recheck
    * @param sharedRunner the runner had run another trial
    * @param provisional the worker can run the seed again, so a finding waits for a second witness
+   * @param jdk the runner's feature release, such as 17
    */
   public record Result(
       String commit,
@@ -28,16 +29,25 @@ public record Report(
       @Nullable String difference,
       boolean locating,
       boolean sharedRunner,
-      boolean provisional) {
+      boolean provisional,
+      @Nullable Integer jdk) {
     /** A worker's last word on an execution, in a runner that has run nothing else. */
     public Result(
         String commit, Verdict verdict, int process, long wallMillis, @Nullable String difference) {
-      this(commit, verdict, process, wallMillis, difference, false, false, false);
+      this(commit, verdict, process, wallMillis, difference, false, false, false, null);
     }
 
     public Result located(@Nullable String where, boolean stillLocating) {
       return new Result(
-          commit, verdict, process, wallMillis, where, stillLocating, sharedRunner, provisional);
+          commit,
+          verdict,
+          process,
+          wallMillis,
+          where,
+          stillLocating,
+          sharedRunner,
+          provisional,
+          jdk);
     }
   }
 

@@ -10,7 +10,6 @@ import dev.tidemark.trial.MachineFailure;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
-import dev.tidemark.verdict.JdkNote;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -18,9 +17,7 @@ import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -123,10 +120,7 @@ public final class RunnerMain {
         return new Reply.Inspected(
             Inspector.answer(harness, inspect.seed(), inspect.question(), progress));
       }
-      List<String> notes =
-          new ArrayList<>(harnesses.get(((Request.Open) request).subject()).describe());
-      notes.add(JdkNote.of(Runtime.version().feature()));
-      return new Reply.Opened(notes);
+      return new Reply.Opened(harnesses.get(((Request.Open) request).subject()).describe());
     } catch (Progress.Cancelled unwanted) {
       return new Reply.Cancelled();
     } catch (BadInputException refusal) {
