@@ -18,6 +18,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -85,6 +86,37 @@ class PolicyTest {
                               .filter(saved -> saved.cluster().startsWith(name)))
                   .millis())
           .isEqualTo(Duration.ofDays(365).toMillis());
+    }
+  }
+
+  @Test
+  void anUntouchedFileDoesNotConsentToCuttingARestoredRetention() throws Exception {
+    Path backup = folder.resolve("backup");
+    try (TestCluster cluster = new TestCluster(folder.resolve("first"), 1)) {
+      cluster.start(cluster.config(cluster.members.get(0).id()).withRetentionDays(365));
+      Queries queries = new Queries(cluster.database(cluster.leader()));
+      TestCluster.await(() -> Optional.of(queries.retention()).filter(saved -> saved.millis() > 0));
+      cluster.client(ClusterSetup.ADMIN).administration().backup(backup);
+    }
+    try (TestCluster cluster = new TestCluster(folder.resolve("second"), 3)) {
+      String first = cluster.members.get(0).id();
+      Coordinator.restore(backup, cluster.config(first), cluster.data(first));
+      List<Coordinator> nodes =
+          Threads.map(
+              "start",
+              3,
+              cluster.members,
+              each ->
+                  cluster.start(
+                      cluster
+                          .config(each.id())
+                          .withRetentionDays(each.id().equals(first) ? 120 : 90)));
+      Queries queries = new Queries(cluster.database(first));
+      String name = cluster.config(first).cluster();
+      TestCluster.await(
+          () -> Optional.of(queries.retention()).filter(saved -> saved.isSettledIn(name)));
+      nodes.get(0).part(PolicyService.class).round();
+      assertThat(queries.retention().millis()).isEqualTo(Duration.ofDays(365).toMillis());
     }
   }
 

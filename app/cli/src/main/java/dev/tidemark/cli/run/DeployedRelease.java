@@ -58,7 +58,7 @@ record DeployedRelease(ClusterClient client, Path folder) {
 
   /** A size may change any setting, and a step between sizes is no upgrade that anyone makes. */
   private Commit atTheSameSize(Deployment mark, SpecOptions changes) {
-    String wanted = Objects.requireNonNull(changes.sized(Commit.revisionOf(mark.commit())));
+    String wanted = Objects.requireNonNull(changes.sized(mark.withoutSize()));
     Optional<RunPage.Summary> run =
         wanted.equals(mark.commit()) ? Optional.empty() : newestRun(mark.pipeline(), wanted);
     try {

@@ -262,7 +262,7 @@ public final class RunCommand implements Callable<Integer> {
     if (detach) {
       checkHere(subject);
     }
-    Submission.Build build = Builds.of(loaded, changes.atItsOwnSize(spec, own));
+    Submission.Build build = Builds.of(loaded, changes.atItsOwnSize(spec, own)).of(label);
     RunStatus accepted = announce(submit(client, loaded, subject, build));
     // The run may be an earlier submission's, which spelt the same spec with other flags.
     List<String> sets = options(loaded.spec()).sets();

@@ -18,7 +18,6 @@ import java.util.Objects;
  * among the real pipeline's verdicts.
  */
 record ClusterArena(ClusterClient client) implements Arena {
-  static final String SUFFIX = "-mutants";
   private static final int RUNS_AT_ONCE = 16;
   private static final int WAIT_MILLIS = 5_000;
 

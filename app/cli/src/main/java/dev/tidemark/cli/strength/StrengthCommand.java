@@ -8,6 +8,7 @@ import dev.tidemark.cli.support.Installation;
 import dev.tidemark.cli.support.RunnerOptions;
 import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.cli.support.SpecOptions;
+import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
@@ -108,7 +109,7 @@ public final class StrengthCommand implements Callable<Integer> {
     SpecOptions small = changes.and(SmallTrials.sets(written.workload()));
     SpecOptions named =
         cluster.isGiven()
-            ? small.and(List.of("pipeline.name=" + written.pipeline().name() + ClusterArena.SUFFIX))
+            ? small.and(List.of("pipeline.name=" + written.pipeline().name() + Team.OF_MUTANTS))
             : small;
     LoadedSpec job = named.load(spec);
     OwnClasses classes = OwnClasses.of(job, prefixes);

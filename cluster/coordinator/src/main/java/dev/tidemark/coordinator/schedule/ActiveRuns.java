@@ -37,6 +37,10 @@ final class ActiveRuns {
   private final Set<RunQueue> begun = new LinkedHashSet<>();
   private final TrialCosts costs = new TrialCosts();
   private long chargedAtMillis;
+
+  /** Who pays for the commits that heartbeats still show, though their runs have ended. */
+  private final Map<String, TeamLine> lastLines = new HashMap<>();
+
   private final Set<Long> endedUncounted = new TreeSet<>();
 
   ActiveRuns(Fleet fleet, Queries queries, long nowMillis) {
@@ -91,6 +95,7 @@ final class ActiveRuns {
     siblings.remove(queue);
     if (siblings.isEmpty()) {
       byCommit.remove(queue.plan.commit());
+      lastLines.put(queue.plan.commit(), queue.line);
     }
   }
 
@@ -141,11 +146,13 @@ final class ActiveRuns {
     }
     running.forEach(
         (commit, cores) ->
-            of(commit).stream()
-                .map(queue -> queue.line)
+            (of(commit).isEmpty()
+                    ? Stream.ofNullable(lastLines.get(commit))
+                    : of(commit).stream().map(queue -> queue.line))
                 .distinct()
                 .forEach(
                     line -> usedMillis.merge(line, (double) cores * elapsedMillis, Double::sum)));
+    lastLines.keySet().retainAll(running.keySet());
     foreground.charge(usedMillis);
     background.charge(usedMillis);
     usualShares.observe(foreground.lines(), elapsedMillis);

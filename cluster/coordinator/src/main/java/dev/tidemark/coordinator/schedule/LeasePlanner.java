@@ -169,7 +169,7 @@ final class LeasePlanner {
         && !yields
         && agent.holds.size() > slots
         && queue.heldTrials() < cap
-        && !agent.holdsAny(queue.plan.commit())) {
+        && !holdsWorkOf(agent, queue)) {
       // Later runs keep every backlog full, so what this one still needs cannot wait for a free
       // slot.
       Lease.Trial trial = next(agent, queue, nowMillis);
@@ -181,6 +181,12 @@ final class LeasePlanner {
       queue.drainedAtMillis = epochMillis;
     }
     return agent.holds.size() >= slots && !queue.drained() && queue.heldTrials() < cap;
+  }
+
+  /** The trials of a longer run of its commit are no work of this one's. */
+  private static boolean holdsWorkOf(WorkerState agent, RunQueue queue) {
+    return agent.holds.keySet().stream()
+        .anyMatch(trial -> trial.commit().equals(queue.plan.commit()) && queue.needs(trial.seed()));
   }
 
   private static Lease.@Nullable Trial next(WorkerState agent, RunQueue queue, long nowMillis) {

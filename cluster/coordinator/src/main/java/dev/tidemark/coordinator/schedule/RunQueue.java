@@ -8,6 +8,7 @@ import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -97,6 +98,11 @@ final class RunQueue {
 
   private final FreshSeeds fresh;
 
+  /** Seeds whose verdicts it did not have to run, and whose rechecks have yet to go out. */
+  private final Set<Long> reused = new HashSet<>();
+
+  private final Fleet fleet;
+
   RunQueue(
       Run run,
       TeamLine line,
@@ -106,6 +112,7 @@ final class RunQueue {
       long nowMillis) {
     this.run = run;
     this.claims = claims;
+    this.fleet = fleet;
     this.line = line;
     queuedAtMillis = nowMillis;
     plan = run.plan();
@@ -142,15 +149,16 @@ final class RunQueue {
    * After that, what is left counts for as long as it will take its share of the fleet.
    */
   double rankedMillis() {
-    return cost.rankedMillis()
-        * (run.remaining() > firstRemaining / 2
-            ? firstRemaining
-            : (int) Math.min(firstRemaining - 1, run.remaining() / share.ofTeam()));
+    return cost.rankedMillis() * bulkOfRechecks()
+        + cost.rankedMillis()
+            * (run.remaining() > firstRemaining / 2
+                ? firstRemaining
+                : (int) Math.min(firstRemaining - 1, run.remaining() / share.ofTeam()));
   }
 
   /** The CPU time that it needed when this leader first saw it. */
   double wholeMillis() {
-    return cost.rankedMillis() * firstRemaining;
+    return cost.rankedMillis() * (firstRemaining + bulkOfRechecks());
   }
 
   /** Never 0, so that a fleet which scales on it keeps a worker. A run that loops is soon ended. */
@@ -205,6 +213,9 @@ final class RunQueue {
     if (index < 0) {
       return;
     }
+    if (!saved.get(index) && !handed.containsKey(seed)) {
+      reused.add(seed);
+    }
     saved.set(index);
     fresh.remove(index);
     if (row != null) {
@@ -215,6 +226,7 @@ final class RunQueue {
       returned.add(seed);
     } else {
       rechecks.remove(seed);
+      reused.remove(seed);
       returned.remove(seed);
       handed.remove(seed);
       lagging.remove(seed);
@@ -255,6 +267,7 @@ final class RunQueue {
       } else {
         returned.add(seed);
       }
+      reused.remove(seed);
       handed.remove(seed);
       handed.put(seed, new Handed(nowMillis, turns, agent));
       fresh.remove(plan.seeds().indexOf(seed));
@@ -477,11 +490,16 @@ final class RunQueue {
   }
 
   int freshLeft() {
-    return fresh.left();
+    return fresh.left() + bulkOfRechecks();
+  }
+
+  /** A few rechecks fit in behind other runs' trials. More are work like fresh seeds. */
+  private int bulkOfRechecks() {
+    return reused.size() > fleet.slots() ? reused.size() : 0;
   }
 
   boolean drained() {
-    return fresh.left() == 0;
+    return freshLeft() == 0;
   }
 
   Command.Milestones milestones() {

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.DoublePredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,11 +119,15 @@ public final class PolicyService implements AutoCloseable {
     }
     // The files of a restored cluster are new, so the default in them is nobody's choice.
     double days = own().retentionDays();
-    boolean chosen =
-        saved.cluster().equals(config.cluster()) || days != CoordinatorConfig.RETENTION_DAYS;
-    return chosen
+    DoublePredicate consents =
+        each ->
+            each <= days
+                && (saved.cluster().equals(config.cluster())
+                    || each != CoordinatorConfig.RETENTION_DAYS);
+    return consents.test(days)
         && peers.others().stream()
-            .allMatch(other -> ask(other).filter(its -> its.retentionDays() <= days).isPresent());
+            .allMatch(
+                other -> ask(other).filter(its -> consents.test(its.retentionDays())).isPresent());
   }
 
   @Override

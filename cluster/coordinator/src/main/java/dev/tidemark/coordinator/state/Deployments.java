@@ -8,7 +8,6 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
-import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +45,7 @@ final class Deployments {
     Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
     if (RetentionRule.followsUse(rows)) {
       commits.addAll(Kin.of(rows, deployment.commitId()));
-      for (String label :
-          Labels.ofRevision(rows, pipeline, Commit.revisionOf(deployment.commit()))) {
+      for (String label : Labels.ofRevision(rows, pipeline, deployment.withoutSize())) {
         if (Labels.book(rows, pipeline, label).isPresent()) {
           commits.add(requireNonNull(Labels.holder(rows, pipeline, label)));
         }
@@ -91,7 +89,12 @@ final class Deployments {
     }
     change.putJson(
         Key.deployment(request.pipeline()),
-        new Deployment(request.pipeline(), label, commit, command.nowMillis()));
+        new Deployment(
+            request.pipeline(),
+            label,
+            commit,
+            command.nowMillis(),
+            Labels.isUnsized(change, request.pipeline(), label) ? true : null));
   }
 
   /** Its label may since have come to stand for another size, or for mended content. */

@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +40,32 @@ final class Labels {
         sizes,
         sizes,
         (key, commit) -> labels.add(Key.textOf(key).substring(pipeline.length() + 1)));
+    if (haveRevisions(rows)) {
+      labels
+          .subList(1, labels.size())
+          .removeIf(label -> !revisionOf(rows, pipeline, label).equals(revision));
+    }
     return labels;
+  }
+
+  /** What the labels of one commit's sizes have in common. */
+  static String revisionOf(Rows rows, String pipeline, String label) {
+    return isUnsized(rows, pipeline, label) ? label : Commit.revisionOf(label);
+  }
+
+  static boolean isUnsized(Rows rows, String pipeline, String label) {
+    return rows.get(Key.unsized(pipeline, label)) != null;
+  }
+
+  static void noteRevision(Change change, Submission submission) {
+    String label = submission.label();
+    Submission.Build build = submission.build();
+    if (label != null
+        && build != null
+        && label.equals(build.revision())
+        && label.contains(Commit.BEFORE_SIZE)) {
+      change.put(Key.unsized(submission.pipeline(), label), new byte[0]);
+    }
   }
 
   /** That of the commit which holds the label, unless it has expired. */

@@ -282,7 +282,9 @@ public final class Queries {
   }
 
   private List<List<Run>> runsBySize(Plan plan) {
-    return Labels.ofRevision(rows, plan.pipeline(), Commit.revisionOf(plan.label())).stream()
+    return Labels.ofRevision(
+            rows, plan.pipeline(), Labels.revisionOf(rows, plan.pipeline(), plan.label()))
+        .stream()
         .flatMap(
             label ->
                 Labels.book(rows, plan.pipeline(), label)

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 
 /**
  * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its labels,
@@ -72,8 +73,15 @@ final class RetentionRule {
     commits.forEach(commit -> renew(change, commit));
   }
 
+  /** With those of its {@link Kin} whose failures count against it. */
   static void renew(Change change, String id) {
-    renew(change, id, requireNonNull(change.get(Key.book(id), Book.class)));
+    List<String> failed =
+        Kin.of(change, id).stream()
+            .filter(other -> Sharing.runsOf(change, other).anyMatch(Run::hasFailure))
+            .toList();
+    for (String each : Stream.concat(Stream.of(id), failed.stream()).toList()) {
+      renew(change, each, requireNonNull(change.get(Key.book(each), Book.class)));
+    }
   }
 
   /**

@@ -84,6 +84,7 @@ final class SubmitRule {
         return answered;
       }
     }
+    Labels.noteRevision(change, submission);
     Plan plan = findOrBegin(mayRebind).plan;
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
@@ -91,17 +92,7 @@ final class SubmitRule {
     if (RetentionRule.followsUse(change)) {
       RetentionRule.renew(change, plan.commit());
     }
-    Kin.join(change, plan.commit(), submission);
-    keepFailuresOfKin(plan.commit());
     return plan.id();
-  }
-
-  private void keepFailuresOfKin(String commit) {
-    for (String other : Kin.of(change, commit)) {
-      if (Sharing.runsOf(change, other).anyMatch(Run::hasFailure)) {
-        RetentionRule.renew(change, other);
-      }
-    }
   }
 
   private boolean isOfThisLabel(String run) {
@@ -121,6 +112,7 @@ final class SubmitRule {
     String commit = holder == null ? name.id() : holder;
     Book book = holder == null ? create(commit) : bookOf(commit);
     Rebuilds.requireUnread(submission, label, book);
+    Kin.join(change, commit, submission);
     Long chosen = submission.options().firstSeed();
     long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
     List<Run> own = Sharing.runsOf(change, book, label);
@@ -305,6 +297,10 @@ final class SubmitRule {
           "The commit began on harness version %s and stays on it. To use %s, give it a new label with --commit."
               .formatted(book.harness(), submission.harness());
     }
+    if (Labels.haveRevisions(change)) {
+      // One from before 0.7 that had only passed is not listed yet, and may now fail.
+      Sharing.offer(change, submission.pipeline(), book.harness(), content, run.plan.commit());
+    }
     Rebuilds.note(submission, run);
     change.put(Key.activeRun(run.plan.number()), new byte[0]);
     run.store(change, command.nowMillis());
@@ -317,7 +313,9 @@ final class SubmitRule {
     if (branch != null) {
       effects
           .runs()
-          .addAll(new Superseding(change, newer, branch).cancelOlder(command.nowMillis()));
+          .addAll(
+              new Superseding(change, newer, branch, submission.label() != null)
+                  .cancelOlder(command.nowMillis()));
     }
   }
 }

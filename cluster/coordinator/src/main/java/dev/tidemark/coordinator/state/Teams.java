@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Team;
 import java.util.List;
 import java.util.Map;
@@ -58,7 +59,20 @@ public final class Teams {
     change.putJson(
         Key.team(team),
         Objects.requireNonNullElse(request.weight(), new Teams(change).weightOf(team)));
-    request.pipelines().forEach(pipeline -> change.putJson(Key.owner(pipeline), team));
+    for (String pipeline : request.pipelines()) {
+      String mutants = pipeline + Team.OF_MUTANTS;
+      Teams teams = new Teams(change);
+      if (Versions.load(change).isAtLeast(new ClusterVersion(0, 8))
+          && exists(change, mutants)
+          && teams.ownerOf(mutants).equals(teams.ownerOf(pipeline))) {
+        change.putJson(Key.owner(mutants), team);
+      }
+      change.putJson(Key.owner(pipeline), team);
+    }
+  }
+
+  private static boolean exists(Rows rows, String pipeline) {
+    return rows.get(Key.owner(pipeline)) != null || rows.get(Key.pipeline(pipeline)) != null;
   }
 
   /**
@@ -70,7 +84,7 @@ public final class Teams {
         command.inner() instanceof Command.Stop stop
             ? Run.find(change, stop.run()).plan.pipeline()
             : requireNonNull(command.pipeline());
-    if (change.get(Key.owner(pipeline)) == null && change.get(Key.pipeline(pipeline)) == null) {
+    if (!exists(change, pipeline)) {
       change.putJson(Key.owner(pipeline), command.team());
     }
     String owner = new Teams(change).ownerOf(pipeline);

@@ -139,6 +139,11 @@ public final class Key {
     return text('J', commit);
   }
 
+  /** Is there if a label's "@" is its own, and begins no size. Never deleted. */
+  public static byte[] unsized(String pipeline, String label) {
+    return text('@', pipeline + '\0' + label);
+  }
+
   /** To the commits that a label was bound to until they were refused. Never deleted. */
   public static byte[] formerHolders(String pipeline, String label) {
     return text('L', pipeline + '\0' + label);

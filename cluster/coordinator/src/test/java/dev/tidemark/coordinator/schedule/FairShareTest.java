@@ -120,6 +120,37 @@ class FairShareTest {
   }
 
   @Test
+  void runsThatEndBetweenTwoHeartbeatsAreChargedToo() {
+    add(4, 2);
+    RunStatus large = submit("large", 50_000, 200);
+    List<RunStatus> stream =
+        IntStream.range(0, 400).mapToObj(i -> submit("small", 16, 200)).toList();
+    fleet.runFor(100_000);
+    assertThat(fleet.state.status(stream.get(399).run()).ended()).isFalse();
+    assertThat(cpuMillis(large) / (8 * 100_000)).isBetween(0.38, 0.6);
+  }
+
+  @Test
+  void aRunOfRechecksGetsItsTeamsShare() {
+    add(10, 4);
+    RunStatus first = fleet.finish(submit("audit", 2_000, 200));
+    submit("other", 90_000, 200);
+    fleet.runFor(5_000);
+    long begunMillis = fleet.nowMillis;
+    fleet.finish(fleet.state.submitAs("audit", first.commit(), RunOptions.of(2_000, 0L, 1)));
+    assertThat(fleet.nowMillis - begunMillis).as("half of the fleet takes 20 s").isLessThan(25_000);
+  }
+
+  @Test
+  void aGateThatNeedsOnlyARecheckDoesNotWaitForALongRunOfItsCommit() {
+    add(4, 2);
+    RunStatus nightly = submit("team", RunOptions.of(50_000, 0L, 0), 100);
+    fleet.runFor(20_000);
+    fleet.finish(fleet.state.submitAs("team", nightly.commit(), RunOptions.of(20, 100L, 0.2)));
+    assertThat(fleet.nowMillis).isLessThan(30_000);
+  }
+
+  @Test
   void withinATeamTheRunThatNeedsLessCpuGoesFirstThoughItHasMoreTrials() {
     add(36, 4);
     submit("team", 1_500, 10_000);

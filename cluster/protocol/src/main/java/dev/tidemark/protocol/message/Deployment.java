@@ -7,8 +7,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commit its label
  * @param atMillis when it was marked, in epoch millis by the leader's clock
+ * @param unsized true if the label has an "@" of its own, and no size; else null
  */
-public record Deployment(String pipeline, String commit, String commitId, long atMillis) {
+public record Deployment(
+    String pipeline, String commit, String commitId, long atMillis, @Nullable Boolean unsized) {
+  public String withoutSize() {
+    return unsized == null ? Commit.revisionOf(commit) : commit;
+  }
+
   /**
    * Marks a commit as deployed, in place of any other.
    *

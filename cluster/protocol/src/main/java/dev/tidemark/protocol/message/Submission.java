@@ -37,8 +37,21 @@ public record Submission(
    * @param specSha256 of its spec without those two
    * @param jars how many of the submission's jars are its own. The previous release's come last
    * @param previousSha256 of the previous release's settings; null if it has none
+   * @param revision the label without its size. If null, a size is what follows its last "@"
    */
-  public record Build(String specSha256, int jars, @Nullable String previousSha256) {}
+  public record Build(
+      String specSha256, int jars, @Nullable String previousSha256, @Nullable String revision) {
+    @JsonCreator
+    public Build {}
+
+    public Build(String specSha256, int jars, @Nullable String previousSha256) {
+      this(specSha256, jars, previousSha256, null);
+    }
+
+    public Build of(@Nullable String commit) {
+      return new Build(specSha256, jars, previousSha256, commit);
+    }
+  }
 
   @JsonCreator
   public Submission {}

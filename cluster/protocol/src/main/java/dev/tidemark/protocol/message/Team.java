@@ -17,6 +17,9 @@ public record Team(String name, int weight, List<String> pipelines) {
    */
   public static final String NONE = "(none)";
 
+  /** Ends the name of the pipeline that holds another's mutants, and changes hands with it. */
+  public static final String OF_MUTANTS = "-mutants";
+
   public static final int MOST_WEIGHT = 1_000;
 
   /** Every team, by name. */

@@ -1,0 +1,134 @@
+package dev.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.message.Team;
+import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Which labels and pipelines belong together, also where some are from before an upgrade. */
+class RevisionsTest {
+  private LedgerFixture state;
+  private long seed;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    state = new LedgerFixture(folder);
+  }
+
+  @AfterEach
+  void close() {
+    state.close();
+  }
+
+  private void raise() {
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+  }
+
+  private Command.Accept request(
+      @Nullable String label, String jar, String spec, Submission.@Nullable Build build) {
+    RunOptions options = new RunOptions(1, ++seed, 0, false, false, "main");
+    Submission plain = LedgerFixture.submission("any", jar, options);
+    var submission =
+        new Submission(
+            "risk", label, plain.harness(), spec, plain.jars(), options, 0, null, build, null);
+    return new Command.Accept(
+        new Command.Submit(submission, state.queries.counters().epoch(), 0), Command.SLICE_BYTES);
+  }
+
+  private String gate(@Nullable String commit, String size, String jar) {
+    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of(commit);
+    return send(
+        new Command.Share(request(commit == null ? null : commit + size, jar, size, build)));
+  }
+
+  private String send(Command command) {
+    return requireNonNull(state.apply(command).run());
+  }
+
+  private String finish(String run, Verdict verdict) {
+    state.save(state.status(run), verdict, 1);
+    state.save(state.status(run), verdict, 2);
+    return run;
+  }
+
+  @Test
+  void anAtSignInACommitsOwnNameMakesNoSize() {
+    raise();
+    String first = gate("risk@1.4", "", "a");
+    String second = gate("risk@1.5", "", "b");
+    String small = gate("risk@1.5", "@pr", "b");
+    assertThat(List.of(first, second, small))
+        .map(run -> state.status(run).ended())
+        .containsExactly(true, false, false);
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "risk@1.5", null), 0));
+    assertThat(state.queries.deployment("risk").withoutSize()).isEqualTo("risk@1.5");
+  }
+
+  @Test
+  void theSizesOfAnUnlabelledBuildAreOneCommit() {
+    raise();
+    String wide = gate(null, "@wide", "a");
+    gate(null, "@pr", "a");
+    assertThat(state.status(wide).ended()).isFalse();
+    gate(null, "@pr", "b");
+    assertThat(state.status(wide).ended()).isTrue();
+  }
+
+  @Test
+  void aCommitFromBeforeTheUpgradeKeepsItsPlaceOnTheBranch() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    send(new Command.Share(request("c1", "a", "", null)));
+    raise();
+    String newer = gate("c2", "", "b");
+    send(new Command.Share(request("c1", "a", "", null)));
+    assertThat(state.status(newer).ended()).isFalse();
+  }
+
+  @Test
+  void anUnsharedCommitThatFailsAfterTheUpgradeFailsItsContent() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.6")));
+    finish(send(request("c1", "a", "", null)), Stubs.pass(seed));
+    raise();
+    finish(
+        send(new Command.Share(request("c1", "a", "", null))), Stubs.fail(seed, FindingKind.LOST));
+    String relabelled =
+        finish(send(new Command.Share(request("c2", "a", "", null))), Stubs.pass(seed));
+    assertThat(state.status(relabelled).outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aFailedSizeIsKeptAsLongAsARunThatItFails() {
+    raise();
+    finish(gate("c1", "@wide", "a"), Stubs.fail(seed, FindingKind.LOST));
+    String small = gate("c1", "@pr", "a");
+    state.apply(new Command.Tick(60, 100));
+    finish(small, Stubs.pass(seed));
+    state.apply(new Command.Tick(60, 100));
+    assertThat(state.status(small).outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aPipelinesMutantsChangeHandsWithIt() {
+    raise();
+    state.submitAs("risk", "c1", RunOptions.of(1, 0L, 0));
+    state.apply(new Command.SetTeam(new Team.Request("risk", 1, List.of("risk-mutants"))));
+    state.apply(new Command.SetTeam(new Team.Request("heir", 1, List.of("risk"))));
+    assertThat(state.queries.teams().ownerOf("risk-mutants")).isEqualTo("heir");
+  }
+}
