@@ -25,4 +25,4 @@ The bare restore has 2,000 events, and the inputs, outputs and tables of both sp
 
 These are counts from the code, and were not timed. A trial that passes with both releases costs what it did. One that fails is run twice. After a change of formula or model, a seed that meets the old release is run three times, and once more at 2,000 events. The stored spec also holds the old inputs and outputs. A deployed release that cannot be planned at all makes the run inconclusive, where it was refused.
 
-[State that is dropped without an error](bug-changed-contract-hides-lost-state.md) is not seen across a change of contract.
+[State that is dropped without an error](bug-changed-contract-hides-lost-state.md) is found by its names, since no row is judged.

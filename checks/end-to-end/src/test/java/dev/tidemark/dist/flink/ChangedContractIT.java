@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A commit follows a deployed release whose spec was another. */
@@ -63,11 +64,18 @@ class ChangedContractIT {
         .anyMatch(verdict -> verdict.outcome() == FAIL);
   }
 
-  @Test
-  void stateThatIsDroppedUnderAnotherContractGoesUnseen() throws Exception {
-    assertThat(run(load("first"), load("doubled-uid", SKIP_UNCLAIMED, DOUBLED)))
-        .as("expected to fail: changed-contract-hides-lost-state")
-        .allMatch(verdict -> verdict.outcome() == PASS);
+  @ParameterizedTest
+  @CsvSource({
+    "first, doubled-uid, by-minute",
+    "first, doubled-sink-uid, by-card",
+    "map, doubled-renamed-map, noted"
+  })
+  void stateThatStartsAgainUnderAnotherNameBarsAPass(String deployed, String next, String name)
+      throws Exception {
+    assertThat(run(load(deployed), load(next, SKIP_UNCLAIMED, DOUBLED)))
+        .anyMatch(
+            verdict ->
+                verdict.outcome() != PASS && String.valueOf(verdict.reason()).contains(name));
   }
 
   @Test

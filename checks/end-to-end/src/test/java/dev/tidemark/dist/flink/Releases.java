@@ -138,6 +138,19 @@ public final class Releases {
               "doubled-uid",
               Map.of(
                   "+= row.amount;", "+= 2 * row.amount;", "uid(\"minute\")", "uid(\"by-minute\")")),
+          Map.entry(
+              "doubled-sink-uid",
+              Map.of(
+                  "+= row.amount;", "+= 2 * row.amount;", "uid(\"results\")", "uid(\"by-card\")")),
+          Map.entry(
+              "doubled-renamed-map",
+              Map.of(
+                  "+= row.amount;",
+                  "+= 2 * row.amount;",
+                  "/*before*/",
+                  WITH_MAP,
+                  "\"seen\"",
+                  "\"noted\"")),
           Map.entry("longer", Map.of("ofMinutes(1)", "ofMinutes(2)")),
           Map.entry(
               "longer-uid",

@@ -140,6 +140,7 @@ final class FlinkEngine implements Engine {
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(versions.own().own().unknownToGuards(), hazards);
     trial.expiries().report(hazards);
+    trial.renamedState().report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
     Sandbox.sharedStatics()
         .forEach(
             (field, why) ->
@@ -268,8 +269,11 @@ final class FlinkEngine implements Engine {
   @Override
   public List<String> droppedState(int consumer, List<List<Object>> stored) {
     JobPlan job = versions().get(consumer);
-    return job.own().dropsUnclaimedState()
-        ? new RestoredOperators(stored, versions::nameOf).unclaimedBy(job)
-        : List.of();
+    List<String> dropped =
+        job.own().dropsUnclaimedState()
+            ? new RestoredOperators(stored, versions::nameOf).unclaimedBy(job)
+            : List.of();
+    trial.renamedState().dropped(dropped);
+    return dropped;
   }
 }

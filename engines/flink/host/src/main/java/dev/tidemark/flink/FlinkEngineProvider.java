@@ -12,6 +12,7 @@ import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.state.RenamedState;
 import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
@@ -90,6 +91,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new Doubts(spec.contract().basis() != Contract.Basis.FAULT_FREE),
             new LostWatermarks(spec),
             new Expiries(spec),
+            new RenamedState(spec),
             new EventTimers(spec.contract()),
             new WatermarkGroups(),
             new GuardAggregates(),

@@ -26,6 +26,8 @@ public interface StateSite {
 
   Expiries expiries();
 
+  RenamedState renamedState();
+
   EventTimers eventTimers();
 
   TaskHost host();

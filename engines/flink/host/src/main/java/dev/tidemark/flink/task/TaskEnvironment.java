@@ -13,6 +13,7 @@ import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.OperatorStateChecks;
 import dev.tidemark.flink.state.OperatorWatermark;
+import dev.tidemark.flink.state.RenamedState;
 import dev.tidemark.flink.state.StateSite;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.TaskHost;
@@ -139,6 +140,11 @@ final class TaskEnvironment extends AbsentCluster
   @Override
   public Expiries expiries() {
     return trial.expiries();
+  }
+
+  @Override
+  public RenamedState renamedState() {
+    return trial.renamedState();
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.state.RenamedState;
 import java.util.List;
 
 /**
@@ -20,6 +21,7 @@ public record Trial(
     Doubts doubts,
     LostWatermarks lostWatermarks,
     Expiries expiries,
+    RenamedState renamedState,
     EventTimers eventTimers,
     WatermarkGroups watermarkGroups,
     GuardAggregates guardAggregates,
