@@ -152,11 +152,17 @@ public record DashboardPages(List<String> coordinators) {
                     row(
                             worker.info().id(),
                             worker.info().harness(),
-                            worker.running().size() + " of " + worker.info().slots(),
+                            worker.busySlots() + " of " + worker.info().slots(),
                             worker.leased(),
                             Figures.count(worker.results()),
                             Figures.duration(worker.silentMillis()) + " ago",
-                            Page.sentence(worker.trouble().orElse("working")))
+                            Page.sentence(
+                                worker
+                                    .trouble()
+                                    .orElse(
+                                        worker.explaining() > 0
+                                            ? "looking for causes"
+                                            : "working")))
                         .key(worker.info().id()))
             .toList();
     return page(

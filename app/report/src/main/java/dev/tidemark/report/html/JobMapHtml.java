@@ -76,7 +76,12 @@ final class JobMapHtml {
             .with("width", (IntStream.of(lanes).max().orElse(0) + 1) * LANE_WIDTH)
             .with("height", lines.size() * LINE_HEIGHT)
             .with("aria-hidden", "true"),
-        tag("ul", lines.stream().map(this::label).toList()));
+        tag(
+            "ul",
+            lines.stream().map(this::label).toList(),
+            map.marked().isEmpty()
+                ? tag("li.faint", "The evidence points at no operator.")
+                : null));
   }
 
   /** An operator keeps its lane down to the last one that reads it. */

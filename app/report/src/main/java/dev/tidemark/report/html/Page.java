@@ -114,7 +114,11 @@ final class Page {
   }
 
   static Html badge(RunStatus.Result outcome, @Nullable Standing queue) {
-    return badge(queue == null ? outcome : QueueText.state(queue));
+    return badge(state(outcome, queue));
+  }
+
+  static String state(RunStatus.Result outcome, @Nullable Standing queue) {
+    return queue == null ? outcome.toString() : QueueText.state(queue);
   }
 
   static Html badge(Object outcome) {

@@ -47,7 +47,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
   }
 
   String title() {
-    return run.outcome() + ": " + run.pipeline() + " at " + run.commit();
+    return Page.state(run.outcome(), run.queue()) + ": " + run.pipeline() + " at " + run.commit();
   }
 
   List<Html> content() {

@@ -54,7 +54,7 @@ public final class ClusterText {
                         worker.info().id(),
                         worker.info().harness(),
                         Figures.count(worker.info().slots()),
-                        Figures.count(worker.running().size()),
+                        Figures.count(worker.busySlots()),
                         Figures.count(worker.results()),
                         worker.trouble().orElse(""))));
     int runners = workers.stream().mapToInt(worker -> worker.info().slots()).sum();

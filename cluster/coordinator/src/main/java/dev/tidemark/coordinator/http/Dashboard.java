@@ -81,7 +81,8 @@ record Dashboard(Api api) {
     Map<String, NodeStatus> nodes = api.node().statuses();
     return api.proposer()
         .read(api.node()::status)
-        .thenApply(leader -> pages().cluster(leader, nodes, api.work().workers()));
+        .thenApply(
+            leader -> pages().cluster(leader, nodes, api.inquests().addedTo(api.work().workers())));
   }
 
   private static CompletableFuture<Route.Raw> html(CompletableFuture<String> page) {

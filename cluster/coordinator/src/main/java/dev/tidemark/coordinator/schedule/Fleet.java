@@ -201,7 +201,8 @@ final class Fleet {
                         a.results,
                         nowMillis - a.heardAtMillis,
                         a.setAside(nowMillis),
-                        a.namesakes.alive(nowMillis)))
+                        a.namesakes.alive(nowMillis),
+                        0))
             .toList());
   }
 }

@@ -19,7 +19,7 @@ final class Forecast {
   /** At this distance, the present queue and the usual share count alike. */
   private static final double HORIZON_MILLIS = 300_000;
 
-  private record Backlog(int weight, double millis) {}
+  private record Backlog(int weight, double millis, boolean timed) {}
 
   private final Map<RunQueue, Standing> standings = new HashMap<>();
   private final Map<String, Integer> coresByCommit;
@@ -55,7 +55,9 @@ final class Forecast {
       backlogs.put(
           line,
           new Backlog(
-              line.weight, line.shortestFirst.stream().mapToDouble(this::unbegunMillis).sum()));
+              line.weight,
+              line.shortestFirst.stream().mapToDouble(this::unbegunMillis).sum(),
+              line.shortestFirst.stream().allMatch(queue -> queue.cost.known())));
     }
     for (TeamLine line : division.lines()) {
       List<Backlog> others =
@@ -72,6 +74,7 @@ final class Forecast {
     double aheadMillis = 0;
     double dueBehindMillis = line.due().stream().mapToDouble(this::dueMillis).sum();
     int place = 0;
+    boolean timedAhead = true;
     for (RunQueue queue : line.shortestFirst) {
       aheadMillis += unbegunMillis(queue);
       dueBehindMillis = Math.max(0, dueBehindMillis - dueMillis(queue));
@@ -89,8 +92,11 @@ final class Forecast {
           Math.max(0, usually - untilLastTrial)
               * untilLastTrial
               / (untilLastTrial + HORIZON_MILLIS);
-      standings.put(
-          queue, standing(queue, ++place, untilLastTrial, earlierMillis + othersMillis > 0));
+      timedAhead &= queue.cost.known();
+      boolean timed = timedAhead && (othersMillis == 0 || others.stream().allMatch(Backlog::timed));
+      Standing standing =
+          standing(queue, ++place, untilLastTrial, earlierMillis + othersMillis > 0);
+      standings.put(queue, timed || queue.drained() ? standing : standing.unforeseeable());
     }
   }
 

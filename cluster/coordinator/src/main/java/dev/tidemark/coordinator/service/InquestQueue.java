@@ -4,7 +4,9 @@ import dev.tidemark.coordinator.state.Effects;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.protocol.message.Workers;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -121,6 +123,18 @@ public final class InquestQueue implements Effects.Listener {
             .filter(Objects::nonNull)
             .filter(entry -> !entry.closed && isHeld(entry) == held)
             .count();
+  }
+
+  /** The same workers, each with the seeds that it holds here. */
+  synchronized Workers addedTo(Workers all) {
+    Map<String, Integer> held = new HashMap<>();
+    entries.values().stream()
+        .filter(entry -> !entry.closed && isHeld(entry))
+        .forEach(entry -> held.merge(entry.holder, 1, Integer::sum));
+    return new Workers(
+        all.workers().stream()
+            .map(each -> each.withExplaining(held.getOrDefault(each.info().id(), 0)))
+            .toList());
   }
 
   private void hold(Entry entry, String worker) {

@@ -12,6 +12,7 @@ import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.verdict.Account;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.Section;
@@ -55,6 +56,10 @@ public final class InquestService {
     return CompletableFuture.allOf(
             request.ended().stream().map(this::save).toArray(CompletableFuture[]::new))
         .thenApply(saved -> new InquestRequest.Reply(deal(request)));
+  }
+
+  public Workers addedTo(Workers all) {
+    return queue.addedTo(all);
   }
 
   public boolean waitFor(WorkerInfo worker) {

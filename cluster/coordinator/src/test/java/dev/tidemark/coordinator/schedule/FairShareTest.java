@@ -151,6 +151,18 @@ class FairShareTest {
   }
 
   @Test
+  void noEndIsForecastBehindARunThatWasNeverTimed() {
+    add(1, 1);
+    fleet.finish(submit("timed", 20, 1_000));
+    submit("new", 100, 30_000);
+    RunStatus behind = submit("timed", 20, 1_000);
+    fleet.runFor(3_000);
+    assertThat(standing(behind).endsInMillis()).isNull();
+    fleet.runFor(35_000);
+    assertThat(standing(behind).endsInMillis()).isPositive();
+  }
+
+  @Test
   void withinATeamTheRunThatNeedsLessCpuGoesFirstThoughItHasMoreTrials() {
     add(36, 4);
     submit("team", 1_500, 10_000);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.message.Workers;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -37,6 +38,19 @@ class InquestQueueTest {
     queue.close(id(1));
     queue.note("c", "h", List.of(1L));
     assertThat(deal("c", 1)).isEmpty();
+  }
+
+  @Test
+  void aWorkerThatLooksForACauseIsNotShownAsIdle() {
+    var idle =
+        new Workers(
+            List.of(
+                new Workers.Worker(new WorkerInfo("a", "h", 2), List.of(), 0, 0, 0, null, 0, 0)));
+    queue.note("c", "h", List.of(1L));
+    deal("a", 2);
+    assertThat(queue.addedTo(idle).workers().get(0).busySlots()).isOne();
+    queue.close(id(1));
+    assertThat(queue.addedTo(idle)).isEqualTo(idle);
   }
 
   @Test

@@ -18,6 +18,10 @@ public record Standing(
     @Nullable String waitsFor,
     boolean blocked,
     @Nullable Long endsInMillis) {
+  public Standing unforeseeable() {
+    return new Standing(place, background, cores, waitsFor, blocked, null);
+  }
+
   public Standing blockedBy(String obstacle) {
     return new Standing(place, background, cores, obstacle, true, null);
   }

@@ -11,6 +11,7 @@ public record Workers(List<Worker> workers) {
    * One worker. Its count of results starts again with each leader.
    *
    * @param namesakes other live workers of its name, which are refused
+   * @param explaining how many failed seeds' causes it is looking for
    */
   public record Worker(
       WorkerInfo info,
@@ -19,7 +20,16 @@ public record Workers(List<Worker> workers) {
       long results,
       long silentMillis,
       @Nullable String setAside,
-      int namesakes) {
+      int namesakes,
+      int explaining) {
+    public Worker withExplaining(int seeds) {
+      return new Worker(info, running, leased, results, silentMillis, setAside, namesakes, seeds);
+    }
+
+    public int busySlots() {
+      return Math.min(info.slots(), running.size() + explaining);
+    }
+
     /** What a person can mend. */
     public Optional<String> trouble() {
       return setAside != null

@@ -174,12 +174,20 @@ final class KeyHistoryRecorder implements Recording {
     for (long id : arrivals.keySet()) {
       scenario.workload().load(id, event);
       boolean inFocus =
-          event.key == key && (log.feedsWindow(id) ? focus.holds(event.time) : near.contains(id));
+          event.key == key
+              && (log.feedsWindow(id)
+                  ? focus.holds(event.time)
+                  : near.contains(id) || hasOwnRow(id));
       if ((small || inFocus) && events.size() < MAX_EVENTS) {
         events.add(input(id, inFocus));
       }
     }
     timeline = List.copyOf(happenings);
+  }
+
+  private boolean hasOwnRow(long id) {
+    return rows.stream()
+        .anyMatch(row -> !row.result() && row.lineage() == scenario.lineage().of(id));
   }
 
   /** Describes the event in hand. */

@@ -79,7 +79,10 @@ public final class Story {
   }
 
   private int dullness(KeyHistory.Input event, Set<String> named) {
-    if (named.contains(event.name()) || (finding != null && event.name().equals(finding.event()))) {
+    if (finding != null && event.name().equals(finding.event())) {
+      return -1;
+    }
+    if (named.contains(event.name())) {
       return 0;
     }
     return !event.inFocus() ? 3 : event.route() == Route.ON_TIME ? 2 : 1;
@@ -155,7 +158,8 @@ public final class Story {
       return List.of(writer);
     }
     if (!row.result()) {
-      return List.of(writer + ", for " + names(parents.foreign()));
+      return List.of(
+          writer + (parents.foreign().isEmpty() ? "" : ", for " + names(parents.foreign())));
     }
     List<String> lines = new ArrayList<>();
     lines.add(
