@@ -11,6 +11,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.Workload;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -50,19 +51,26 @@ public final class RowFindings {
                             "A row was committed more often than " + source + " has it.")
                         .expected("no further row of " + actual.fields(row))
                         .actual("that row again")));
+    // Only the first of a kind is shown, and finding a row's counterpart reads all the missing
+    // ones.
+    Map<Boolean, Evidence> byRolledBack = new HashMap<>();
     difference.strange.forEach(
         row -> {
-          Supplier<Evidence> evidence = () -> strange(output, difference, row);
+          Supplier<Evidence> evidence =
+              () ->
+                  byRolledBack.computeIfAbsent(
+                      actual.rolledBack(row), first -> strange(output, difference, row));
           if (!actual.rolledBack(row) || counts.rolledBack(evidence)) {
             findings.add(WRONG_TOTAL, evidence);
           }
         });
+    Evidence lost = difference.missing.size() > difference.strange.size() ? lost(difference) : null;
     // A wrong row stands in for the right one, which is not reported as well.
     for (int i = difference.strange.size(); i < difference.missing.size(); i++) {
       if (stranded.size() > 0) {
         reportStranded(output, stranded, 0);
       } else {
-        counts.missing(output, null, () -> lost(difference));
+        counts.missing(output, null, () -> Objects.requireNonNull(lost));
       }
     }
   }

@@ -3,13 +3,16 @@ package dev.tidemark.oracle.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.MemoryScratch;
+import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.workload.Scenarios;
 import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** How a tolerance treats JSON numbers, which show their kind only by their spelling. */
@@ -41,6 +44,25 @@ class DifferenceTest {
   @Test
   void aFieldThatIsAlwaysAnIntegerHasNoTolerance() {
     assertThat(differ(List.of(1_700_000_000_000L), List.of(1_700_000_000_001L))).isTrue();
+  }
+
+  /** With a search for each one's counterpart, this would read 400 million rows. */
+  @Test
+  void manyWrongRowsAreOnlyCounted() {
+    List<Object> right = LongStream.range(0, 20_000).<Object>mapToObj(x -> x).toList();
+    Spec spec = SpecFile.parse(SPEC, Path.of("."), List.of());
+    RowTable wrong = table(List.of());
+    right.forEach(x -> wrong.add(new TreeMap<>(Map.of("mean", 9.5, "y", x)), wrong.size(), null));
+    Findings findings = new Findings(() -> 0, first -> {});
+
+    new RowFindings(
+            spec,
+            Scenarios.of(spec).create(0, getClass().getClassLoader()).workload(),
+            findings,
+            "the query")
+        .report("results", new Difference(table(right), wrong), table(List.of()));
+
+    assertThat(findings.list()).singleElement().matches(found -> found.count() == right.size());
   }
 
   private static boolean differ(List<Object> expected, List<Object> actual) {
