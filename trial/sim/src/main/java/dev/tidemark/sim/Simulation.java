@@ -24,6 +24,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -51,14 +52,17 @@ public final class Simulation {
   public static List<Fault> plan(Spec spec, long seed, Dataflow dataflow, Workload workload) {
     Set<Role> roles = EnumSet.noneOf(Role.class);
     dataflow.stages().forEach(stage -> roles.addAll(stage.roles()));
+    LongFunction<List<Fault>> plans =
+        any ->
+            FaultSearch.plan(
+                spec.faults(),
+                roles,
+                any,
+                workload.durationMillis(),
+                workload.boundaryHoldsMillis(),
+                spec.contract().upserts());
     List<Fault> plan =
-        FaultSearch.plan(
-            spec.faults(),
-            roles,
-            seed,
-            workload.durationMillis(),
-            workload.boundaryHoldsMillis(),
-            spec.contract().upserts());
+        FaultSearch.withRescale(plans, spec.faults(), seed, workload.durationMillis());
     plan = FaultSearch.withOutage(plan, spec.faults(), seed, workload.durationMillis());
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();
     PipelineSpec.Consumer first = versions.get(firstConsumer(spec, seed));

@@ -67,6 +67,19 @@ class PinnedFaultsTest {
     assertThat(job.world.faults.struck(fault)).isFalse();
   }
 
+  /** The job has no checkpoint, no channel and no other version. */
+  @ParameterizedTest
+  @EnumSource(
+      names = {"NOTICE_STALE", "CHECKPOINT_ABANDONED", "SKEW", "REWIND", "UPGRADE", "ROLLBACK"})
+  void aFaultWithNothingToActOnIsNotCovered(FaultKind kind) {
+    ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
+
+    new FaultEffects(job.world, new Fault(kind, Point.ANY_TIME, Role.SINK, 0, 0, 0, 1), job.task(0))
+        .apply();
+
+    assertThat(job.world.faults.cellsHit()).noneMatch(cell -> cell.contains(kind.toString()));
+  }
+
   @Test
   void anOverlapDoesNotStrikeWhileNoCheckpointCanBegin() {
     ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);

@@ -11,6 +11,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -37,6 +38,7 @@ public final class FaultSearch {
   private static final double ON_BOUNDARY_SHARE = 0.6;
   private static final int SEEDS_PER_FALSE_START = 16;
   private static final int FALSE_START_SEED = 5;
+  private static final int SEEDS_PER_RESCALE = 4;
   private static final int SEEDS_PER_OUTAGE = 4;
   private static final int OUTAGE_SEED = 3;
   private static final double IN_COMMIT_SHARE = 0.25;
@@ -109,12 +111,9 @@ public final class FaultSearch {
     if (!plansUpgrades(spec)) {
       return plan;
     }
-    Draws draws = new Draws(seed, "upgrade");
-    long atMillis = draws.between(durationMillis / 10, durationMillis * 2 / 3);
+
     List<Fault> faults = new ArrayList<>(plan);
-    faults.add(
-        new Fault(
-            FaultKind.UPGRADE, Point.ANY_TIME, Role.SOURCE, 0, 0, atMillis, draws.nextLong() | 1));
+    faults.add(midway(FaultKind.UPGRADE, new Draws(seed, "upgrade"), durationMillis));
     return faults;
   }
 
@@ -148,6 +147,27 @@ public final class FaultSearch {
             atMillis,
             salt));
     return faults;
+  }
+
+  /** The last of each four seeds has a rescale, if none of the four has drawn one. */
+  public static List<Fault> withRescale(
+      LongFunction<List<Fault>> plans, FaultSpec spec, long seed, long durationMillis) {
+    List<Fault> faults = new ArrayList<>(plans.apply(seed));
+    if (spec.search() != FaultSpec.Search.NONE
+        && kinds(spec).contains(FaultKind.RESCALE)
+        && Math.floorMod(seed + 1, SEEDS_PER_RESCALE) == 0
+        && LongStream.range(0, SEEDS_PER_RESCALE)
+            .mapToObj(back -> plans.apply(seed - back))
+            .flatMap(List::stream)
+            .noneMatch(fault -> fault.kind() == FaultKind.RESCALE)) {
+      faults.add(midway(FaultKind.RESCALE, new Draws(seed, "rescale"), durationMillis));
+    }
+    return faults;
+  }
+
+  private static Fault midway(FaultKind kind, Draws draws, long durationMillis) {
+    long atMillis = draws.between(durationMillis / 10, durationMillis * 2 / 3);
+    return new Fault(kind, Point.ANY_TIME, Role.SOURCE, 0, 0, atMillis, draws.nextLong() | 1);
   }
 
   /** Whether the refusal with this salt lasts for a time, and not just for a call or two. */

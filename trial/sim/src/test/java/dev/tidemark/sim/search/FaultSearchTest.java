@@ -61,6 +61,21 @@ class FaultSearchTest {
     assertThat(random).allMatch(fault -> fault.atMillis() <= DURATION_MILLIS);
   }
 
+  @Property(tries = 200, seed = "4")
+  void eachFourSeedsPlanARescale(@ForAll int round) {
+    FaultSpec spec = spec(Search.TARGETED, 2);
+
+    assertThat(
+            LongStream.range(4L * round, 4L * round + 4)
+                .boxed()
+                .flatMap(
+                    seed ->
+                        FaultSearch.withRescale(
+                            each -> plan(spec, each), spec, seed, DURATION_MILLIS)
+                            .stream()))
+        .anyMatch(fault -> fault.kind() == FaultKind.RESCALE);
+  }
+
   @Test
   void restartsAverageWhatTheSpecAsksFor() {
     for (double crashes : new double[] {0, 1, 2, 10}) {
