@@ -46,7 +46,7 @@ record Proofs(Contract contract, Scope scope, Set<String> written) {
         .filter(
             aspect ->
                 switch (aspect) {
-                  case VALUES -> predictsValues(output);
+                  case VALUES -> predictsValues(output, before);
                   case DUPLICATES ->
                       counted
                           && output.guarantee() == Contract.Guarantee.EXACTLY_ONCE
@@ -70,13 +70,16 @@ record Proofs(Contract contract, Scope scope, Set<String> written) {
     return scope.whyNotChecked(check).isEmpty();
   }
 
-  private boolean predictsValues(Contract.Output output) {
+  private boolean predictsValues(Contract.Output output, Set<Stage> before) {
     return output.holds() != Contract.Holds.UNREADABLE
         && switch (contract.basis()) {
           case FAULT_FREE -> output.query() != null;
           case MODEL -> output.holds() == Contract.Holds.RESULTS || !output.fields().isEmpty();
           case WINDOW, STAGES ->
-              !output.fields().isEmpty() && !output.fields().containsKey(Cell.OTHERS);
+              output.fields().containsKey(Cell.OTHERS)
+                  ? before.stream()
+                      .anyMatch(stage -> !stage.fields().isEmpty() || stage.model() != null)
+                  : !output.fields().isEmpty();
         };
   }
 }

@@ -30,6 +30,7 @@ class ProofsTest {
       value = {
         "step: {filter: cents > 2} | [duplicates, loss]",
         "step: {filter: unknown} | [duplicates]",
+        "step: {filter: unknown, fields: {gross: cents + 1}} | [values, duplicates]",
         "step: {unchecked: true} | []",
         "first: {unchecked: true}, step: {window: {tumbling: 1m, late: dropped}} | [lateness]"
       })
