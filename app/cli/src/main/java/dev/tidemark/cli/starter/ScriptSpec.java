@@ -40,7 +40,8 @@ final class ScriptSpec {
   /** Takes the spec that the script alone implies. */
   static String contract(Spec implied, Path tables) {
     Yaml yaml = new Yaml();
-    yaml.line(0, "workload: {events: 20_000, keys: 100}");
+    long kept = Script.among(implied.pipeline().files()).orElseThrow().mostRowsKept();
+    yaml.line(0, "workload: {events: 20_000, keys: " + Math.max(100, 2 * kept) + "}");
     yaml.line(0, "contract:");
     yaml.confirm(
         1,

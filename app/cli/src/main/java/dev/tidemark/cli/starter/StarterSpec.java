@@ -176,7 +176,7 @@ final class StarterSpec {
     Map<String, Long> millis = job.windows().isEmpty() ? Map.of() : job.windows().get(0).millis();
     if (job.windows().isEmpty()) {
       yaml.line(2, "stage: " + FILL_IN, "the uid of the operator that stands for a window");
-      yaml.line(2, "lineage: values-only");
+      yaml.weaken(2, "lineage: values-only", "may rows with equal values stand for each other?");
     } else if (job.windows().size() > 1) {
       yaml.confirm(
           2, "stage: " + quoted(job.windows().get(0).stage()), "the first of several windows");
@@ -199,13 +199,13 @@ final class StarterSpec {
     }
     if (join.millis().isEmpty()) {
       yaml.confirm(2, "kind: as-of", "the newest partner at the window's end; or interval");
-      yaml.confirm(2, "lineage: values-only", "a function of the job's picks the partner");
+      yaml.weaken(2, "lineage: values-only", "a function of the job's picks the partner");
     } else {
       yaml.line(2, "kind: interval");
       join.millis()
           .forEach(
               (key, value) -> yaml.confirm(2, key + ": " + Yaml.duration(value), "as required?"));
-      yaml.confirm(2, "drop-updates: true", "Flink's interval join drops a window's later firings");
+      yaml.weaken(2, "drop-updates: true", "Flink's interval join drops a window's later firings");
     }
   }
 
@@ -245,7 +245,7 @@ final class StarterSpec {
                       3, "fields: " + Yaml.inline(fields), "may these differ between two runs?"));
       if (output.end().fields().values().stream()
           .anyMatch(type -> type.matches("(?i)double|float"))) {
-        yaml.confirm(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
+        yaml.weaken(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
       }
       yaml.line(3, "# key: [FIELD]", "for an upsert");
     } else if (holdsResults) {

@@ -6,10 +6,12 @@ import dev.tidemark.verdict.BadInputException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * A job that is a file of SQL. A spec holds it as one of the job's files, so it is stored, compared
@@ -93,6 +95,26 @@ public record Script(String name, String text) {
     return !text.contains("'filesystem'")
         && statements().stream()
             .allMatch(each -> each.functionClass().isEmpty() && !each.cursor().take("LOAD"));
+  }
+
+  /** The greatest number of up to four digits that limits a rank or a query, or 0. */
+  public int mostRowsKept() {
+    Set<String> ranks = new HashSet<>();
+    int most = 0;
+    for (Cursor cursor = new Cursor(Token.in(text)); cursor.hasMore(); ) {
+      Token token = cursor.next();
+      if (token.isAny(List.of("ROW_NUMBER", "RANK", "DENSE_RANK"))
+          && cursor.take("(", ")", "OVER")) {
+        cursor.skip();
+        cursor.take("AS");
+        ranks.add(cursor.name());
+      } else if (token.is("LIMIT") || (ranks.contains(token.text()) && cursor.take("<"))) {
+        cursor.take("=");
+        String number = cursor.peek().text();
+        most = number.matches("\\d{1,4}") ? Math.max(most, Integer.parseInt(number)) : most;
+      }
+    }
+    return most;
   }
 
   /** The connector of each table that it reads, and that a stand-in replaces. */

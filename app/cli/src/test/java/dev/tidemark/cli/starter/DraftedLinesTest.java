@@ -1,0 +1,71 @@
+package dev.tidemark.cli.starter;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.sim.spi.JobSketch;
+import dev.tidemark.spec.DraftMark;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class DraftedLinesTest {
+  private static JobSketch.End end(String topic) {
+    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "double"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMPARE, tolerance:", "WINDOW, lineage: values-only"})
+  void onlyAnEditConfirmsALineThatChecksLess(StarterSpec.Form form, String setting) {
+    JobSketch.Input input =
+        new JobSketch.Input(
+            end("trades"), null, null, 1, Set.of(), List.of(), List.of(), List.of(), Map.of());
+    JobSketch job =
+        new JobSketch(
+            List.of(input),
+            List.of(new JobSketch.Output(end("sums"), JobSketch.Rows.RESULTS, null, List.of())),
+            List.of(),
+            List.of(new JobSketch.Join("join", Map.of())),
+            List.of(),
+            List.of(),
+            true,
+            List.of(),
+            List.of());
+    Survey survey = new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())));
+
+    assertThat(new StarterSpec(survey, form, Map.of()).write("").lines())
+        .filteredOn(line -> line.contains(setting))
+        .isNotEmpty()
+        .allMatch(DraftMark.BY_HAND::isIn);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "WHERE place <= 3, 100",
+    "WHERE place <= 100, 200",
+    "WHERE place < 250, 500",
+    "ORDER BY k LIMIT 300, 600"
+  })
+  void aScriptsDraftHasMoreKeysThanItsTopKeeps(String limit, int keys, @TempDir Path folder)
+      throws IOException {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        CREATE TABLE trades (k STRING, cents BIGINT) WITH ('connector' = 'kafka', 'topic' = 'trades', 'format' = 'json');
+        CREATE TABLE best (k STRING PRIMARY KEY NOT ENFORCED) WITH ('connector' = 'jdbc');
+        INSERT INTO best SELECT k FROM (SELECT k, ROW_NUMBER() OVER (ORDER BY cents) AS place FROM trades WHERE cents < 900) %s;
+        """
+            .formatted(limit));
+    Spec implied = SpecFile.parse("pipeline: {sql: job.sql}", folder, List.of());
+
+    assertThat(ScriptSpec.contract(implied, folder.resolve("tables.sql")))
+        .contains("keys: " + keys + "}");
+  }
+}
