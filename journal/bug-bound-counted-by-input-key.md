@@ -1,18 +1,14 @@
-# A join's bound is counted by the input's key, not the join's
+# Pairs of another key counted for a join's bound
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing as a newcomer.
+Found by a model, testing as a newcomer would. An interval join of 7 minutes passed for one of 10. The topics were keyed by desk and the join by symbol, and no symbol had a pair that far apart.
 
-**Kind:** false pass.
+**Cause.** A query's lengths were read from its text, and counted between any two events of one input key.
 
-**Expected:** an interval join of 7 minutes, where the contract has 10, fails, or the run is inconclusive since the join met no such pair.
+**Fix.** `JoinBounds` reads each bound, with its sign and the join's own fields, from the plan. `BoundPairs` makes partners of the events nearest to each side of it, and `Durations` counts by those fields.
+It changes values and never times, so no event becomes late.
 
-**Happens:** the topics are keyed by desk, and the join by symbol. Pairs of one desk count the bound as reached, though no symbol has one, so the run passes. With fewer
-symbols the same job fails.
+**Cost.** Each bound looks at up to 2,048 events, and changes up to 18. A length in any other form is still counted by the inputs' keys, and filters before the join are not heeded.
 
-**Cause:** Durations.probe and KeyedTimes count pairs by the inputs' own keys.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run newcomer/bound-counted-by-input-key` shows it on the packaged product.
+**Test.** `ConditionsTest`.

@@ -1,24 +1,13 @@
-# A lookup may never find a row
+# No event asked for a looked-up id
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing SQL scripts.
+Found by a model, testing SQL scripts. With the shops 1001, 1002 and 2040, no lookup found a row, and a wrong formula on the looked-up fee passed.
 
-**Kind:** false pass.
+**Cause.** Ids that lie far apart were not taken for codes. So the column became the key, with values up to 1,000, and nothing aimed at a key.
 
-**Promises:** docs/flink-sql.md ("Payments then name shops 1, 2 and one that is missing").
+**Fix.** An implied key's range reaches the numbers that it is tested for, [some hot keys get those, and a run owes a hit](met-conditions.md). Only keeping the column from being the key would have failed wherever a spec names it as one.
 
-**Expected:** payments name the shops of shops.csv, so a script that adds the looked-up fee, where it should multiply, fails.
+**Cost.** Only a table's first 16 rows are asked for.
 
-**Happens:** with the ids 1001, 1002 and 2040, init makes `shop` the input's key, with values from 0 to 1,000. No lookup finds a row, each looked-up column is null, and
-the wrong script passes with "proved values". Nothing says that no lookup hit.
-
-**Cause:** ImpliedLookups.test turns the ids into `shop IN (...)`, but Constants.codes gives a range only if the numbers lie less than 20 apart (WIDEST_CODES), so
-Keys.mayBeKey takes the column for the key, which is never aimed. Sketch.lookedUp marks the join's condition as drawn, so it is not listed either, and no check owes a
-lookup that finds a row.
-
-**Control:** with the ids 1001, 1002 and 1003 the same script fails.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sql/lookup-ids-never-asked-for` shows it on the packaged product.
+**Test.** `ConditionsTest`.

@@ -1,17 +1,13 @@
-# A bound under a minute may never be reached
+# A join's bound under a minute was never owed
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing as a newcomer.
+Found by a model, testing as a newcomer would. On a sparse input, a join of 30 s passed for one of 50 s.
 
-**Kind:** false pass.
+**Cause.** `Durations` took any trial to outlast a short length. But a bound needs a pair, and not a span.
 
-**Expected:** an interval join of 30 s, where the contract has 50 s, fails, or the run is inconclusive since no pair lay between the two.
+**Fix.** Since [its pairs are now drawn](bug-bound-counted-by-input-key.md), a join's bound is owed from a second on. Owing it without drawing would only have made right jobs inconclusive.
 
-**Happens:** on a sparse input it passes, and the bound is not listed as not checked. On a dense input the same job fails.
+**Cost.** A trial with a handful of partners may have no pair near a bound of a few seconds.
 
-**Cause:** the constructor of Durations drops each length below TimerLengths.SHORTEST_MILLIS.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run newcomer/short-bound-never-owed` shows it on the packaged product.
+**Test.** `ConditionsTest`.

@@ -1,22 +1,13 @@
-# A test of a text function may never come out true
+# A test of a text that never held was not even listed
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing SQL scripts.
+Found by a model, testing SQL scripts. A rate of 3% passed for 30% where `SUBSTRING(isin, 1, 2) = 'US'`, since every text was `isin-N`.
 
-**Kind:** false pass.
+**Cause.** The sketch dropped a test that no formula can spell, and only numbers and patterns were listed.
 
-**Promises:** each report says what was not checked, an unreached comparison of texts is at least listed.
+**Fix.** [Texts are found that pass and fail the test, and a run owes both](met-conditions.md).
 
-**Expected:** the query withholds 30% where SUBSTRING(isin, 1, 2) = 'US'. A script with 3% fails, or the run lists that comparison as never met.
+**Cost.** Where no guess passes, the spec must list some texts.
 
-**Happens:** each isin is "isin-N", the branch is never taken, and the wrong script passes with "proved values". Nothing is listed.
-
-**Cause:** sketch/Sketch.withPartsOf drops a test of texts that FormulaText cannot spell. Unseen.hasABoundary counts only comparisons of numbers, and ValueTests only
-patterns and nulls, so nobody lists it.
-
-**Control:** the same requirement as isin LIKE 'US%' fails the wrong script.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sql/text-function-test-unlisted` shows it on the packaged product.
+**Test.** `ConditionsTest`.

@@ -1,21 +1,13 @@
-# A top-N's limit may never be reached
+# A top-N whose limit cut no row counted as proved
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing SQL scripts.
+Found by a model, testing SQL scripts. A top 1,000 passed for a top 100, since the draft had 100 keys.
 
-**Kind:** false pass.
+**Cause.** The sketch marked every condition on a rank as drawn.
 
-**Promises:** events hit each threshold, a threshold that no trial met bars a pass.
+**Fix.** [A run owes a row beyond each limit](met-conditions.md), and `init` drafts twice as many keys as the script keeps. A stated number of keys is never raised, since it says what production has.
 
-**Expected:** the query keeps the top 100 accounts. A script with `place <= 1000` fails, or the run says that no trial had a row of rank 101.
+**Cost.** A spec with too few keys, or a deduplication with no repeats, is now inconclusive.
 
-**Happens:** init drafts 100 keys, so the limit never cuts a row, and the wrong script passes with "proved values". Nothing is listed.
-
-**Cause:** sketch/Sketch.filtered marks each condition on a rank as drawn ("whose few values need no aiming"), so it is neither aimed at, owed nor listed.
-
-**Control:** with 200 keys the same script fails.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sql/top-n-limit-never-reached` shows it on the packaged product.
+**Test.** `ConditionsTest` and `DraftedLinesTest`.

@@ -1,21 +1,16 @@
-# A job that is wrong exactly on a limit passes, if its model hides the limit
+# A job that was wrong exactly on a limit passed, if its model left the limit to a library
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, trying what [the last fix](bug-unaimed-threshold-passes.md#left) had left. Each job had `>=` where its model had `>`, and ran 20 trials of 1,000 events.
+Found by a model, trying what [the last fix](bug-unaimed-threshold-passes.md#left) had left. The model compared in another package's class, and a job with `>=` for `>` passed 20 trials of 20.
 
-| The model compares | The wrong job |
-|---|---|
-| A field, in its own code | Fails 20 |
-| A field, in another package's class | **Passes 20** |
-| One running total of all keys | **Passes 20** |
+**Cause.** Events were aimed only at comparisons in the model's own code.
 
-Neither pass lists the comparison as not checked.
+**Fix.** A second search aims at each number that the model hands to a library. `ForeignLimits` guesses what it is compared with: the call's other numbers, the constants of the method that is called, and those of the model.
 
-**Cause.** Events are aimed only at comparisons in the model's own code. Totals are steered key by key, which presumably is why one over all keys misses its limit.
+We dropped copying the library as the model is copied. Its types would no longer be those that other libraries take, and its hash tables would become owed boundaries.
+We also dropped calling it to find its limit by halving, since a call may have effects.
 
-**Why it is open.** Nobody has tried a fix. The first needs the library's classes to be watched too, and the second a search over all keys in their order of arrival.
+**Cost.** The first 4,096 events are played to the model once more. A guess is never owed, so a limit that a library reads from a file still goes unseen. So does [one on a total over all keys](bug-limit-on-all-keys-total-passes.md).
 
-**Until then,** write the comparison in the model itself. For a total over all keys, test the limit with a recorded input.
-
-**Test.** `UnseenLimitsTest` shows that the input meets neither limit.
+**Test.** `UnseenLimitsTest`.

@@ -25,7 +25,7 @@ record Commit(
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
     Queries queries = new Queries(written.contract(), sandbox);
     Spec spec = queries.settle(written);
-    Scenarios asWritten = Scenarios.of(spec, queries.copied(), queries.sketches());
+    Scenarios asWritten = Scenarios.of(spec, queries.copied(), queries.sketches(spec));
     Scenarios scenarios = asWritten;
     List<Stated> inModels = List.of();
     if (!Stated.models(spec.contract()).isEmpty()) {
@@ -39,7 +39,8 @@ record Commit(
         FineTimes.of(spec, scenarios, queries),
         new Durations(
             spec,
-            Stream.concat(Intervals.in(spec.contract()).stream(), inModels.stream()).toList()),
+            Stream.concat(Intervals.in(spec.contract()).stream(), inModels.stream()).toList(),
+            scenarios.pairings()),
         engines,
         sandbox,
         InputLogs.NONE);
@@ -48,7 +49,7 @@ record Commit(
   /** The same, once its logs are known. */
   Commit reading(InputLogs given) {
     Spec settled = given.settle(spec);
-    Scenarios played = scenarios.withWorkloadOf(settled, queries.sketches()).reading(given);
+    Scenarios played = scenarios.withWorkloadOf(settled, queries.sketches(spec)).reading(given);
     return new Commit(
         settled, played, queries, fineTimes, durations.under(settled), engines, sandbox, given);
   }

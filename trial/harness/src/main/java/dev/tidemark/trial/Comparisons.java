@@ -4,6 +4,7 @@ import dev.tidemark.oracle.compare.Comparison;
 import dev.tidemark.oracle.compare.Observed;
 import dev.tidemark.oracle.compare.Timetable;
 import dev.tidemark.oracle.rows.RowTexts;
+import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.PipelineSpec;
@@ -53,6 +54,7 @@ final class Comparisons implements Comparison.Runs {
   private final RowTexts texts;
   private final SplittableRandom paces;
   private final Run faulty;
+  private final MetConditions conditions;
 
   private Comparisons(Executor executor, Setup own, ScratchFile scratch, Recording shown) {
     this.executor = executor;
@@ -61,6 +63,7 @@ final class Comparisons implements Comparison.Runs {
     texts = new RowTexts(scratch, MemoryBudgets.OF_THIS_JVM.forOracle(scratch.another()));
     spec = own.spec();
     paces = new SplittableRandom(own.pace());
+    conditions = new MetConditions(spec);
     faulty = execute(own, shown);
   }
 
@@ -108,10 +111,9 @@ final class Comparisons implements Comparison.Runs {
     if (spec.contract().queried().isEmpty()) {
       return new Comparison.Result(List.of(), null);
     }
-    return executor
-        .commit
-        .queries()
-        .judge(spec, rows, trueEvents(true), () -> trueEvents(false), texts);
+    TrueEvents events = trueEvents(true);
+    executor.commit.queries().observe(events, conditions);
+    return executor.commit.queries().judge(spec, rows, events, () -> trueEvents(false), texts);
   }
 
   private TrueEvents trueEvents(boolean withResends) {
@@ -140,7 +142,8 @@ final class Comparisons implements Comparison.Runs {
     boolean ownStands = judged && (findings.isEmpty() || first.ending() != Ending.Kind.UNASSUMED);
     Ending ending =
         ownStands ? new Ending(first.ending(), String.valueOf(first.reason())) : compared;
-    return Answers.revised(first, findings, ending, judged, faulty.seen.faults());
+    return Answers.revised(
+        conditions.addedTo(first), findings, ending, judged, faulty.seen.faults());
   }
 
   /**

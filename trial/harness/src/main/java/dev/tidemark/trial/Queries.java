@@ -7,10 +7,12 @@ import dev.tidemark.oracle.compare.QueriedRows;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.oracle.rows.RowTexts;
 import dev.tidemark.query.JobCode;
+import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.Query;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.PredictedRows;
 import dev.tidemark.workload.aim.QuerySketch;
@@ -56,9 +58,11 @@ final class Queries {
     return copied;
   }
 
-  Map<String, QuerySketch> sketches() {
+  Map<String, QuerySketch> sketches(Spec spec) {
     Map<String, QuerySketch> sketches = new LinkedHashMap<>();
-    byOutput.forEach((name, query) -> sketches.put(name, query.sketch()));
+    byOutput.forEach(
+        (name, query) ->
+            sketches.put(name, query.sketch(spec.workload().mayHave(Edge.MET_CONDITIONS))));
     return sketches;
   }
 
@@ -137,6 +141,10 @@ final class Queries {
           }
         };
     return QueriedRows.judge(spec, run, right, reruns);
+  }
+
+  void observe(TrueEvents events, MetConditions met) {
+    byOutput.values().forEach(query -> query.observe(events, met));
   }
 
   /** Shows the queries' rows, and judges none. */

@@ -174,10 +174,12 @@ final class LocalZone {
     };
   }
 
+  /** Only by TIMESTAMPADD, which is a product. A plain interval is more likely a deadline. */
   private boolean movesByTheOffset(RexCall call) {
     return offsetMillis != null
         && call.isA(List.of(SqlKind.PLUS, SqlKind.MINUS))
         && SqlTypeUtil.isTimestamp(call.getType())
+        && call.getOperands().get(1).isA(SqlKind.TIMES)
         && Math.abs(constant(call.getOperands().get(1))) == Math.abs(offsetMillis);
   }
 

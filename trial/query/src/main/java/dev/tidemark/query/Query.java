@@ -1,6 +1,9 @@
 package dev.tidemark.query;
 
 import com.google.common.collect.Maps;
+import dev.tidemark.query.conditions.QueryNeeds;
+import dev.tidemark.query.conditions.Witness;
+import dev.tidemark.query.conditions.Witnesses;
 import dev.tidemark.query.sketch.Sketch;
 import dev.tidemark.query.sql.Changes;
 import dev.tidemark.query.sql.Dialect;
@@ -71,9 +74,10 @@ public final class Query {
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
   private final Program program;
-  private final Supplier<QuerySketch> sketch;
+  private final Supplier<RelNode> asWritten;
   private final Supplier<RelNode> freshPlan;
   private @Nullable TrueEvents events;
+  private @Nullable Map<Witness, Program> witnesses;
 
   /**
    * @throws BadInputException if the output's query cannot be run
@@ -119,14 +123,14 @@ public final class Query {
           new Dialect(
               tables,
               Maps.transformValues(tables, InputTable::narrowest),
-              !declared.inputs().isEmpty(),
+              isOfAScript(),
               functions);
       freshPlan = () -> dialect.plan(sql);
       RelNode plan = freshPlan.get();
       LocalZone.requireNoPartIn(plan, declared);
       columns = withRoomIn(stated.wire(), plan.getRowType().getFieldList());
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
-      sketch = () -> Sketch.of(dialect.asWritten(sql), contract, name);
+      asWritten = () -> dialect.asWritten(sql);
       byWindow = ClosedWindows.settleAllRowsOf(plan);
       neverDeletes =
           stated.key() != null
@@ -162,7 +166,44 @@ public final class Query {
 
   /** Its stages, as far as stages can say it. */
   public QuerySketch sketch() {
-    return sketch.get();
+    return sketch(true);
+  }
+
+  /**
+   * @param followsRanks whether it has the filters that keep one row of each key
+   */
+  public QuerySketch sketch(boolean followsRanks) {
+    return Sketch.of(
+        asWritten.get(),
+        contract,
+        name,
+        QueryNeeds.of(Program.flat(freshPlan.get()), contract, name, isOfAScript()),
+        followsRanks);
+  }
+
+  /** Notes which of its conditions these events put to the test. It must have run on them. */
+  public void observe(TrueEvents seed, MetConditions met) {
+    if (witnesses == null) {
+      Map<Witness, Program> compiled = new LinkedHashMap<>();
+      Witnesses.of(Program.flat(freshPlan.get()), contract, isOfAScript())
+          .forEach(each -> compiled.put(each, Program.withoutColumns(each.plan())));
+      witnesses = compiled;
+    }
+    witnesses.forEach((witness, plan) -> met.note(name, witness, () -> hasARow(plan, seed)));
+  }
+
+  private boolean hasARow(Program witness, TrueEvents seed) {
+    boolean[] found = {false};
+    try {
+      on(seed, () -> found[0] = witness.hasARow(seed.newShelf()));
+    } catch (SQLException guardedInTheQuery) {
+      // A test that throws without the CASE around it has shown nothing.
+    }
+    return found[0];
+  }
+
+  private boolean isOfAScript() {
+    return !declared.inputs().isEmpty();
   }
 
   /** Whether it is an upsert's, and no event can take one of its rows away. */
@@ -240,11 +281,15 @@ public final class Query {
 
   private void run(Program plan, TrueEvents seed, Consumer<List<@Nullable Object>> rows)
       throws SQLException {
+    on(seed, () -> plan.run(seed.newShelf(), rows));
+  }
+
+  private void on(TrueEvents seed, Runnable work) throws SQLException {
     events = seed;
     try {
 
       JobCode place = functions.isEmpty() ? Runnable::run : job;
-      place.run(() -> plan.run(seed.newShelf(), rows));
+      place.run(work);
     } catch (RuntimeException | LinkageError | AssertionError e) {
       // A constant is computed when its class is loaded.
       throw new SQLException(Program.reason(e), e);
@@ -287,7 +332,8 @@ public final class Query {
       return date.toEpochDay();
     }
     if (value instanceof LocalDateTime time) {
-      return json ? inJson(column, time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
+      boolean seconds = output.spellingOrUsual().times().get(column) == RowSpelling.Time.SECONDS;
+      return json || seconds ? inJson(column, time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
     }
     if (value instanceof LocalTime time) {
       return json ? SQL_TIME.format(time) : time.getLong(ChronoField.MILLI_OF_DAY);

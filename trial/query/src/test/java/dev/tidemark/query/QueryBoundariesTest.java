@@ -111,7 +111,6 @@ class QueryBoundariesTest {
       textBlock =
           """
           SELECT id FROM t WHERE CHAR_LENGTH(k) * qty > 900                            | CHAR_LENGTH(k) * qty > 900
-          SELECT id FROM t WHERE k NOT LIKE 'TEST%'                                    | LIKE(k, 'TEST%')
           SELECT COALESCE(qty, 0) AS qty FROM t                                        | qty IS NULL
           SELECT id FROM t WHERE CASE WHEN k LIKE 'k%' THEN qty ELSE -qty END > 77     | CASE(LIKE(k, 'k%'), qty, -(qty)) > 77
           """)

@@ -41,7 +41,11 @@ public enum Edge {
       70,
       "Outside the key, some strings with no pattern are empty, or hold separators or an emoji."),
   GLUED_KEYS(70, "Hot composite keys read alike when joined, as 1, 23 and 12, 3 do."),
-  BAD_TIMES(70, "Some unreadable records are sound JSON with a word for their event time.");
+  BAD_TIMES(70, "Some unreadable records are sound JSON with a word for their event time."),
+  MET_CONDITIONS(
+      100,
+      "Joined fields share their values, pairs lie at a join's bounds, and texts and keys pass a query's tests."),
+  UNMATCHED_KEYS(50, "Each input of a join lacks a key that the others have.");
 
   private final int defaultPercent;
   private final String doc;

@@ -19,6 +19,7 @@ import java.util.regex.Pattern;
 final class FieldSyntax {
   static final String BY_LOGIC = " by logic";
 
+  private static final String RARELY = " rarely to ";
   private static final List<String> TYPES =
       List.of(
           "long", "int", "decimal", "double", "float", "boolean", "string", "id", "uuid", "time");
@@ -116,6 +117,15 @@ final class FieldSyntax {
   }
 
   private static Field numbers(String name, String type, String text) {
+    String[] reach = text.split(RARELY, 2);
+    if (reach.length == 2) {
+      Field usual = numbers(name, type, reach[0]);
+      long greatest = unscaled(Quantities.number(reach[1]), usual.scale());
+      if (usual.min() < 0 || greatest <= usual.max()) {
+        throw new Mistake("the numbers in " + quoted(text) + " must rise, from 0 or more");
+      }
+      return usual.reaching(greatest);
+    }
     Matcher bounds = RANGE.matcher(text);
     if (!bounds.matches()) {
       throw new Mistake(quoted(text) + " is not a range, such as 1..100 or -9.99..9.99");

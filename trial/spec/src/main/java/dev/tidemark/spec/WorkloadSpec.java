@@ -36,6 +36,10 @@ public record WorkloadSpec(
     return only != null;
   }
 
+  public boolean mayHave(Edge edge) {
+    return edges.getOrDefault(edge.toString(), 0.0) > 0;
+  }
+
   public boolean preloads(String input) {
     return Objects.requireNonNull(inputs.get(input)).preloaded();
   }

@@ -5,6 +5,7 @@ import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Resends;
+import dev.tidemark.workload.aim.Draft;
 import dev.tidemark.workload.aim.Events;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
@@ -39,6 +40,12 @@ final class EventSource {
   private final EdgeCases edgeCases;
   private final @Nullable CrossedPairs crossed;
   private final List<OddTexts> oddTexts;
+  private final List<NeededValues> needed;
+
+  /** The key that it has no event of, or -1. */
+  private final long absentKey;
+
+  private final boolean keyed;
   private final Event event;
   private final int[] hottestKeys;
   private final long salt;
@@ -62,6 +69,8 @@ final class EventSource {
       InputModel model,
       KeySpace keySpace,
       Texts texts,
+      List<NeededValues> needed,
+      boolean joined,
       Timeline timeline,
       Event cursor,
       long variant) {
@@ -91,6 +100,18 @@ final class EventSource {
         timeline.has(Edge.ODD_TEXTS)
             ? OddTexts.of(spec.contract(), input, fields, texts)
             : List.of();
+    this.needed = needed;
+    keyed = !input.keyFields().isEmpty();
+    boolean lacksOne =
+        joined
+            && keyed
+            && input.changelog() == null
+            && keySpace.keys() >= 3 * homes
+            && timeline.has(Edge.UNMATCHED_KEYS);
+    absentKey =
+        lacksOne
+            ? Math.floorMod(hottestKeys[0] + keySpace.keys() / 2 + model.index(), keySpace.keys())
+            : -1;
     event = cursor;
     salt = timeline.dice(300 + model.index()).nextLong() ^ variant;
     Resends resends = model.feed().resends();
@@ -120,6 +141,22 @@ final class EventSource {
         changelog == null ? disorderMillis : 0,
         homes > 1,
         id -> originalOf(id) != Resender.NONE);
+  }
+
+  /**
+   * Gives a draft the key that its values spell. False if no event of its partition may have that.
+   */
+  boolean rekey(Draft draft) {
+    if (!keyed) {
+      return true;
+    }
+    draft.key =
+        keyParts == null
+            ? keySpace.indexOf(draft.values[keySlot])
+            : keyParts.indexOf(part -> draft.values[keyPartSlots[part]]);
+    return draft.key != KeySpace.UNKNOWN
+        && draft.key != absentKey
+        && draft.key % homes == EventIds.partition(draft.id) % homes;
   }
 
   /** The record that this one would repeat, or {@link Resender#NONE}. */
@@ -167,6 +204,9 @@ final class EventSource {
     if (crossed != null) {
       crossed.revise(run, bits, lane, event);
     }
+    for (NeededValues field : needed) {
+      field.putInto(run);
+    }
     for (OddTexts field : oddTexts) {
       field.putInto(run.versions, run.values, count);
     }
@@ -176,6 +216,11 @@ final class EventSource {
     for (int i = 0; homes > 1 && i < count; i++) {
       long key = run.keys[i] - run.keys[i] % homes + EventIds.partition(firstId) % homes;
       run.keys[i] = key < keySpace.keys() ? key : key - homes;
+    }
+    for (int i = 0; absentKey >= 0 && i < count; i++) {
+      if (run.keys[i] == absentKey) {
+        run.keys[i] += absentKey < homes ? homes : -homes;
+      }
     }
   }
 

@@ -114,7 +114,7 @@ public final class FormulaScope {
   }
 
   private boolean isAimed() {
-    return model.spec().workload().edges().getOrDefault(Edge.BOUNDARY_VALUES.toString(), 0.0) > 0;
+    return model.spec().workload().mayHave(Edge.BOUNDARY_VALUES);
   }
 
   private String whyNot(Aim aim) {
@@ -160,7 +160,10 @@ public final class FormulaScope {
   }
 
   private static String textOf(Aim aim) {
-    String text = aim.boundary().toString();
+    return shortened(aim.boundary().toString());
+  }
+
+  public static String shortened(String text) {
     return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME) + "...";
   }
 

@@ -1,7 +1,6 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
-import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
@@ -13,6 +12,7 @@ import dev.tidemark.workload.aim.OpenRanges;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.KeyTable;
+import dev.tidemark.workload.draw.Needs;
 import dev.tidemark.workload.format.Registry;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.LinkedHashMap;
@@ -31,9 +31,10 @@ record Model(
     KeySpace keySpace,
     Registry registry,
     Aims aims,
+    Needs needs,
     ModelTexts texts,
     OptionalLong startMillis) {
-  static Model of(Spec spec, Map<String, QuerySketch> sketches) {
+  static Model of(Spec spec, Map<String, QuerySketch> sketches, Needs needs) {
     Formulas formulas = Formulas.of(spec.contract());
     var main = Objects.requireNonNull(spec.contract().inputs().get(spec.contract().mainInput()));
     Function<List<InputModel>, Aims> aimsOver =
@@ -53,6 +54,7 @@ record Model(
         new KeySpace(main, spec.workload().keys(), formulas.texts()),
         new Registry(spec.contract()),
         aimsOver.apply(inputs),
+        needs,
         ModelTexts.NONE,
         OptionalLong.empty());
   }
@@ -66,11 +68,20 @@ record Model(
             : InputModel.of(
                 spec.withContract(more.addedTo(spec.contract().withInputs(grown))),
                 formulas.texts());
-    return new Model(spec, formulas, drawn, keySpace, registry, aims, more, startMillis);
+    return new Model(spec, formulas, drawn, keySpace, registry, aims, needs, more, startMillis);
+  }
+
+  KeySpace keysOf(InputModel input, Timeline timeline, Texts texts) {
+    return sharesKeys(input)
+        ? keySpace
+        : new SeedKeys(needs, timeline, texts)
+            .of(
+                new KeySpace(input.input(), input.input().keyCount(keySpace.keys()), texts),
+                List.of(input));
   }
 
   /** A changelog may describe its keys otherwise than the first input does. */
-  KeySpace keysOf(InputModel input, Texts texts) {
+  private boolean sharesKeys(InputModel input) {
     List<Field> own = input.input().keyFields();
     List<Field> shared = inputs.get(0).input().keyFields();
     boolean alike =
@@ -78,9 +89,15 @@ record Model(
             && IntStream.range(0, own.size())
                 .allMatch(
                     part -> own.get(part).equals(shared.get(part).named(own.get(part).name())));
-    return alike || input.input().changelog() == null
-        ? keySpace
-        : new KeySpace(input.input(), input.input().keyCount(keySpace.keys()), texts);
+    return alike || input.input().changelog() == null;
+  }
+
+  InputModel input(String name) {
+    return inputs.stream().filter(each -> each.name().equals(name)).findFirst().orElseThrow();
+  }
+
+  boolean hasOwnEvents() {
+    return spec.workload().generator() != null || spec.contract().logic() != null;
   }
 
   boolean generates(int input) {
@@ -93,12 +110,13 @@ record Model(
   }
 
   Model forSeed(long seed, Texts ofTrial) {
-    KeySpace keys = keySpace.forSeed(seed);
-    Timeline timeline = new Timeline(spec, seed);
-    if (timeline.has(Edge.GLUED_KEYS)) {
-      keys = keys.glued(timeline.hottestKeys()[0], timeline.dice(13), ofTrial);
-    }
-    return new Model(spec, formulas, inputs, keys, registry, aims, texts, startMillis);
+    List<InputModel> sharing =
+        inputs.stream()
+            .filter(each -> sharesKeys(each) && !each.input().keyFields().isEmpty())
+            .toList();
+    KeySpace keys =
+        new SeedKeys(needs, new Timeline(spec, seed), ofTrial).of(keySpace.forSeed(seed), sharing);
+    return new Model(spec, formulas, inputs, keys, registry, aims, needs, texts, startMillis);
   }
 
   /** For inputs that are generated beside logs, and so have their keys and their clock. */
@@ -110,6 +128,7 @@ record Model(
         keySpace.beginningWith(keys),
         registry,
         aims,
+        needs,
         texts,
         OptionalLong.of(epochMillis));
   }

@@ -14,6 +14,8 @@ import dev.tidemark.verdict.Subject;
 import dev.tidemark.workload.aim.ModelTexts;
 import dev.tidemark.workload.aim.QuerySketch;
 import dev.tidemark.workload.draw.KeyTable;
+import dev.tidemark.workload.draw.Needs;
+import dev.tidemark.workload.draw.Pairing;
 import dev.tidemark.workload.format.Copies;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.Registry;
@@ -61,9 +63,17 @@ public final class Scenarios {
    */
   public static Scenarios of(
       Spec spec, Map<String, List<String>> copied, Map<String, QuerySketch> sketches) {
+    List<Needs> needs =
+        new ArrayList<>(List.of(new Needs(Pairing.ofStages(spec.contract()), List.of())));
+    sketches.values().forEach(sketch -> needs.add(sketch.needs()));
+    return of(spec, copied, sketches, Needs.allOf(needs));
+  }
+
+  private static Scenarios of(
+      Spec spec, Map<String, List<String>> copied, Map<String, QuerySketch> sketches, Needs needs) {
     try {
       return new Scenarios(
-          Model.of(spec, sketches),
+          Model.of(spec, sketches, needs),
           spec.workload().only(),
           copied,
           FineDigits.Kind.NONE,
@@ -79,7 +89,7 @@ public final class Scenarios {
   }
 
   public Scenarios withWorkloadOf(Spec other, Map<String, QuerySketch> sketches) {
-    return of(other, copied, sketches).with(model.texts());
+    return of(other, copied, sketches, model.needs()).with(model.texts());
   }
 
   /** A field whose texts nobody stated also gets those that a model tests it for. */
@@ -286,7 +296,12 @@ public final class Scenarios {
 
   /** Whether the user's code has a hand in the events. */
   public boolean hasOwnEvents() {
-    return model.spec().workload().generator() != null || model.spec().contract().logic() != null;
+    return model.hasOwnEvents();
+  }
+
+  /** Those of the contract's stages and queries. */
+  public List<Pairing> pairings() {
+    return model.needs().pairings();
   }
 
   /** Makes a seed's events twice, up to so many in each partition. Null if they are the same. */

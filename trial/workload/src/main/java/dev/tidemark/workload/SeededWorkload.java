@@ -75,13 +75,18 @@ final class SeededWorkload implements Workload {
     hasBadTimes = timeline.has(Edge.BAD_TIMES);
     sources = new EventSource[models.size()];
     filters = new Evaluator[models.size()];
+    boolean meets = timeline.has(Edge.MET_CONDITIONS);
+    List<KeySpace> keys =
+        models.stream().map(input -> model.keysOf(input, timeline, texts)).toList();
     for (InputModel input : models) {
       sources[input.index()] =
           new EventSource(
               model.spec(),
               input,
-              model.keysOf(input, texts),
+              keys.get(input.index()),
               texts,
+              meets ? NeededValues.of(model, input, keys, texts, seed) : List.of(),
+              model.needs().joins(input.name()),
               timeline,
               newEvent(),
               variant);
@@ -89,6 +94,10 @@ final class SeededWorkload implements Workload {
     userEvents = UserEvents.ifAny(model, seed ^ variant, texts, user);
     recent = new RunCache<>(this, RECENT_RUNS, () -> new EventRun(finishing), this::load);
     // There are no filters yet, which would take what is only tried for what the job was sent.
+    if (meets && variant == 0 && !model.needs().pairings().isEmpty()) {
+      new BoundPairs(model, sources, forAiming(model))
+          .draw(timeline.originMillis(), timeline.dice(16));
+    }
     boolean aims = variant == 0 && timeline.has(Edge.BOUNDARY_VALUES);
     aimed =
         aims
@@ -117,7 +126,15 @@ final class SeededWorkload implements Workload {
     Aiming events = forAiming(model);
     List<Aim> wanted = FormulaScope.aimsOf(model).stream().filter(model::canAim).toList();
     Supplier<Aimer.Outcome> search =
-        () -> Aimer.aim(model.aims(), wanted, events, model::generates, user.loader, dice);
+        () ->
+            Aimer.aim(
+                model.aims(),
+                wanted,
+                events,
+                model::generates,
+                model.spec().workload().mayHave(Edge.MET_CONDITIONS),
+                user.loader,
+                dice);
     boolean ofSeedAlone =
         userEvents == null && !model.aims().hasModels() && model.startMillis().isEmpty();
     return ofSeedAlone ? model.aims().last.repeatedOr(seed, events, search) : search.get();

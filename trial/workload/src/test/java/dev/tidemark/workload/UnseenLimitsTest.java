@@ -3,12 +3,16 @@ package dev.tidemark.workload;
 import static dev.tidemark.workload.RulesOfModels.note;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.rules.Desk;
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import java.math.BigDecimal;
 import java.time.temporal.ValueRange;
 import org.junit.jupiter.api.Test;
 
-/** Limits of a model that no event meets, so that a job with {@code >=} for {@code >} passes. */
+/**
+ * Limits that a model hides. Unless an event meets one, a job with {@code >=} for {@code >} passes.
+ */
 class UnseenLimitsTest {
   /** Emits a rule's name where a value is on its limit. */
   public static final class Limits implements SequentialModel {
@@ -22,16 +26,29 @@ class UnseenLimitsTest {
       total += trade.getLong("quantity");
       note("own", cents == 123_456_700, context);
       note("library", LIMIT.isValidValue(cents), context);
+      note("argument", Desk.isAt(trade.getDecimal("amount"), new BigDecimal("76543.21")), context);
+      note("constant", Desk.isAtItsLimit(cents), context);
       note("all keys", total == 2_500_000, context);
     }
   }
 
   @Test
-  void neitherALibrarysLimitNorATotalOverAllKeysIsMet() {
+  void aLibrarysLimitsAreMet() {
+    RulesOfModels rules = new RulesOfModels(Limits.class);
+
+    for (int seed : RulesOfModels.seeds()) {
+      assertThat(rules.metIn(rules.scenario(true, seed)))
+          .contains("own", "library", "argument", "constant");
+    }
+  }
+
+  @Test
+  void aLimitOnATotalOverAllKeysIsNotMet() {
     RulesOfModels rules = new RulesOfModels(Limits.class);
 
     assertThat(rules.metIn(rules.scenario(true, 0)))
-        .as("expected to fail: unseen-limit-of-a-model-passes")
-        .containsExactly("own");
+        .as("expected to fail: limit-on-all-keys-total-passes")
+        .contains("own")
+        .doesNotContain("all keys");
   }
 }

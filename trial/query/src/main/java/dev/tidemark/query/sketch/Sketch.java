@@ -1,10 +1,12 @@
 package dev.tidemark.query.sketch;
 
+import dev.tidemark.query.conditions.GivenRows;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.expression.Parser;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.workload.aim.QuerySketch;
+import dev.tidemark.workload.draw.Needs;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,7 +51,7 @@ public final class Sketch {
   /** Stand for a window function's columns until the rows are grouped by them. */
   private static final List<String> BOUNDS = List.of("#start", "#end", "#last");
 
-  private static final Stage.Window ALL_TIME =
+  static final Stage.Window ALL_TIME =
       Drawing.window(Stage.Shape.TUMBLING, 1L << 50, 1L << 50, 1L << 49);
 
   /**
@@ -82,21 +84,32 @@ public final class Sketch {
   /** The fields that hold the totals of {@code OVER}, for the projection in hand. */
   private final Map<RexNode, String> overs = new HashMap<>();
 
-  private Sketch(Drawing drawing, ValueTests tests) {
+  private final @Nullable Survivors survivors;
+
+  private Sketch(Drawing drawing, ValueTests tests, @Nullable Survivors survivors) {
+    this.survivors = survivors;
     this.tests = tests;
     this.drawing = drawing;
   }
 
-  public static QuerySketch of(RelNode plan, Contract contract, String output) {
+  /**
+   * @param followsRanks whether it draws the {@link Survivors} of a deduplication
+   */
+  public static QuerySketch of(
+      RelNode plan, Contract contract, String output, Needs needs, boolean followsRanks) {
+    Drawing drawing = new Drawing(contract, output);
     String sql = Objects.requireNonNull(contract.outputs().get(output)).query();
     Sketch sketch =
         new Sketch(
-            new Drawing(contract, output), new ValueTests(contract, Objects.requireNonNull(sql)));
+            drawing,
+            new ValueTests(contract, Objects.requireNonNull(sql)),
+            followsRanks && Survivors.suit(plan) ? new Survivors(drawing, contract) : null);
     sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
     return new QuerySketch(
         sketch.drawing.graph(),
         sketch.frames,
-        Stream.concat(sketch.unseen.in(plan).stream(), sketch.tests.unreached.stream()).toList());
+        Stream.concat(sketch.unseen.in(plan).stream(), sketch.tests.unreached.stream()).toList(),
+        needs);
   }
 
   private Optional<Rows> rowsOf(RelNode step) {
@@ -137,7 +150,12 @@ public final class Sketch {
     if (step instanceof Project project) {
       return projected(project, first);
     } else if (step instanceof Filter filter) {
-      return filtered(first, RelOptUtil.conjunctions(filter.getCondition()), step);
+      return filtered(
+          survivors == null
+              ? first
+              : first.in(survivors.after(filter, first.stream, first.columns.indexOf(RANK))),
+          RelOptUtil.conjunctions(filter.getCondition()),
+          step);
     } else if (step instanceof Aggregate totals) {
       return grouped(totals, first);
     } else if (step instanceof Join join) {
@@ -211,6 +229,9 @@ public final class Sketch {
         rows = withPartsOf(column, rows, project);
       }
       columns.add(name);
+    }
+    if (survivors != null) {
+      survivors.note(project, incoming.columns, rows.stream);
     }
     return new Rows(rows.stream, columns, rows.window);
   }

@@ -1,12 +1,10 @@
 package dev.tidemark.query.sketch;
 
+import dev.tidemark.query.conditions.Spelled;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rex.RexCall;
@@ -14,12 +12,10 @@ import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexSubQuery;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlSyntax;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Keeps track of the comparisons and roundings of numbers that a sketch has not drawn. */
 final class Unseen {
-  private static final Pattern COLUMN = Pattern.compile("\\$(\\d+)");
 
   private record Place(int step, RexNode expression) {}
 
@@ -46,15 +42,12 @@ final class Unseen {
   List<String> in(RelNode step) {
     List<String> found = new ArrayList<>();
     step.getInputs().forEach(input -> found.addAll(in(input)));
-    List<String> columns =
-        step.getInputs().stream()
-            .flatMap(input -> input.getRowType().getFieldNames().stream())
-            .toList();
+
     step.accept(
         new RexShuttle() {
           @Override
           public RexNode visitCall(RexCall call) {
-            in(step, call).forEach(each -> found.add(named(spell(each), columns)));
+            in(step, call).forEach(each -> found.add(Spelled.in(step, each)));
             call.accept(
                 new RexShuttle() {
                   @Override
@@ -84,32 +77,5 @@ final class Unseen {
     return call.isA(SqlKind.COMPARISON)
         || call.isA(SqlKind.SEARCH)
         || List.of("ROUND", "TRUNCATE", "FLOOR", "CEIL").contains(call.getOperator().getName());
-  }
-
-  private static String spell(RexNode node) {
-    if (node instanceof RexSubQuery) {
-      return "(SELECT ...)";
-    }
-    if (!(node instanceof RexCall call)) {
-      return node.toString().replaceFirst(":[A-Z]+.*", "");
-    }
-    String name = call.getOperator().getName();
-    var operands = call.getOperands().stream().map(Unseen::spell);
-    return call.isA(SqlKind.CAST)
-        ? spell(call.getOperands().get(0))
-        : call.getOperator().getSyntax() == SqlSyntax.BINARY
-            ? operands.collect(Collectors.joining(" " + name + " "))
-            : operands.collect(Collectors.joining(", ", name + "(", ")"));
-  }
-
-  private static String named(String text, List<String> columns) {
-    return COLUMN
-        .matcher(text)
-        .replaceAll(
-            column -> {
-              int place = Integer.parseInt(column.group(1));
-              return Matcher.quoteReplacement(
-                  place < columns.size() ? columns.get(place) : column.group());
-            });
   }
 }

@@ -10,13 +10,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Predicate;
-import java.util.regex.Pattern;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
-import org.apache.calcite.runtime.SqlFunctions;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
@@ -46,7 +41,7 @@ final class ValueTests {
   private static final Set<String> OF_NULLS =
       Set.of("IS NULL", "IS NOT NULL", "COALESCE", "IFNULL");
 
-  /** Those that no field's values are known to put to the test. */
+  /** The tests for null of fields that never are. */
   final Set<String> unreached = new LinkedHashSet<>();
 
   private final Contract contract;
@@ -96,28 +91,10 @@ final class ValueTests {
     String like =
         Objects.requireNonNull(PATTERNS.get(function))
             .replace("#", regular ? text.replaceAll("^\\^|\\$$|\\.\\*", "") : text);
-    Predicate<String> matches =
-        regular
-            ? Pattern.compile(text).asPredicate()
-            : value -> new SqlFunctions.LikeFunction().like(value, like);
     List<Field> fields = field == null ? List.of() : named(field.replaceAll("'+$", ""));
-    List<String> samples =
-        fields.stream().anyMatch(each -> each.ceiling() > 0)
-            ? LikePatterns.samplesOf(like)
-            : List.of();
-    if (Stream.concat(samples.stream(), fields.stream().flatMap(ValueTests::someValuesOf))
-        .noneMatch(matches)) {
-      unreached.add(
-          "%s(%s, '%s')".formatted(function, Objects.requireNonNullElse(field, "..."), text));
-    }
-    return samples;
-  }
-
-  private static Stream<String> someValuesOf(Field field) {
-    return Stream.concat(
-        field.symbols().stream(),
-        LongStream.range(0, Math.min(100, field.count()))
-            .mapToObj(number -> field.pattern().replace("#", "" + number)));
+    return fields.stream().anyMatch(each -> each.ceiling() > 0)
+        ? LikePatterns.samplesOf(like)
+        : List.of();
   }
 
   private List<Field> named(String name) {

@@ -1,6 +1,7 @@
 package dev.tidemark.query.sql;
 
 import com.google.common.base.Throwables;
+import dev.tidemark.query.run.Formula;
 import dev.tidemark.query.run.Rows;
 import dev.tidemark.query.run.Shelf;
 import java.time.Instant;
@@ -36,6 +37,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A plan of the {@link Dialect}, compiled so that it computes what Flink would. */
 public final class Program {
+  private static final class FirstRow extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
+
   private final List<RelDataTypeField> columns;
   private final Rows rows;
 
@@ -44,6 +49,38 @@ public final class Program {
     columns.forEach(column -> refuseARow(column.getName(), column.getType()));
     RelNode flat = decorrelated(mended(withoutSubqueries(plan)));
     rows = Rows.of(rewritten(flat, CoreRules.FILTER_INTO_JOIN, CoreRules.JOIN_CONDITION_PUSH));
+  }
+
+  /** A plan whose subqueries are joins, and whose joins have their conditions. */
+  public static RelNode flat(RelNode plan) {
+    return rewritten(decorrelated(withoutSubqueries(plan)), CoreRules.FILTER_INTO_JOIN);
+  }
+
+  /** Of an expression with one column. */
+  public static Formula formulaOf(RexNode expression, RelDataType column, RexBuilder rex) {
+    RelDataType row = rex.getTypeFactory().createStructType(List.of(column), List.of("value"));
+    return Formula.compiled(expression.accept(new Expressions(rex)), row, rex);
+  }
+
+  /** One that reads no column that its rows do not depend on, for {@link #hasARow}. */
+  public static Program withoutColumns(RelNode plan) {
+    RexNode any = plan.getCluster().getRexBuilder().makeLiteral(true);
+    return new Program(
+        LogicalProject.create(plan, List.of(), List.of(any), List.of("any"), Set.of()));
+  }
+
+  /** It stops at the first. */
+  public boolean hasARow(Shelf shelf) {
+    try {
+      rows.forEach(
+          shelf,
+          row -> {
+            throw new FirstRow();
+          });
+      return false;
+    } catch (FirstRow found) {
+      return true;
+    }
   }
 
   /** Only the sink knows the names of its fields. */

@@ -1,21 +1,21 @@
 package dev.tidemark.spec.sql;
 
 import java.util.ArrayList;
-import java.util.IntSummaryStatistics;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /**
  * The values that a script or a query tests a column for. Random ones would pass no such filter.
  */
-record Constants(Set<String> texts, IntSummaryStatistics numbers) {
+record Constants(Set<String> texts, LongSummaryStatistics numbers) {
   private static final int WIDEST_CODES = 20;
   private static final List<String> NORMALIZERS = List.of("LOWER", "UPPER", "TRIM");
 
   static Constants of(Catalog catalog, String column) {
-    Constants found = new Constants(new LinkedHashSet<>(), new IntSummaryStatistics());
+    Constants found = new Constants(new LinkedHashSet<>(), new LongSummaryStatistics());
     String name = column.substring(column.lastIndexOf('.') + 1);
     for (Statement query : catalog.tested()) {
       for (Cursor cursor = query.cursor(); cursor.hasMore(); ) {
@@ -47,8 +47,8 @@ record Constants(Set<String> texts, IntSummaryStatistics numbers) {
   private void add(Token value) {
     if (value.kind() == Token.Kind.STRING) {
       texts.add(value.text());
-    } else if (value.text().matches("\\d{1,9}")) {
-      numbers.accept(Integer.parseInt(value.text()));
+    } else if (value.text().matches("\\d{1,18}")) {
+      numbers.accept(Long.parseLong(value.text()));
     }
   }
 
@@ -65,13 +65,15 @@ record Constants(Set<String> texts, IntSummaryStatistics numbers) {
 
   /**
    * The description of an integer that is used as a code, or empty. A test for 0 is no sign of
-   * that.
+   * that. It may be an amount all the same, so it keeps some greater values.
    */
   String codes(ColumnType type) {
+    long usualMax = type.name().equals("TINYINT") ? 100 : 1_000;
+    String others = numbers.getMax() + 1 < usualMax ? " rarely to " + usualMax : "";
     return type.name().endsWith("INT")
             && numbers.getMax() > 0
             && numbers.getMax() - numbers.getMin() < WIDEST_CODES
-        ? "int %d..%d".formatted(Math.max(0, numbers.getMin() - 1), numbers.getMax() + 1)
+        ? "long %d..%d".formatted(Math.max(0, numbers.getMin() - 1), numbers.getMax() + 1) + others
         : "";
   }
 }

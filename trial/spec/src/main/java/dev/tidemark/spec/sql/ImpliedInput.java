@@ -112,11 +112,12 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
     if (!wider.isEmpty() && !description.equals("time")) {
       field.fill(wider);
     }
+    Constants tested = Constants.of(catalog, column);
     if (type.mayBeKey() && !type.isText() && input.at("key").texts().contains(column)) {
       // In the range of the other integers, so that a join with one of those finds partners.
-      field.fill(description + " 0.." + Math.max(1_000, keys));
+      field.fill(description + " 0.." + Math.max(Math.max(1_000, keys), tested.numbers().getMax()));
     }
-    Constants tested = Constants.of(catalog, column);
+
     if (!description.equals("time") && !input.at("key").texts().contains(column)) {
       field.fill(tested.symbols(type));
       if (!tested.codes(type).isEmpty()) {

@@ -187,11 +187,12 @@ public final class Statement {
   /** Whether it computes with a column as with a number, or spells it out. */
   boolean takesForANumber(String column) {
     for (int at = 0; at < tokens.size(); at++) {
+      int end = at(at - 2).isAny(List.of("MIN", "MAX")) && at(at + 1).is(")") ? at + 1 : at;
       if (isNamed(at, column)
           && ((at(at + 1).isAny(List.of("+", "-", "*", "/", "%", ",", "<", ">"))
                   && at(at + 2).text().matches("\\d+"))
-              || (at(at + 1).is("AS")
-                  && at(at + 2).isAny(List.of("STRING", "VARCHAR", "CHAR", "BIGINT"))))) {
+              || (at(end + 1).is("AS")
+                  && at(end + 2).isAny(List.of("STRING", "VARCHAR", "CHAR", "BIGINT"))))) {
         return true;
       }
     }

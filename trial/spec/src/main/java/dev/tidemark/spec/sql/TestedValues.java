@@ -14,9 +14,11 @@ final class TestedValues {
   private static final List<String> OF_NULLS = List.of("COALESCE", "IFNULL", "COUNT");
 
   private final List<Statement> statements;
+  private final List<Table> sources;
 
   TestedValues(Catalog catalog) {
     statements = catalog.tested();
+    sources = catalog.sources();
   }
 
   /**
@@ -35,7 +37,7 @@ final class TestedValues {
                   || EventTime.columns(table).containsKey(column)) {
                 return;
               }
-              if (type.nullable() && isTestedForNull(column)) {
+              if (type.nullable() && isTestedForNull(table, column)) {
                 if (field.text().isEmpty()) {
                   field.replace(
                       Stream.concat(field.texts().stream(), Stream.of("or null")).toList());
@@ -46,16 +48,36 @@ final class TestedValues {
             });
   }
 
-  private boolean isTestedForNull(String column) {
+  private static boolean goesBy(Table table, String name, Statement statement) {
+    return name.equals(table.name)
+        || statement.mentions(table.name, name) + statement.mentions(table.name, "AS", name) > 0;
+  }
+
+  /** Whether the name that comes next is qualified by another table's. */
+  private boolean isOfAnother(Table table, Cursor cursor, Statement statement) {
+    Cursor name = new Cursor(cursor.rest());
+    String first = name.next().text();
+    return name.take(".")
+        && !goesBy(table, first, statement)
+        && sources.stream().anyMatch(other -> goesBy(other, first, statement));
+  }
+
+  private boolean isTestedForNull(Table table, String column) {
     Set<String> names = new HashSet<>(Set.of(column.substring(column.lastIndexOf('.') + 1)));
     for (int known = 0; known < names.size(); ) {
       known = names.size();
       for (Statement statement : statements) {
         for (Cursor cursor = statement.cursor(); cursor.hasMore(); ) {
+          if (isOfAnother(table, cursor, statement)) {
+            cursor.path();
+          }
           Token token = cursor.next();
           Cursor after = new Cursor(cursor.rest());
           if (token.isAny(OF_NULLS)
-              && after.items().stream().map(Cursor::name).anyMatch(names::contains)) {
+              && after.items().stream()
+                  .filter(item -> !isOfAnother(table, item, statement))
+                  .map(Cursor::name)
+                  .anyMatch(names::contains)) {
             return true;
           } else if (token.isName() && names.contains(token.text())) {
             if (after.take("IS")) {

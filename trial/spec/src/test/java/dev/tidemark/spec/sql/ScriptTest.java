@@ -149,7 +149,7 @@ class ScriptTest {
             "FROM payments", "FROM payments WHERE shop IN ('A', 'B') AND paid.cents = 7");
     String described =
         BARE
-            + "contract: {inputs: {payments: {fields: {shop: [A, B, other], card: string, paid.cents: int 6..8}}}}";
+            + "contract: {inputs: {payments: {fields: {shop: [A, B, other], card: string, paid.cents: int 6..8 rarely to 1000}}}}";
     assertThat(load(filtered, BARE).contract()).isEqualTo(load(SCRIPT, described).contract());
   }
 
@@ -163,6 +163,31 @@ class ScriptTest {
                 .formatted(select.replace("plain", "payments").formatted("1, 2, 7"));
     assertThat(load(script.formatted("1, 2"), spec).contract())
         .isEqualTo(load(script.formatted("1, 2, 7"), spec).contract());
+  }
+
+  @Test
+  void aNumberThatIsTestedForKeepsItsColumnsOtherValues() throws IOException {
+    String script = SCRIPT.replace("FROM payments", "FROM payments WHERE paid.cents <> 1");
+
+    assertThat(load(script, BARE).contract().inputs().values())
+        .flatMap(Contract.Input::fields)
+        .filteredOn(field -> field.name().equals("paid.cents"))
+        .map(field -> field.usualMax() + " " + field.max())
+        .containsExactly("2 1000");
+  }
+
+  @Test
+  void aTestForNullLeavesAnotherTablesColumnOfThatNameAlone() throws IOException {
+    String script =
+        "CREATE TABLE closed (card STRING, shop STRING) WITH ('connector' = 'kafka', 'topic' = 'closed', 'format' = 'json');"
+            + SCRIPT.replace(
+                "FROM payments",
+                "FROM payments p LEFT JOIN closed AS c ON p.card = c.card WHERE c.shop IS NULL");
+
+    assertThat(load(script, BARE).contract().inputs().entrySet())
+        .filteredOn(input -> input.getValue().fields().stream().anyMatch(field -> field.nulls()))
+        .map(input -> input.getKey())
+        .containsExactly("closed");
   }
 
   @Test

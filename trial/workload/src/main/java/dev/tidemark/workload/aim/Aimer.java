@@ -3,6 +3,7 @@ package dev.tidemark.workload.aim;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.WindowBounds;
 import dev.tidemark.workload.draw.Dice;
+import dev.tidemark.workload.probe.ProbingLoader.Shown;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -79,12 +80,14 @@ public final class Aimer {
    * Changes some events. {@code userCode} has the contract's models.
    *
    * @param generated whether an input is. No model that reads another is aimed at
+   * @param guesses whether it also aims at what the libraries of a model may compare with
    */
   public static Outcome aim(
       Aims aims,
       List<Aim> wanted,
       Events events,
       IntPredicate generated,
+      boolean guesses,
       ClassLoader userCode,
       Dice dice) {
     Map<Long, List<Aim>> byWindow = new TreeMap<>();
@@ -105,8 +108,12 @@ public final class Aimer {
     for (Modelled model : aims.models) {
       if (aims.inputsBefore(model.feeds().stream().mapToInt(Modelled.Feed::step))
           .allMatch(generated)) {
-        Rehearsal copy = Rehearsal.ofNumbers(model, userCode, drafts);
+        Rehearsal copy = Rehearsal.of(Shown.NUMBERS, model, userCode, drafts);
         inModels.addAll(new ModelAimer(aims, model, copy, drafts, dice).aim());
+        if (guesses) {
+          new ModelSearch(Rehearsal.of(Shown.FOREIGN_CALLS, model, userCode, drafts), drafts, dice)
+              .aim(KeyHistory.atTheStart(aims, model, drafts), any -> true);
+        }
       }
     }
     return new Outcome(results, inModels, drafts.aimed);

@@ -2,6 +2,7 @@ package dev.tidemark.workload.aim;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
+import dev.tidemark.workload.probe.ProbingLoader.Shown;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,7 @@ public record ModelTexts(Map<List<String>, List<String>> drawn, List<String> unm
     TextWatcher watcher = new TextWatcher(addedTo(contract), drawn);
     Drafts drafts = new Drafts(events);
     for (Modelled model : aims.models) {
-      Rehearsal copy = Rehearsal.ofTexts(model, code, drafts);
+      Rehearsal copy = Rehearsal.of(Shown.TEXTS, model, code, drafts);
       KeyHistory.atTheStart(aims, model, drafts).forEach(history -> copy.show(history, watcher));
     }
     return watcher.found();

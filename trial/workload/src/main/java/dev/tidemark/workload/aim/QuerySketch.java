@@ -1,6 +1,7 @@
 package dev.tidemark.workload.aim;
 
 import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.workload.draw.Needs;
 import java.util.List;
 import java.util.Map;
 
@@ -11,4 +12,5 @@ import java.util.Map;
  *     frame. Such a stage has a window for each record, which reaches back by its size.
  * @param unseen the comparisons and roundings that the stages lack
  */
-public record QuerySketch(Graph graph, Map<String, Integer> frames, List<String> unseen) {}
+public record QuerySketch(
+    Graph graph, Map<String, Integer> frames, List<String> unseen, Needs needs) {}

@@ -69,12 +69,9 @@ final class Rehearsal implements SequentialModel.Context {
     disorderMillis = drafts.events.inputs().get(0).disorderMillis();
   }
 
-  static Rehearsal ofNumbers(Modelled model, ClassLoader userCode, Drafts drafts) {
-    return new Rehearsal(model.ends(), new ProbingLoader(model.type(), userCode, false), drafts);
-  }
-
-  static Rehearsal ofTexts(Modelled model, ClassLoader userCode, Drafts drafts) {
-    return new Rehearsal(model.ends(), new ProbingLoader(model.type(), userCode, true), drafts);
+  static Rehearsal of(
+      ProbingLoader.Shown shown, Modelled model, ClassLoader userCode, Drafts drafts) {
+    return new Rehearsal(model.ends(), new ProbingLoader(model.type(), userCode, shown), drafts);
   }
 
   void show(KeyHistory history, Watcher watcher) {

@@ -174,6 +174,19 @@ public final class FieldDraws {
     return Arrays.binarySearch(drawnSlots, slot) < 0 ? Lattice.none(rule) : Lattice.of(rule, time);
   }
 
+  public boolean allows(int version, int slot, long value) {
+    return Arrays.binarySearch(drawnSlots, slot) >= 0 && rules[version][slot].allows(value);
+  }
+
+  /** A value that the newest version may give a field, or an id in the event with this number. */
+  public long anyOf(int slot, long bits, int serial) {
+    return rules[rules.length - 1][slot].draw(bits | 1, 0, serial);
+  }
+
+  public boolean isUnique(int slot) {
+    return Arrays.stream(rules).anyMatch(version -> version[slot].unique());
+  }
+
   FieldRule ruleOf(int version, int slot) {
     return rules[version][slot];
   }

@@ -172,6 +172,19 @@ final class FieldRule {
     };
   }
 
+  /** Whether its description allows a value, as that of a field with no stated values does. */
+  boolean allows(long value) {
+    if (lacking || value == NULL || value == unset || field.type().kind() == Kind.FLOATING) {
+      return false;
+    } else if (field.draw() == Draw.CHOICE || field.draw() == Draw.LOGIC) {
+      return Arrays.stream(symbols).anyMatch(symbol -> symbol == value);
+    } else if (field.ceiling() > 0) {
+      return field.type().kind() == Kind.TEXT
+          || (value >= open.min() && value <= open.max() && value % step == 0);
+    }
+    return value >= first && (value - first) / step < count && (value - first) % step == 0;
+  }
+
   boolean unique() {
     return !lacking && (field.draw() == Draw.SERIAL || field.draw() == Draw.UUID);
   }

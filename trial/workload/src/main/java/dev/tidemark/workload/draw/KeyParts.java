@@ -32,7 +32,7 @@ public final class KeyParts {
     fields = drawn.fields;
     this.table = table;
     keys = drawn.keys;
-    spaces = drawn.spaces;
+    spaces = drawn.spaces.clone();
     weights = drawn.weights;
   }
 
@@ -71,6 +71,13 @@ public final class KeyParts {
     for (int next = 0; next < Math.min(alike.size(), keys / 4 * 2); next++) {
       all.replace((from + next) % keys, alike.get(next));
     }
+    return all;
+  }
+
+  KeyParts holding(int from, int part, List<Long> values) {
+    KeyParts all = new KeyParts(this, null);
+    all.spaces[part] =
+        spaces[part].holding((int) (from / weights[part] % spaces[part].keys()), 0, values);
     return all;
   }
 

@@ -4,6 +4,9 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Converts between a key's dense index and its value, spread evenly over its field's range. */
@@ -19,6 +22,9 @@ public final class KeySpace {
   private final long[] symbols;
   private final @Nullable KeyParts parts;
   private final @Nullable KeyTable table;
+
+  /** The few values that have changed places with another, each way round. */
+  private final Long2LongMap swapped = new Long2LongOpenHashMap(0);
 
   /** A composite key has no one value, so its index stands for it, beside its {@link #parts}. */
   public KeySpace(Contract.Input input, int keys, Texts texts) {
@@ -101,6 +107,29 @@ public final class KeySpace {
         : new KeySpace(this, parts.glued(hottest, dice, texts), first, stride);
   }
 
+  /** The same, but that a part of the keys from one index on has these values, if there is room. */
+  public KeySpace holding(int from, int part, List<Long> values) {
+    if (values.isEmpty() || table != null) {
+      return this;
+    } else if (parts != null) {
+      return new KeySpace(this, parts.holding(from, part, values), first, stride);
+    }
+    KeySpace other = new KeySpace(this, null, first, stride);
+    for (int next = 0; next < Math.min(values.size(), keys / 2); next++) {
+      long usual = valueOf((from + next) % keys);
+      long wanted = values.get(next);
+      if (!values.contains(usual) && !other.swapped.containsKey(wanted)) {
+        other.swapped.put(usual, wanted);
+        other.swapped.put(wanted, usual);
+      }
+    }
+    return other;
+  }
+
+  private long swap(long value) {
+    return swapped.isEmpty() ? value : swapped.getOrDefault(value, value);
+  }
+
   public int keys() {
     return keys;
   }
@@ -117,7 +146,7 @@ public final class KeySpace {
     if (table != null) {
       return table.valueOf(index, 0);
     }
-    return symbols.length == 0 ? first + index * stride : symbols[(int) index];
+    return symbols.length == 0 ? swap(first + index * stride) : symbols[(int) index];
   }
 
   public void valuesOf(long[] indexes, long[] into, int count) {
@@ -130,7 +159,7 @@ public final class KeySpace {
     if (table != null) {
       return table.indexOf(part -> value);
     }
-    long index = stride == 1 ? value - first : (value - first) / stride;
+    long index = stride == 1 ? swap(value) - first : (swap(value) - first) / stride;
     for (int i = 0; i < symbols.length; i++) {
       if (symbols[i] == value) {
         index = i;

@@ -1,6 +1,7 @@
 package dev.tidemark.workload.durations;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.spec.TimerLengths;
@@ -9,6 +10,7 @@ import dev.tidemark.workload.ModelTimers;
 import dev.tidemark.workload.Reach;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
+import dev.tidemark.workload.draw.Pairing;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,11 +22,14 @@ import java.util.stream.Stream;
  *
  * <p>A window or a silence must fit into the span. A gap or a bound needs two events of one key
  * that are nearly so far apart, and two that are a little further. Any trial outlasts those below a
- * minute.
+ * minute, but a join's bound is owed from a second on, since its pairs are drawn.
  */
 public final class Durations {
   /** "Nearly" and "a little" are within this part of the duration. */
   private static final int NEAR = 4;
+
+  /** Times may be in whole seconds. */
+  private static final long LEAST_NEAR_MILLIS = 1_000;
 
   /** A large trial mostly has all that is needed in this first part of its events. */
   private static final int FIRST_PART = 16;
@@ -49,27 +54,37 @@ public final class Durations {
   private final Contract contract;
   private final List<Stated> stated;
   private final List<Stated> inCode;
+  private final List<Pairing> pairings;
 
   /**
    * @param inCode those of its queries and models
    */
-  public Durations(Spec spec, List<Stated> inCode) {
+  public Durations(Spec spec, List<Stated> inCode, List<Pairing> pairings) {
+    this.pairings = pairings;
+    List<Stated> ofJoins = pairings.stream().flatMap(Stated::boundsOf).toList();
+    long leastMillis =
+        spec.workload().mayHave(Edge.MET_CONDITIONS)
+            ? LEAST_NEAR_MILLIS
+            : TimerLengths.SHORTEST_MILLIS;
     this.spec = spec;
     this.inCode = inCode;
     contract = spec.contract();
-    stated =
+    Stream<Stated> others =
         Stream.concat(Stated.in(contract).stream(), inCode.stream())
             .filter(each -> Math.abs(each.millis()) >= TimerLengths.SHORTEST_MILLIS)
             .filter(
                 each -> each.kind() != Stated.Kind.SILENCE || each.millis() > USUAL_IDLENESS_MILLIS)
-            .filter(each -> !holds(spec, each))
+            .filter(each -> !holds(spec, each) && ofJoins.stream().noneMatch(each::hasTheLengthOf));
+    stated =
+        Stream.concat(
+                others, ofJoins.stream().filter(each -> Math.abs(each.millis()) >= leastMillis))
             .distinct()
             .toList();
   }
 
   /** The same contract's, over another workload. */
   public Durations under(Spec other) {
-    return new Durations(other, inCode);
+    return new Durations(other, inCode, pairings);
   }
 
   /**
@@ -118,7 +133,7 @@ public final class Durations {
           new Reach(each.owner(), need, held, held ? 0 : Math.max(length, spanFor(each) / 2)));
     }
     KeyedTimes own = KeyedTimes.of(each.own(), contract, workload, part, onStep);
-    long near = length / NEAR;
+    long near = Math.max(length / NEAR, LEAST_NEAR_MILLIS);
     if (each.kind() == Stated.Kind.GAP) {
       return sides(
           each,

@@ -4,6 +4,8 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.workload.draw.Needs;
+import dev.tidemark.workload.draw.Pairing;
 import dev.tidemark.workload.durations.KeyedTimes.Side;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,6 +43,30 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
   public static Stated inQuery(Contract contract, String output, Kind kind, long millis) {
     Set<String> all = contract.inputs().keySet();
     return between(contract, output, kind, millis, all, null, all, null);
+  }
+
+  /** A join's bounds, between the events that have equal values in its own fields. */
+  static Stream<Stated> boundsOf(Pairing pairing) {
+    return pairing.boundsMillis().stream()
+        .map(
+            bound ->
+                new Stated(
+                    pairing.owner(),
+                    Kind.BOUND,
+                    bound,
+                    sideOf(pairing.own()),
+                    sideOf(pairing.partner())));
+  }
+
+  private static Side sideOf(List<Needs.Place> places) {
+    String input = places.get(0).input();
+    return new Side(Set.of(input), Map.of(input, places.stream().map(Needs.Place::field).toList()));
+  }
+
+  boolean hasTheLengthOf(Stated other) {
+    return owner.equals(other.owner)
+        && kind == other.kind
+        && Math.abs(millis) == Math.abs(other.millis);
   }
 
   /** The class of each model, by the name under which a spec would trust its durations. */

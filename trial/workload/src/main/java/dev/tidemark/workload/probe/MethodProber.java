@@ -45,7 +45,7 @@ final class MethodProber {
       } else if (each instanceof MethodInsnNode call) {
         probeCall(call);
         compared = call.name.startsWith("compare") || call.name.equals("signum");
-      } else if (each.getOpcode() >= 0 && !loader.ofTexts) {
+      } else if (each.getOpcode() >= 0 && loader.shown == ProbingLoader.Shown.NUMBERS) {
         probeArithmetic(each, compared);
         compared = each.getOpcode() >= Opcodes.LCMP && each.getOpcode() <= Opcodes.DCMPG;
       }
@@ -77,7 +77,11 @@ final class MethodProber {
     if (loader.copies(call.owner.replace('/', '.'))) {
       method.instructions.insertBefore(call, passing());
       method.instructions.insert(call, passing());
-    } else if (loader.ofTexts && call.name.equals("hashCode")) {
+    } else if (loader.shown == ProbingLoader.Shown.FOREIGN_CALLS) {
+      if (ForeignLimits.mayCompare(call)) {
+        probe(call, ForeignLimits.nameOf(call), call.desc.substring(1, call.desc.indexOf(')')));
+      }
+    } else if (loader.ofTexts() && call.name.equals("hashCode")) {
       for (String label : loader.constants) {
         if (hasCase(call.getNext(), label.hashCode())) {
           AbstractInsnNode drop = new InsnNode(Opcodes.POP);
@@ -86,7 +90,7 @@ final class MethodProber {
           probe(drop, "equals", OBJECT.getDescriptor().repeat(2));
         }
       }
-    } else if (Probes.watches(call.name, loader.ofTexts)) {
+    } else if (Probes.watches(call.name, loader.ofTexts())) {
       String receiver = call.getOpcode() == Opcodes.INVOKESTATIC ? "" : OBJECT.getDescriptor();
       probe(call, call.name, receiver + call.desc.substring(1, call.desc.indexOf(')')));
     }

@@ -27,7 +27,7 @@ final class MethodReferences {
         } else if (each instanceof InvokeDynamicInsnNode made
             && made.bsm.getName().equals("metafactory")
             && made.bsmArgs[1] instanceof Handle target
-            && Probes.watches(target.getName(), loader.ofTexts)
+            && Probes.watches(target.getName(), loader.ofTexts())
             && !loader.copies(target.getOwner().replace('/', '.'))) {
           made.bsmArgs[1] = addLambda(type, target, Type.getArgumentTypes(made.desc), line);
         }

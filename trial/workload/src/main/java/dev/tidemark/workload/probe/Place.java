@@ -17,6 +17,11 @@ public record Place(String instruction, int callers) implements Comparable<Place
     return new Place(instruction, ~callers);
   }
 
+  /** For one of any number of boundaries. */
+  Place part(String name) {
+    return new Place(instruction + " " + name, callers);
+  }
+
   @Override
   public int compareTo(Place other) {
     int order = instruction.compareTo(other.instruction);

@@ -46,7 +46,17 @@ public final class Probes {
     }
     Place place = new Place(instruction, loader.callers);
     TextTest test = TextTest.of(method);
-    if (loader.ofTexts && test != null) {
+    if (loader.shown == ProbingLoader.Shown.FOREIGN_CALLS) {
+      for (int one = 0; one < operands.length; one++) {
+        for (int other = 0; other < one; other++) {
+          tell(
+              watcher, place.part(one + " and " + other), compared(operands[other], operands[one]));
+        }
+        for (BigDecimal limit : loader.foreign.of(method)) {
+          tell(watcher, place.part(one + " at " + limit), compared(operands[one], limit));
+        }
+      }
+    } else if (loader.ofTexts() && test != null) {
       Object other = operands.length == 1 || test == TextTest.DROPS_CASE ? "" : operands[1];
       seeText(loader, watcher, place, operands[0], test, other);
       seeText(loader, watcher, place, other, test, operands[0]);

@@ -24,8 +24,15 @@ import org.objectweb.asm.tree.MethodNode;
 public final class ProbingLoader extends ClassLoader {
   private static final Pattern ORGANISATION = Pattern.compile("([^.]+\\.){0,2}");
 
-  /** Whether it shows the tests of texts, and not those of numbers. */
-  final boolean ofTexts;
+  /** What its copies show. */
+  public enum Shown {
+    NUMBERS,
+    TEXTS,
+    FOREIGN_CALLS
+  }
+
+  final Shown shown;
+  final ForeignLimits foreign;
 
   /** The texts that the classes so far spell, and the items of those that are lists. */
   final Set<String> constants = new TreeSet<>(Set.of(""));
@@ -37,10 +44,11 @@ public final class ProbingLoader extends ClassLoader {
   private final String organisation;
   private @Nullable Constructor<? extends SequentialModel> constructor;
 
-  public ProbingLoader(String model, ClassLoader userCode, boolean ofTexts) {
+  public ProbingLoader(String model, ClassLoader userCode, Shown shown) {
     super(userCode);
     this.model = model;
-    this.ofTexts = ofTexts;
+    this.shown = shown;
+    foreign = new ForeignLimits(userCode);
     organisation = ORGANISATION.matcher(model).results().findFirst().orElseThrow().group();
   }
 
@@ -48,6 +56,10 @@ public final class ProbingLoader extends ClassLoader {
   public void showTo(@Nullable Watcher next) {
     watcher = next;
     callers = 0;
+  }
+
+  boolean ofTexts() {
+    return shown == Shown.TEXTS;
   }
 
   boolean copies(String type) {
@@ -97,10 +109,11 @@ public final class ProbingLoader extends ClassLoader {
     String file =
         Objects.requireNonNullElse(
             type.sourceFile, type.name.substring(type.name.lastIndexOf('/') + 1));
+    foreign.readOwn(type);
     MethodReferences.spellOut(type, this);
     for (MethodNode method : type.methods) {
       for (AbstractInsnNode each : method.instructions) {
-        if (ofTexts
+        if (ofTexts()
             && each instanceof LdcInsnNode constant
             && constant.cst instanceof String text) {
           constants.add(text);

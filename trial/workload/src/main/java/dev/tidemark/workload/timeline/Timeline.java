@@ -68,6 +68,8 @@ public final class Timeline {
             case ODD_TEXTS -> dice(9);
             case GLUED_KEYS -> dice(10);
             case BAD_TIMES -> dice(11);
+            case MET_CONDITIONS -> dice(14);
+            case UNMATCHED_KEYS -> dice(15);
             default -> dice;
           };
       edges[edge.ordinal()] =

@@ -1,4 +1,4 @@
-package dev.tidemark.query.sketch;
+package dev.tidemark.query.conditions;
 
 import java.math.BigDecimal;
 import java.util.List;
@@ -17,13 +17,13 @@ import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** The first rows of a step that stems from {@code VALUES} alone, as a table to look up does. */
-final class GivenRows {
+public final class GivenRows {
   private static final int MOST = 16;
 
   private GivenRows() {}
 
   /** Empty for any other step. */
-  static List<List<RexNode>> of(RelNode step) {
+  public static List<List<RexNode>> of(RelNode step) {
     if (step instanceof Values values) {
       return values.tuples.stream().limit(MOST).map(List::<RexNode>copyOf).toList();
     } else if (step instanceof Union) {
@@ -37,7 +37,7 @@ final class GivenRows {
   }
 
   /** Puts a row's values in the place of the columns from {@code first} on. */
-  static RexShuttle filling(int first, List<RexNode> row, RelNode step) {
+  public static RexShuttle filling(int first, List<RexNode> row, RelNode step) {
     return new RexShuttle() {
       @Override
       public RexNode visitInputRef(RexInputRef column) {

@@ -1,0 +1,54 @@
+package dev.tidemark.query;
+
+import dev.tidemark.query.conditions.Witness;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.Target;
+import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.FormulaScope;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+
+/** Which conditions of its queries one trial has put to the test, by their own evaluation. */
+public final class MetConditions {
+  final List<Target> targets = new ArrayList<>();
+  final List<Scope.Gap> gaps = new ArrayList<>();
+  private final Spec spec;
+
+  public MetConditions(Spec spec) {
+    this.spec = spec;
+  }
+
+  void note(String output, Witness witness, BooleanSupplier hasARow) {
+    String condition = FormulaScope.shortened(witness.condition());
+    if (spec.isACase() || spec.assume().has(Assumption.UNREACHED_BOUNDARIES, condition)) {
+      return;
+    }
+    String what = condition + " in the query of " + output;
+    List<String> inputs = witness.owedBy();
+    boolean met = hasARow.getAsBoolean();
+    if (inputs != null
+        && inputs.stream().noneMatch(spec.logsOrNone()::has)
+        && spec.workload().mayHave(Edge.MET_CONDITIONS)) {
+      String quoted = condition.replace("\\", "\\\\").replace("\"", "\\\"");
+      targets.add(
+          new Target(
+              what,
+              "%s; if production never does, say assume: {%s: [\"%s\"]})"
+                  .formatted(witness.missed(), Assumption.UNREACHED_BOUNDARIES, quoted),
+              met));
+    } else if (!met) {
+      gaps.add(new Scope.Gap(what, witness.missed() + ")", false));
+    }
+  }
+
+  public Verdict addedTo(Verdict verdict) {
+    return verdict
+        .withCells(new Scope(List.of(), gaps, null).cells())
+        .withTargets(Stream.concat(verdict.targets().stream(), targets.stream()).toList());
+  }
+}

@@ -1,0 +1,87 @@
+package dev.tidemark.query.conditions;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
+import dev.tidemark.spec.expression.Type;
+import dev.tidemark.workload.draw.Needs;
+import dev.tidemark.workload.draw.Needs.Wanted;
+import dev.tidemark.workload.draw.Pairing;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Join;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+
+/** Reads from a plan what its events need, for each join to match and each test to go both ways. */
+public final class QueryNeeds {
+  private final Contract contract;
+  private final String output;
+  private final FreeTexts free;
+  private final List<Pairing> pairings = new ArrayList<>();
+  private final List<Wanted> wanted = new ArrayList<>();
+
+  private QueryNeeds(Contract contract, String output, boolean ofAScript) {
+    this.contract = contract;
+    this.output = output;
+    free = new FreeTexts(ofAScript);
+  }
+
+  public static Needs of(RelNode plan, Contract contract, String output, boolean ofAScript) {
+    QueryNeeds needs = new QueryNeeds(contract, output, ofAScript);
+    Terms.stepsOf(plan).forEach(needs::add);
+    return new Needs(needs.pairings, needs.wanted);
+  }
+
+  private void add(RelNode step) {
+    List<RexNode> expressions = new ArrayList<>(Terms.expressionsOf(step).toList());
+    if (step instanceof Join join) {
+      pairings.addAll(new JoinBounds(join, contract).of(output));
+      int first = 0;
+      for (RelNode side : join.getInputs()) {
+        for (List<RexNode> row : GivenRows.of(side)) {
+          expressions.add(GivenRows.filling(first, row, join).apply(join.getCondition()));
+        }
+        first += side.getRowType().getFieldCount();
+      }
+    }
+    RexBuilder rex = step.getCluster().getRexBuilder();
+    for (RexCall test : expressions.stream().flatMap(Terms::testsIn).distinct().toList()) {
+      for (List<Origin> sides : Origin.comparedBy(test, step, contract)) {
+        if (step instanceof Join || sides.get(0).field().type().kind() == Type.Kind.TEXT) {
+          pairings.add(
+              new Pairing(
+                  output, List.of(sides.get(0).place()), List.of(sides.get(1).place()), List.of()));
+        }
+      }
+      for (Origin origin : Origin.of(test, step, contract)) {
+        valuesFor(origin, rex).forEach(value -> wanted.add(new Wanted(origin.place(), value)));
+      }
+    }
+  }
+
+  private List<String> valuesFor(Origin test, RexBuilder rex) {
+    Field field = test.field();
+    if (free.canPass(test)) {
+      return TextSamples.of(test.formula(), rex);
+    } else if (!test.isKey() || !field.type().equals(Type.INTEGER)) {
+      return List.of();
+    }
+    boolean ordered = test.formula().isA(SqlKind.ORDER_COMPARISON);
+    return Terms.partsOf(RexUtil.expandSearch(rex, null, test.formula()))
+        .filter(
+            part ->
+                part instanceof RexLiteral number
+                    && !number.isNull()
+                    && SqlTypeUtil.isIntType(part.getType()))
+        .flatMapToLong(number -> TextSamples.around((RexLiteral) number).limit(ordered ? 3 : 1))
+        .filter(value -> value >= field.min() && value <= field.max())
+        .mapToObj(Long::toString)
+        .toList();
+  }
+}

@@ -1,0 +1,114 @@
+package dev.tidemark.query.sketch;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
+import dev.tidemark.spec.stages.Stage;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.AsofJoin;
+import org.apache.calcite.rel.core.Filter;
+import org.apache.calcite.rel.core.Project;
+import org.apache.calcite.rel.core.TableFunctionScan;
+import org.apache.calcite.rex.RexCall;
+import org.apache.calcite.rex.RexInputRef;
+import org.apache.calcite.rex.RexLiteral;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.rex.RexOver;
+import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.type.SqlTypeUtil;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws a filter that keeps each key's first or last row, so that no later boundary is met by a row
+ * that it drops. One by an id drops only repeats, and needs no stage.
+ */
+final class Survivors {
+  private record Ranking(List<String> key, boolean newestFirst) {}
+
+  private final Drawing drawing;
+  private final Contract contract;
+  private final Map<String, Ranking> byStream = new HashMap<>();
+
+  Survivors(Drawing drawing, Contract contract) {
+    this.drawing = drawing;
+    this.contract = contract;
+  }
+
+  /** A survivor has no time of its own in the sketch, so no window could take it. */
+  static boolean suit(RelNode step) {
+    boolean timed =
+        step instanceof TableFunctionScan
+            || step instanceof AsofJoin
+            || (step instanceof Project project
+                && Frames.in(project.getProjects()).stream()
+                    .anyMatch(over -> !over.isA(SqlKind.ROW_NUMBER)));
+    return !timed && step.getInputs().stream().allMatch(Survivors::suit);
+  }
+
+  /**
+   * @param columns the field that each column of the projection's input is
+   */
+  void note(Project project, List<@Nullable String> columns, String stream) {
+    List<RexOver> overs = Frames.in(project.getProjects());
+    if (overs.size() != 1 || !overs.get(0).isA(SqlKind.ROW_NUMBER)) {
+      return;
+    }
+    var window = overs.get(0).getWindow();
+    List<String> key =
+        window.partitionKeys.stream()
+            .map(
+                part ->
+                    String.valueOf(
+                        part instanceof RexInputRef same ? columns.get(same.getIndex()) : part))
+            .toList();
+    if (!window.orderKeys.isEmpty()
+        && SqlTypeUtil.isTimestamp(window.orderKeys.get(0).left.getType())
+        && key.stream().allMatch(this::repeats)) {
+      byStream.put(stream, new Ranking(key, window.orderKeys.get(0).getDirection().isDescending()));
+    }
+  }
+
+  private boolean repeats(String name) {
+    return contract.inputs().values().stream()
+        .anyMatch(
+            input ->
+                input.fields().stream()
+                    .anyMatch(
+                        field ->
+                            field.name().equals(name)
+                                && (field.draw() == Field.Draw.RANGE
+                                    || field.draw() == Field.Draw.CHOICE
+                                    || input.keyFields().contains(field))));
+  }
+
+  /** The stream of the rows that a filter on a rank keeps, or else the same. */
+  String after(Filter filter, String stream, int rank) {
+    Ranking ranking = byStream.get(stream);
+    if (ranking == null
+        || RelOptUtil.conjunctions(filter.getCondition()).stream()
+            .noneMatch(test -> keepsOne(test, rank))) {
+      return stream;
+    }
+    Map<String, String> fields = new LinkedHashMap<>();
+    drawing.fieldsOf(stream).stream()
+        .filter(name -> !ranking.key.contains(name))
+        .forEach(
+            name -> fields.put(name, (ranking.newestFirst ? "last(`" : "first(`") + name + "`)"));
+    Stage stage = drawing.stage(stream, ranking.key, Sketch.ALL_TIME, null, fields, null);
+    return drawing.fits(stage) ? drawing.add(stage) : stream;
+  }
+
+  private static boolean keepsOne(RexNode test, int rank) {
+    return test instanceof RexCall call
+        && call.isA(List.of(SqlKind.EQUALS, SqlKind.LESS_THAN_OR_EQUAL))
+        && call.getOperands().get(0) instanceof RexInputRef column
+        && column.getIndex() == rank
+        && RexUtil.removeCast(call.getOperands().get(1)) instanceof RexLiteral most
+        && Long.valueOf(1).equals(most.getValueAs(Long.class));
+  }
+}
