@@ -8,6 +8,6 @@ Status: fixed.
 
 **Fix.** Both spellings do, as for the driver.
 
-**Cost.** A job that keeps small numbers in a `tinyint(1)` must write `tinyint` in its spec.
+**Cost.** A job that keeps small numbers in a `tinyint(1)` [then failed](bug-mysql-tinyint1-number-fails-right-job.md).
 
 **Test.** `MysqlTest.aBooleanMayBeSpeltAsMysqlPrintsIt`.

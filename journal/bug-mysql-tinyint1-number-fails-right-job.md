@@ -1,18 +1,14 @@
-# A number in MySQL's `tinyint(1)` is read as a boolean
+# A number in MySQL's `tinyint(1)` was read as a boolean
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to the guard and the sinks.
+**Found by** a model, testing the fixes to the guard and the sinks. A right job wrote 0 or 1 with `setInt`, and failed with `n=0` against `n=false`. 0.7.0 passed it.
 
-**Kind:** false fail. New in cdbb7162: 0.7.0 passes it. The journal names it as a cost, but the manual and the finding do not. A right job writes 0 or 1 with setInt to a
-tinyint(1), and its contract has a number.
+**Cause.** [The fix for booleans](bug-mysql-tinyint1-fails-right-job.md) made every such column a flag.
 
-**Happens:** wrong-total in every trial, "n=0" against "n=false".
+**Fix.** The column is what the contract's formula for it computes. Under a query, a model or `compare`, it is what the job first writes: a boolean or a number.
+Letting the oracle take 1 for true everywhere would pass a job that writes the wrong one to JSON.
 
-**Cause:** Definition.column makes the column a boolean, whatever the contract expects.
+**Cost.** A job that writes one kind where its query or model has the other must spell the column `boolean` or `tinyint` in its spec.
 
-**Control:** tinyint.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run guard-fixes/mysql-tinyint1-number-fails-right-job` shows it on the packaged product.
+**Test.** `MysqlTest.aBooleanMayBeSpeltAsMysqlPrintsIt`.

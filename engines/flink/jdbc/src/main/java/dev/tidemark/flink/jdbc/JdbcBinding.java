@@ -16,6 +16,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.Lookup;
 import java.sql.SQLException;
@@ -83,6 +84,9 @@ public final class JdbcBinding implements Binding, Postgres.Source {
   private Mysql mysql() {
     if (mysql == null) {
       requireOneDatabase(postgres);
+      Formulas formulas = Formulas.of(spec.contract());
+      formulas.rows().forEach((output, row) -> store.cells.put(output, row.cells()));
+      formulas.streamRows().forEach((output, row) -> store.cells.put(output, row.cells()));
       mysql = new Mysql(store);
     }
     return mysql;

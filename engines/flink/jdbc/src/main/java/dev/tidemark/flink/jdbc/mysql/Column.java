@@ -43,6 +43,10 @@ final class Column {
   int scale;
   List<String> members = List.of();
   boolean unsigned;
+
+  /** Whether a reader takes 0 and 1 for false and true. Null until a write tells. */
+  @Nullable Boolean holdsFlags = false;
+
   String characterSet = "utf8mb4";
   boolean nullable = true;
   boolean generates;
@@ -87,6 +91,9 @@ final class Column {
         throw Errors.isNull(name);
       }
       return null;
+    }
+    if (holdsFlags == null && kind != Kind.TEXT) {
+      holdsFlags = Term.isTruth(value);
     }
     Object held =
         switch (type().kind()) {

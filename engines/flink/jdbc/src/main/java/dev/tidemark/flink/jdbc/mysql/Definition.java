@@ -106,7 +106,7 @@ final class Definition {
   private void column(ColumnDefinition definition) throws SQLException {
     ColDataType type = definition.getColDataType();
     String written = lower(type.getDataType().split("\\(", -1)[0].strip());
-    // That is how MySQL prints a boolean, and its driver reads it as one.
+    // That is how MySQL prints a boolean.
     boolean isFlag =
         written.equals("tinyint")
             && Integer.valueOf(1).equals(type.getPrecision())
@@ -154,6 +154,7 @@ final class Definition {
       attribute(column, words);
     }
     Collation.named(column.characterSet);
+    column.holdsFlags = isFlag ? null : Boolean.valueOf(written.startsWith("bool"));
   }
 
   private Term constant(Expression value) throws SQLException {

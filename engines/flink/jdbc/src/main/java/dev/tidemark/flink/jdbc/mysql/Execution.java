@@ -1,6 +1,7 @@
 package dev.tidemark.flink.jdbc.mysql;
 
 import dev.tidemark.flink.jdbc.tables.Change;
+import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.flink.jdbc.tables.Effect;
 import dev.tidemark.flink.jdbc.tables.Transaction;
 import dev.tidemark.sim.spi.TaskHost;
@@ -86,6 +87,23 @@ final class Execution {
     }
     if (transaction != null) {
       database.locks.put(entry, transaction);
+    }
+  }
+
+  /** Only at the default isolation. Any other is the job's own setting, and has its own rule. */
+  void lockGap(StoredTable.Entry sought) {
+    if (transaction != null && !database.store.settings.containsKey(DriverRules.ISOLATION)) {
+      database.gaps.add(new Gap(transaction, sought));
+    }
+  }
+
+  /** Only a prepared transaction is sure to keep its gaps for longer than an insert will wait. */
+  void awaitGaps(@Nullable Object[] row) throws SQLException {
+    for (Gap gap : database.gaps) {
+      if (database.prepared.containsValue(gap.holder())
+          && stored.entriesOf(row).stream().anyMatch(entry -> gap.holds(entry, stored))) {
+        throw waitFor(gap.holder());
+      }
     }
   }
 

@@ -163,6 +163,7 @@ final class Inserts implements Write {
       execution.ids.next++;
       stored.nextId = Math.max(stored.nextId, given.longValue() + 1);
     }
+    execution.awaitGaps(row);
     execution.change(effect, new Change(stored.table, null, row, false));
     return 1;
   }

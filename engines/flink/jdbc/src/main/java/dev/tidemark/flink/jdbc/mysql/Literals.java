@@ -68,7 +68,7 @@ final class Literals {
         target == null || typesOf(value).contains(target),
         "setObject of a %s as the type %s".formatted(value.getClass().getName(), target));
     if (value instanceof Boolean flag) {
-      return Term.number(flag ? "1" : "0");
+      return Term.constant(Type.Kind.WHOLE, Term.truth(flag));
     }
     if (value instanceof BigDecimal decimal) {
       return Term.number(decimal.toPlainString());

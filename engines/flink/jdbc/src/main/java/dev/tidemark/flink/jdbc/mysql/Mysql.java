@@ -41,6 +41,7 @@ public final class Mysql {
   final Map<XaSession.Id, Transaction> prepared = new LinkedHashMap<>();
   final List<Transaction> unended = new ArrayList<>();
   final Map<StoredTable.Entry, Transaction> locks = new HashMap<>();
+  final List<Gap> gaps = new ArrayList<>();
 
   final Map<String, StoredTable> tables = new HashMap<>();
   private final Map<String, Statement> parsed = new HashMap<>();
@@ -52,6 +53,11 @@ public final class Mysql {
         (output, sql) -> {
           try {
             Definition definition = new Definition(sql);
+            definition.columns.forEach(
+                column ->
+                    store
+                        .expectsFlag(output, column.name)
+                        .ifPresent(flag -> column.holdsFlags = flag));
             tables.put(
                 definition.name, new StoredTable(definition, output, store.fieldsOf(output)));
           } catch (SQLException | EngineFailure e) {
@@ -161,6 +167,7 @@ public final class Mysql {
     }
     prepared.values().remove(transaction);
     locks.values().removeIf(holder -> holder == transaction);
+    gaps.removeIf(gap -> gap.holder() == transaction);
     if (commits) {
       store.commit(host, transaction);
       return;

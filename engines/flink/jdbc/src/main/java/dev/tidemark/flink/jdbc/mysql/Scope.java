@@ -1,7 +1,6 @@
 package dev.tidemark.flink.jdbc.mysql;
 
 import dev.tidemark.flink.jdbc.mysql.Type.Kind;
-import java.math.BigDecimal;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
@@ -113,7 +112,7 @@ record Scope(
       return Term.text(text.getValue().replace("''", "'"));
     }
     if (given instanceof BooleanValue flag) {
-      return Term.constant(Kind.WHOLE, flag.getValue() ? BigDecimal.ONE : BigDecimal.ZERO);
+      return Term.constant(Kind.WHOLE, Term.truth(flag.getValue()));
     }
     if (given instanceof TimeKeyExpression
         && CLOCKS.contains(given.toString().toLowerCase(Locale.ROOT).replace("()", ""))) {

@@ -31,6 +31,8 @@ final class StoredTable {
     List<Table.Column> columns =
         definition.columns.stream().map(each -> new Table.Column(each.name, each.size)).toList();
     table = new Table(output, fields, definition.name, columns, definition.keys);
+    table.showsFlagsAsNumbers =
+        place -> Boolean.FALSE.equals(definition.columns.get(place).holdsFlags);
     nextId = definition.firstId;
   }
 

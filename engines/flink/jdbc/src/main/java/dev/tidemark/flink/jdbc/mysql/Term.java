@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** An expression that has been checked, for parameters of known types. */
 record Term(Type type, Formula formula) {
+  private static final BigDecimal TRUE = new BigDecimal("1");
+  private static final BigDecimal FALSE = new BigDecimal("0");
+
   /** What an expression may read. A row's values are as the oracle gets them. */
   static final class Frame {
     final List<@Nullable Object> parameters;
@@ -51,7 +54,12 @@ record Term(Type type, Formula formula) {
   }
 
   static @Nullable BigDecimal truth(@Nullable Boolean holds) {
-    return holds == null ? null : holds ? BigDecimal.ONE : BigDecimal.ZERO;
+    return holds == null ? null : holds ? TRUE : FALSE;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // MySQL's truths equal the numbers 0 and 1.
+  static boolean isTruth(Object value) {
+    return value == TRUE || value == FALSE;
   }
 
   @Nullable Object in(Frame frame) throws SQLException {

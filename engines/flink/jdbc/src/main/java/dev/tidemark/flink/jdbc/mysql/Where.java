@@ -88,6 +88,10 @@ final class Where {
       return stored.rows();
     }
     @Nullable Object[] row = execution.meet(entries.get(0));
-    return row == null ? List.of() : List.<@Nullable Object[]>of(row);
+    if (row == null) {
+      execution.lockGap(entries.get(0));
+      return List.of();
+    }
+    return List.<@Nullable Object[]>of(row);
   }
 }

@@ -24,6 +24,17 @@ record Statement(
     boolean castsToTime,
     boolean readsPrepared) {
 
+  private static final List<String> CATALOG =
+      List.of(
+          "pg_class",
+          "pg_type",
+          "pg_attribute",
+          "pg_index",
+          "pg_constraint",
+          "pg_namespace",
+          "pg_database",
+          "pg_proc");
+
   /**
    * @param routines the functions and procedures that are defined with each table
    * @param settings gets the isolation that the statement asks for
@@ -46,6 +57,9 @@ record Statement(
     }
     if (verb == Sql.Verb.WRITE && table == null) {
       throw sql.refusal("a table that is not one of pipeline.tables");
+    }
+    if (verb == Sql.Verb.WRITE && sql.relations().stream().anyMatch(CATALOG::contains)) {
+      throw sql.refusal("the catalog in a write, since its ids cannot be replayed");
     }
     if (verb == Sql.Verb.READ && table != null) {
       throw sql.refusal("a query of an output's table");

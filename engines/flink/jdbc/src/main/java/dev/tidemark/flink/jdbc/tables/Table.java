@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,10 @@ public final class Table {
   public final String name;
   public final List<Key> keys;
   public final List<Column> columns;
+
+  /** By a column's place. MySQL keeps booleans and small numbers in one type. */
+  public IntPredicate showsFlagsAsNumbers = place -> false;
+
   private final JsonRows json;
 
   public Table(
@@ -86,6 +91,17 @@ public final class Table {
         .filter(i -> !Objects.deepEquals(one[i], other[i]))
         .mapToObj(i -> formulas.get(json.fieldOf(columns.get(i).name)))
         .anyMatch(formula -> !Cell.IGNORED.equals(formula));
+  }
+
+  /** The row as the oracle gets it. */
+  byte[] shown(@Nullable Object[] row, boolean fineDigits) {
+    @Nullable Object[] shown = fineDigits ? withFineDigits(row) : row.clone();
+    for (int i = 0; i < row.length; i++) {
+      if (row[i] instanceof Boolean flag && showsFlagsAsNumbers.test(i)) {
+        shown[i] = flag ? 1 : 0;
+      }
+    }
+    return json(shown);
   }
 
   /** Each timestamp becomes its epoch milliseconds, with as many places as its column has below. */

@@ -1,12 +1,17 @@
 package dev.tidemark.flink.jdbc.tables;
 
+import dev.tidemark.flink.bind.JsonRows;
 import dev.tidemark.sim.spi.BackingStore;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.expression.Type;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -41,6 +46,9 @@ public final class TableStore {
   /** The outputs whose judge knows what a deleted row means. */
   public Predicate<String> mayDeleteFrom = output -> false;
 
+  /** The fields of an output that the contract computes by formulas. */
+  public final Map<String, List<Cell>> cells = new HashMap<>();
+
   private final Map<String, Contract.Output> outputs;
   private final TableRows rows;
   private final Set<Integer> stagesThatCommit = new HashSet<>();
@@ -55,6 +63,15 @@ public final class TableStore {
   public Set<String> fieldsOf(String output) {
     Contract.Output terms = outputs.get(output);
     return terms == null ? Set.of() : terms.fields().keySet();
+  }
+
+  /** Whether the contract computes a boolean for a column. Empty if no formula tells. */
+  public Optional<Boolean> expectsFlag(String output, String column) {
+    String field = new JsonRows(fieldsOf(output)).fieldOf(column);
+    return cells.getOrDefault(output, List.of()).stream()
+        .filter(cell -> cell.name().equals(field))
+        .findFirst()
+        .map(cell -> cell.value().type().kind() == Type.Kind.BOOLEAN);
   }
 
   /** In these outputs a row that meets another is shown as a new one. */
@@ -125,10 +142,7 @@ public final class TableStore {
           "A statement deletes a row of %s. That is simulated only for the upserts of a session window, a model, a query or 'compare'."
               .formatted(table.output));
     }
-    byte[] row =
-        change.deletes()
-            ? new byte[0]
-            : table.json(showsFineDigits ? table.withFineDigits(change.after()) : change.after());
+    byte[] row = change.deletes() ? new byte[0] : table.shown(change.after(), showsFineDigits);
     BackingStore.RecordWriter writer =
         within == null ? host.localStore().unguarded() : host.localStore().begin(within.name);
     writer.write(table.output, row, row.length, lineage, rows.changed(change, within));

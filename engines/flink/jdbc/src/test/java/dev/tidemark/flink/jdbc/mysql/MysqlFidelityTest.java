@@ -69,9 +69,9 @@ class MysqlFidelityTest {
   }
 
   private static void send(Connection real, String... commands) throws SQLException {
-    try (Statement statement = real.createStatement()) {
-      for (String command : commands) {
-        statement.execute(command);
+    for (String command : commands) {
+      try (PreparedStatement statement = real.prepareStatement(command)) {
+        statement.execute();
       }
     }
   }
@@ -225,6 +225,45 @@ class MysqlFidelityTest {
 
   private static long millisOfStep(int step) {
     return 1_700_000_000_000L + 300L * step;
+  }
+
+  @Test
+  void aPreparedSearchThatFoundNothingHoldsItsGap() throws Exception {
+    String table = "CREATE TABLE t (id int PRIMARY KEY, n int)";
+    XAConnection holder = server.connect("");
+    Connection other = server.connect("").getConnection();
+    send(other, "CREATE DATABASE gaps", "USE gaps", table, "SET innodb_lock_wait_timeout = 1");
+    send(holder.getConnection(), "USE gaps");
+    TestDatabase simulated = new TestDatabase(table);
+
+    assertThat(
+            insertsThatWait(
+                simulated.session(Map.of()).xaConnection(),
+                simulated.session(Map.of()).connection()))
+        .isEqualTo(insertsThatWait(holder, other))
+        .containsExactly(12, 17);
+  }
+
+  private static List<Integer> insertsThatWait(XAConnection holder, Connection other)
+      throws Exception {
+    send(other, "INSERT INTO t VALUES (10, 0)", "INSERT INTO t VALUES (20, 0)");
+    TestXid branch = new TestXid(30_000);
+    Connection searcher = holder.getConnection();
+    holder.getXAResource().start(branch, XAResource.TMNOFLAGS);
+    send(searcher, "UPDATE t SET n = 1 WHERE id = 15", "INSERT INTO t VALUES (15, 1)");
+    holder.getXAResource().end(branch, XAResource.TMSUCCESS);
+    holder.getXAResource().prepare(branch);
+    List<Integer> waiting = new ArrayList<>();
+    for (int id : List.of(5, 12, 17, 25)) {
+      try {
+        send(other, "INSERT INTO t VALUES (" + id + ", 0)");
+      } catch (SQLException | EngineFailure waits) {
+        assertThat(waits.getMessage()).contains("wait");
+        waiting.add(id);
+      }
+    }
+    holder.getXAResource().rollback(branch);
+    return waiting;
   }
 
   /** Each client has ids and rows of its own, so that none waits. */

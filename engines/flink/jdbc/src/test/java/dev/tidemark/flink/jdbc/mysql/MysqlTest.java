@@ -34,8 +34,12 @@ class MysqlTest {
 
   @Test
   void aBooleanMayBeSpeltAsMysqlPrintsIt() throws SQLException {
-    run(connect("a boolean, b tinyint(1), c tinyint"), "INSERT INTO t VALUES (1, 1, 1)");
-    assertThat(database.world.rows()).containsExactly("{\"a\":true,\"b\":true,\"c\":1}");
+    run(
+        connect("a boolean, b tinyint(1), c tinyint, d tinyint(1)"),
+        "INSERT INTO t VALUES (1, ?, 1, ?)",
+        true,
+        1);
+    assertThat(database.world.rows()).containsExactly("{\"a\":true,\"b\":true,\"c\":1,\"d\":1}");
   }
 
   @Test

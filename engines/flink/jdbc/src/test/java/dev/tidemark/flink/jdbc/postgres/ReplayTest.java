@@ -109,6 +109,7 @@ class ReplayTest {
       {"INSERT INTO t VALUES ('now()'::timestamp)", "'now()'"},
       {"INSERT INTO t VALUES ('08:00 today'::timestamp)", "'08:00 today'"},
       {"INSERT INTO t VALUES (?::timestamp)", "parameter 'today 08:00'"},
+      {"INSERT INTO t SELECT oid FROM pg_class WHERE relname = 't'", "the catalog"},
       {"UPDATE t SET v = xmin", "xmin"},
       {"SELECT * FROM public.t", "a query of an output's table"},
       {"INSERT INTO other VALUES (1)", "not one of pipeline.tables"},
