@@ -1,23 +1,19 @@
-# Any wait flushes a producer
+# Any wait flushed all of a producer's records
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A sink with its own producer waited at each checkpoint only for its last record, or for a second. On a real broker it then lost records in a crash. It passed every trial.
 
-**Kind:** false pass.
+**Cause.** A producer had one batch in flight, and each wait delivered it, however short.
 
-**Promises:** flush before the snapshot, "a sink that drops fails", docs/flink-sinks.md, "Failed records". Needs mvn. An at-least-once sink has a KafkaProducer of its
-own. At a checkpoint it waits only for its last record's future (last-only), though partitions are acknowledged apart; or for a second, and then goes on (gives-up:
-Future.get, ignores-result: Semaphore.tryAcquire). So the checkpoint completes with records in the buffer, and a crash loses them. Real.java shows each on a Kafka 4.2
-broker.
+**Fix.** The job's own producer has a batch for each partition. A future delivers its own. A park delivers one, the newest first, and a caller that needs more parks again.
+In half of the seeds with faults the broker is also slow, so that a wait of under 10 or 120 seconds times out. It recovers once the job has outwaited it or has restarted.
 
-**Expected:** FAIL with lost, as a sink that does not wait at all gets.
+| Option | Why not |
+|---|---|
+| Every short wait times out | A right sink that throws on a time-out would never checkpoint |
+| Only in an outage | An outage begins at a send, whose error such a sink heeds |
 
-**Happens:** PASS in every trial, with "proved loss".
+**Cost.** A sink that throws on its time-out restarts once more. The traces of jobs with their own producer change.
 
-**Cause:** SentRecord.get flushes all of the producer's records, and get(timeout) drops its time-out. WaitingProducers.callerWaits does the same for any wait that can be
-woken, however short.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/any-wait-flushes-the-producer` shows it on the packaged product.
+**Test.** `OutagesIT.aKillLosesARecordOnlyIfNothingHasWaitedForItsReceipt`, with four wrong waits and two right ones.

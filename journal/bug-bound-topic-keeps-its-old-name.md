@@ -1,20 +1,14 @@
-# Rows may go to a bound topic's other name
+# An output that was bound to a topic was still a topic itself
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. The spec bound `prod.copies` to the output `copies`. The job forgot its prefix, wrote to `copies`, and passed.
 
-**Kind:** false pass.
+**Cause.** The contract's own name always stayed a topic. A binding that nothing uses is refused, but not where each record names its topic.
 
-**Promises:** docs/flink-connectors.md ("Tidemark refuses a job that uses any other topic"). The spec binds the topic prod.copies to the output copies. The job's
-serializer forgets its prefix, and writes to "copies".
+**Fix.** A record to an output's own name ends the trial as inconclusive, as any unknown topic does, if the spec binds another topic to that output.
+Dropping the name at the start would be simpler, but a bound name may be a sink's uid, and those are known only once the job is built.
 
-**Expected:** no pass, as for any other wrong topic.
+**Cost.** A job that writes one output to both topics must bind both.
 
-**Happens:** PASS, though prod.copies got no row.
-
-**Cause:** Topics.named keeps the contract's own name beside the bound one, against its comment.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/bound-topic-keeps-its-old-name` shows it on the packaged product.
+**Test.** `OutputPlacesIT`.

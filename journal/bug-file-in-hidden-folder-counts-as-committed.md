@@ -10,4 +10,4 @@ Status: fixed.
 
 Taking every hidden folder in the path would be simpler. But nothing says where a reader starts, and a right job under `/home/flink/.local/out` would lose all its rows.
 
-**Test.** `SinkDiskTest`.
+**Test.** `FoldersTest`.

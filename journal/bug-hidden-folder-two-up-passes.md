@@ -1,22 +1,13 @@
-# Rows that stay two levels below a hidden folder count as committed
+# Rows that were left two folders under `_work` counted as committed
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the fixes to file sinks.
+**Found by** a model, testing the fixes to files. A team's own sink never moved its files out of `_work/ID/` or `ID.tmp/`, and passed.
 
-**Kind:** false pass.
+**Cause.** Nothing says where a reader starts, so [higher folders counted as hidden only by seven names](bug-file-in-hidden-folder-counts-as-committed.md).
 
-**Promises:** docs/flink-sinks.md: "file and folder have no leading . or _, and no suffix such as .tmp". 0.7.0 has it too. A team's own sink never moves its files out of
-_work/ID/, or out of ID.tmp/.
+**Fix.** The default is turned round: each hidden folder on the path counts. Only those above a visible folder that the sink names in its code or fields do not, nor one directly in a home folder.
 
-**Expected:** lost.
+**Cost.** A right sink whose folder lies under another hidden one fails, unless it holds that path as one text.
 
-**Happens:** PASS.
-
-**Cause:** SinkDisk.UNFINISHED sees a hidden folder two levels up only by seven names (the journal accepts that), and no folder's suffix at all.
-
-**Controls:** the right sink passes, and _work/ fails.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run files-fixes/hidden-folder-two-up-passes` shows it on the packaged product.
+**Test.** `FoldersTest`.

@@ -1,21 +1,13 @@
-# An Iceberg changelog without upsert mode never passes
+# A changelog into Iceberg never passed
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. With equality columns and without `upsert(true)`, every trial was inconclusive.
 
-**Kind:** a right job never passes.
+**Cause.** The table's key came from its first commit, which in that mode deletes only by position.
 
-**Promise:** "deletes are applied by Iceberg's rules"; docs/flink-iceberg.md lists no such limit. Needs mvn. A job writes a changelog (+I, -U, +U) with
-equalityFieldColumns and without upsert(true), which is Iceberg's default way to take one.
+**Fix.** It comes from the sink. Giving rows new keys at the first such delete was dropped: a row's record key would then depend on when the first checkpoint came.
 
-**Expected:** PASS, as in upsert mode.
+**Cost.** `DynamicIcebergSink` names its columns in each record, and still goes by its first commit.
 
-**Happens:** every trial is inconclusive, "simulated as appended to, or as upserted ..., and not as both".
-
-**Cause:** VisibleTable.keyColumnsAfter fixes the key at the first commit. In this mode that has only position deletes, so the table is taken for append-only, and the
-second commit's equality deletes are refused.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/iceberg-changelog-never-passes` shows it on the packaged product.
+**Test.** `IcebergDeletesIT`, for both other sinks.

@@ -1,20 +1,13 @@
-# A repeated Iceberg upsert is read as a delete
+# A repeated Iceberg commit that changed nothing failed
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A job upserted payments by their ids, which cures a dead committer's repeated commit. It failed for a tombstone whenever that happened.
 
-**Kind:** false fail.
+**Cause.** Outside `guarantee: upsert`, each removed row was a delete, even if the same commit put it back.
 
-**Promises:** "judged as a reader sees each commit". Needs mvn. A job copies payments into Iceberg and upserts them by id, which is the cure for the dead committer's
-repeated commit (issue 14425). After every commit a reader sees each payment once. The output is at-least-once.
+**Fix.** A removed row and an added one cancel if they are equal in all that the contract checks. Cancelling by key would pass an upsert by too few columns.
 
-**Expected:** PASS, as the same job gets when it only appends, and so leaves real duplicates.
+**Cost.** None.
 
-**Happens:** FAIL with wrong-total, for a row {@tombstone=true}, in every trial in which a commit is repeated.
-
-**Cause:** VisibleTable.apply emits a tombstone for each removed row unless the guarantee is upsert, even if the same commit puts the row back.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/iceberg-idempotent-upsert-fails` shows it on the packaged product.
+**Test.** `IcebergDeletesIT`, with that wrong twin.

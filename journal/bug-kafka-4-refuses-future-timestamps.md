@@ -1,15 +1,14 @@
-# A job whose rows Kafka 4 refuses passes
+# A job whose rows Kafka 4 refuses passed
 
-Status: open.
+Status: fixed.
 
 **Found by** a model, testing the connectors. Rows of a global window are stamped with the end of time. A stock Kafka 4 refuses a record that is over an hour ahead, and Kafka 3 takes it.
 
-**Cause.** The broker never looked at a timestamp.
+**Cause.** The broker never looked at a timestamp. A first fix only listed the limit as assumed, beside a pass.
 
-**So far.** As with the broker's other limits, a trial grants it, and lists what the job needs as assumed. Failing it would fail right jobs on Kafka 3.
+**Fix.** No trial knows the brokers' release, so the run is inconclusive until `assume.settings` lists `message.timestamp.after.max.ms`. The reason also gives the other cure, to send no timestamp.
+Failing the job would be wrong on Kafka 3. Most of a topic's records must be ahead, since inputs have a few wrong clocks on purpose.
 
-Listing it for any one such record would list it for nearly every job, since inputs have a few wrong clocks on purpose. So most of a topic's records must be ahead.
-
-**Why it is open.** The job still passes. No key of the spec states this limit, so no trial enforces it.
+**Cost.** Such a job on Kafka 3 needs that line.
 
 **Test.** `ClientSettingsIT`.

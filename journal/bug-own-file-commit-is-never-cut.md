@@ -1,21 +1,15 @@
-# No kill cuts a sink's own commit of a file in two
+# No kill fell inside the commit of a job's own file sink
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. The sink appended a batch to a visible file, and then wrote a marker. A kill between the two repeats the batch. It passed 200 trials.
 
-**Kind:** false pass.
+**Cause.** The disk's calls were not remote calls, which is where faults fall.
 
-**Promises:** "Check and commit in one step", else duplicate; "a crash at in-commit". An exactly-once sink of the job's own commits in two steps: it appends the batch to
-a visible file, and then writes a marker by which a restore skips it. A kill or a full disk between the two repeats the batch. Real shows that on a real disk.
+**Fix.** Opening, moving and deleting a file are such calls. What a killed task writes as its stack unwinds reaches no file.
 
-**Expected:** FAIL with duplicate, as the same mistake gets on StoreClient.
+**A wrong guess.** With every step a call, the sink still passed 40 trials: a fault strikes the first call that it can, which is before the append. So each step is a call with a chance of one half.
 
-**Happens:** PASS in every trial, with "proved duplicates".
+**Cost.** The traces of such sinks change.
 
-**Cause:** SinkDisk's calls are no TaskHost.remoteCall, so no kill falls between two of them. And SystemOutages begins the disk's outage at an action's first call, so no
-later one is the first to fail.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/own-file-commit-is-never-cut` shows it on the packaged product.
+**Test.** `OwnFilesIT`, with `marks` and `renames`.

@@ -1,23 +1,14 @@
-# Rows that a sink glues together in its own file pass
+# Closing a stream ended its last line, and flushing hid it
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A sink that appended rows with no last line break glues two rows on a real disk, and passed. One that wrote the break before each row failed with `lost`.
 
-**Kind:** false pass, and false fail. A sink of the job's own appends each checkpoint's rows to its file. joined: it appends String.join("\n", rows), with no last line
-break. On a real disk each batch's last row is glued to the next one's first.
+**Cause.** An unfinished line belonged to the stream, and not to the file.
 
-**Expected:** FAIL.
+**Fix.** A whole JSON object is a row as soon as it is written. The file keeps what follows its last break, and a stream that appends goes on from there, so a glued line is malformed.
+Keeping plain bytes would be simpler, but a buffer that spills before a kill would then tear a line in nearly every sink that appends.
 
-**Happens:** PASS in every trial. break-first: it writes "\n" + row and flushes. On a real disk the file is sound.
+**Cost.** Lines are still never torn.
 
-**Expected:** PASS.
-
-**Happens:** every trial fails with lost.
-
-**Cause:** SinkDisk holds lines, and the unfinished one belongs to the LineStream and not to the file. LineStream.close ends it, as if a line break had been written, and
-flush leaves it unseen.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/own-file-lines-end-with-the-stream` shows it on the packaged product.
+**Test.** `OwnFilesIT`, with `glues` and `leaves-open`.

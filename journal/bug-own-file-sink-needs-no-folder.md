@@ -1,22 +1,14 @@
-# A sink can write into a folder that does not exist
+# A job's own file sink wrote into folders that did not exist
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A sink that never made `base/checkpoint=N/` passed. A right one that checked its volume failed with `crash-loop`.
 
-**Kind:** false pass, and false fail. no-folder: a sink of the job's own makes its base folder, and writes into base/checkpoint=N/ without making that. On a real disk
-every write throws NoSuchFileException, so no row is ever written.
+**Cause.** A write made its own folder, and no folder existed before that.
 
-**Expected:** FAIL with crash-loop.
+**Fix.** A folder exists if the sink has made it, or names it or one inside it in its code or fields. A write to any other fails, but for the first four that lie in none that the sink made:
+a path may come from settings that we cannot see. Taking every unknown path for a folder would make a sink skip the commits that it looks for.
 
-**Happens:** PASS in every trial. checks-volume: a right sink checks that its volume /data is there, and then makes /data/copies.
+**Cost.** A sink that makes no folder, and needs at most four, is trusted to have them.
 
-**Expected:** PASS, or inconclusive with the reason.
-
-**Happens:** every trial fails with crash-loop.
-
-**Cause:** SinkDisk.open and move never ask for the parent (Cursor makes it), while SinkDisk.isFolder knows only folders that the sink made.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/own-file-sink-needs-no-folder` shows it on the packaged product.
+**Test.** `FoldersTest`, and `OwnFilesIT` with `needs-folder` and `checks-volume`.

@@ -12,6 +12,6 @@ Status: fixed in 0.6.0.
 
 **Test.** `OutagesIT.aKillLosesARecordOnlyIfNothingHasWaitedForItsReceipt`, with `yields`, `spins` and `asks`. Before the fix the test would hang, so its three jobs were replayed from the command line, where each was stopped.
 
-**Not mended.** A loop that calls none of these is still inconclusive. The report's asynchronous variant is [another bug](bug-lookup-answered-by-callback-times-out.md).
+**Left over.** [A loop that calls none of these](bug-empty-loop-on-a-send-hangs.md). The report's asynchronous variant is [another bug](bug-lookup-answered-by-callback-times-out.md).
 
 **Cost.** None measured.

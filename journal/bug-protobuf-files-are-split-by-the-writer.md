@@ -1,21 +1,13 @@
-# Protobuf files pass with no delimiters, and fail with them
+# Files of Protobuf were split where only the writer could
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. An encoder that called `writeTo` passed, though a reader gets one row from such a file. One that called `writeDelimitedTo` failed.
 
-**Kind:** false pass, and false fail.
+**Cause.** A binary file was cut where each record began.
 
-**Promises:** a file that no reader can read is malformed-output. Needs mvn. A FileSink's Encoder writes Protobuf. With message.writeTo (bare) nothing parts the messages,
-and a reader gets one row from a whole file. With writeDelimitedTo (delimited), Protobuf's own way, it gets all.
+**Fix.** Each message must begin with its length, as a varint or in four bytes. Otherwise the whole file is one message, as for a reader. Avro needs none: its schema says where a record ends.
 
-**Expected:** bare does not pass, and delimited does not fail.
+**Cost.** None.
 
-**Happens:** the reverse. (docs/flink-files.md says that a row is "the bytes of each record", but not that this passes an unreadable file, and the result says "proved
-loss".)
-
-**Cause:** PartRows.records cuts the file at the writer's marks, which no reader has.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/protobuf-files-are-split-by-the-writer` shows it on the packaged product.
+**Test.** `LengthPrefixTest`.

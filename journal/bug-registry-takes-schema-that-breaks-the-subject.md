@@ -1,21 +1,14 @@
-# The registry takes a schema that breaks its subject
+# The registry took a schema that could not read its subject's first
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A commit narrowed a `long` to an `int` in the job's schema. A registry refuses that by default, and the job passed.
 
-**Kind:** false pass.
+**Cause.** Only schemas that the job had registered were compared, and not the contract's, which is the subject's first version.
 
-**Promise:** "an incompatible schema ... is inconclusive", docs/flink-connectors.md, "Schema registry". The output's schema, which the trial's registry holds as version 1
-of copies-value, has cents as a long. A commit narrows that to an int in the job's schema, which so cannot read version 1. A registry refuses that with 409 by default,
-and the job writes no row. (No real registry was asked: that is the product's own rule, in Registrations.)
+**Fix.** The newest version of the job is held to the contract's schema too. An older one may rightly have an older schema.
+A record of another name is left alone: SQL names its own, and a contract's schema then only describes the rows.
 
-**Expected:** inconclusive until assume.settings lists schema.compatibility.level.
+**Cost.** A job that adds a field with no default to the contract's record is now inconclusive.
 
-**Happens:** PASS.
-
-**Cause:** Registrations compares only schemas that the job has registered, and not those that Subjects put there.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/registry-takes-schema-that-breaks-the-subject` shows it on the packaged product.
+**Test.** `RegistryTest`.

@@ -1,22 +1,15 @@
-# A transactional flush throws the errors that a job ignores
+# A transaction's flush threw for a job that ignored its records' errors
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the clients and connectors.
+**Found by** a model, testing the sinks. A team's own exactly-once sink flushed, and never looked at its callbacks. Kafka's `flush` returns normally when records expire, so the checkpoint completes without them. It passed 300 of 300 trials.
 
-**Kind:** false pass.
+**Cause.** A transactional record was acknowledged as it was sent, and `flush` threw the broker's time-out itself.
 
-**Promises:** "an ignored send error ... fails", docs/flink-sinks.md ("a record's callback and future get a TimeoutException, but send and flush return normally. A job
-that ignores the error fails with lost"). Needs mvn. A team's own exactly-once Kafka sink flushes in preCommit, and never looks at its records' errors. Kafka's flush
-returns normally when records expire in an outage, so the checkpoint completes without them. Real.java shows that on a Kafka 4.2 broker.
+**Fix.** For the job's own producer, a record is answered at the flush, the commit or a wait. A failure goes to the callbacks, and the transaction can then only be aborted. In most seeds a send no longer asks the broker, so an outage can begin at the flush.
 
-**Expected:** FAIL with lost.
+**A wrong guess.** The records were first also flushed by a timer, as Kafka's thread would. The outage then met that flush, the next send threw, and the wrong sink passed 64 of 64.
 
-**Happens:** PASS in 300 of 300 trials, with "proved loss".
+**Cost.** Such a job gets no callback until it flushes, commits or waits.
 
-**Cause:** the overlay's KafkaProducer.send completes a transactional record with success at once, and TransactionManager.flush throws the broker's time-out itself. So
-the trial restarts a job that would have gone on.
-
-**Why it is open.** No fix has been tried yet.
-
-**Test.** `checks/open-bugs/run sinks/transactional-flush-throws-for-the-job` shows it on the packaged product.
+**Test.** `OutagesIT.aTransactionsFlushTellsOnlyItsRecordsOfAFailure`. Its wrong sink fails 5 of 64 small trials.

@@ -10,4 +10,4 @@ Status: fixed.
 
 **Cost.** A sink that stages as `part-tmp-1.json` now shows those rows at once, as it does to a real reader.
 
-**Test.** `SinkDiskTest`.
+**Test.** `FoldersTest`.

@@ -1,7 +1,13 @@
 package com.example.relay;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.apache.flink.runtime.state.FunctionInitializationContext;
 import org.apache.flink.runtime.state.FunctionSnapshotContext;
@@ -21,6 +27,8 @@ final class OwnProducer extends ProcessFunction<String, String> implements Check
   private final String how;
   private transient KafkaProducer<String, String> producer;
   private transient Semaphore room;
+  private transient CountDownLatch lastAnswer;
+  private transient List<Future<?>> receipts;
   private transient AtomicReference<Exception> failure;
 
   OwnProducer(String how) {
@@ -35,19 +43,25 @@ final class OwnProducer extends ProcessFunction<String, String> implements Check
             new StringSerializer(),
             new StringSerializer());
     room = new Semaphore(how.equals("semaphore") ? PERMITS : Integer.MAX_VALUE);
+    lastAnswer = new CountDownLatch(0);
+    receipts = new ArrayList<>();
     failure = new AtomicReference<>();
   }
 
   @Override
   public void processElement(String row, Context context, Collector<String> out) throws Exception {
     room.acquire();
+    CountDownLatch answer = new CountDownLatch(1);
+    lastAnswer = answer;
     var receipt =
         producer.send(
-            new ProducerRecord<>("relayed", row),
+            new ProducerRecord<>("relayed", how.startsWith("last") ? row : null, row),
             (metadata, error) -> {
               failure.compareAndSet(null, error);
               room.release();
+              answer.countDown();
             });
+    receipts.add(receipt);
     if (how.equals("future")) {
       receipt.get();
     }
@@ -79,11 +93,43 @@ final class OwnProducer extends ProcessFunction<String, String> implements Check
           Thread.onSpinWait();
         }
       }
+      case "loops" -> {
+        while (room.availablePermits() < Integer.MAX_VALUE) {}
+      }
       case "sleeps" -> Thread.sleep(100);
+      case "last-future" -> {
+        if (!receipts.isEmpty()) {
+          receipts.get(receipts.size() - 1).get();
+        }
+      }
+      case "last-latch" -> lastAnswer.await();
+      case "tries" -> {
+        if (room.tryAcquire(Integer.MAX_VALUE, 1, TimeUnit.SECONDS)) {
+          room.release(Integer.MAX_VALUE);
+        }
+      }
+      case "keeps-trying" -> {
+        while (!room.tryAcquire(Integer.MAX_VALUE, 1, TimeUnit.SECONDS)) {}
+        room.release(Integer.MAX_VALUE);
+      }
+      case "gives-up", "times-out" -> awaitEachForASecond();
       default -> {}
     }
+    receipts.clear();
     if (failure.get() != null && !how.equals("ignores")) {
       throw failure.get();
+    }
+  }
+
+  private void awaitEachForASecond() throws Exception {
+    try {
+      for (Future<?> receipt : receipts) {
+        receipt.get(1, TimeUnit.SECONDS);
+      }
+    } catch (TimeoutException slow) {
+      if (how.equals("times-out")) {
+        throw slow;
+      }
     }
   }
 

@@ -54,6 +54,9 @@ public final class RelayJob {
       case "commit" -> rows.addSink(new OwnAppends(true, how.equals("drops"))).uid("relayed");
       case "async" -> AsyncSends.of(rows, how).uid("send");
       case "file" -> rows.sinkTo(new OwnFile(how)).uid("relayed");
+      case "batches" -> rows.addSink(new OwnBatchFiles(how)).uid("relayed");
+      case "transactions" -> rows.addSink(new OwnTransactions(how.equals("throws"))).uid("relayed");
+      case "lake" -> ToLake.write(rows, how);
       case "folder" ->
           (how.equals("swallows") ? rows.flatMap(new Swallow()) : rows)
               .sinkTo(folder(options.get("to", "hdfs://lake/rows")))

@@ -1,9 +1,7 @@
 package dev.tidemark.sinks;
 
-import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.verdict.Outcome;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -24,21 +22,18 @@ class ClientSettingsIT {
         .hasMessageContaining("max.poll.records");
   }
 
-  @ParameterizedTest
-  @CsvSource({"3000000, false", "4000000, true"})
-  void recordsThatAreStampedOverAnHourAheadNeedASetting(long millis, boolean needs) {
-    try (Job job = Job.open("relay", "partitions=3", "ahead=" + millis)) {
-      assertThat(job.run(1).scope().assumed().toString().contains("message.timestamp.after.max.ms"))
-          .isEqualTo(needs);
-    }
-  }
-
   @Test
-  void recordsThatAStockKafka4RefusesStillPass() {
+  void recordsThatAreStampedOverAnHourAheadNeedASetting() {
+    String setting = "message.timestamp.after.max.ms";
+    try (Job job = Job.open("relay", "partitions=3", "ahead=3000000")) {
+      Job.assertPass(job.run(1));
+    }
     try (Job job = Job.open("relay", "partitions=3", "ahead=4000000")) {
-      assertThat(job.run(1).outcome())
-          .as("expected to fail: kafka-4-refuses-future-timestamps")
-          .isEqualTo(Outcome.PASS);
+      job.assertInconclusive(setting);
+    }
+    try (Job job =
+        Job.open("relay", "partitions=3", "ahead=4000000", "assume.settings=[" + setting + "]")) {
+      Job.assertPass(job.run(1));
     }
   }
 }

@@ -48,7 +48,14 @@ class OutagesIT {
     "polls, false",
     "yields, false",
     "spins, false",
+    "loops, false",
     "asks, false",
+    "keeps-trying, false",
+    "times-out, false",
+    "last-future, true",
+    "last-latch, true",
+    "tries, true",
+    "gives-up, true",
     "sleeps, true",
     "nothing, true"
   })
@@ -60,6 +67,22 @@ class OutagesIT {
       } else {
         assertThat(job.verdicts(4)).allSatisfy(Job::assertPass);
       }
+    }
+  }
+
+  /** About one outage in three begins at a flush, outlasts its records and then ends. */
+  @Test
+  void aTransactionsFlushTellsOnlyItsRecordsOfAFailure() {
+    long losing;
+    try (Job job = open("transactions", "ignores")) {
+      losing =
+          LongStream.iterate(3, seed -> seed < 160, seed -> seed + 4)
+              .filter(seed -> Job.has(job.run(seed), "lost"))
+              .findFirst()
+              .orElseThrow();
+    }
+    try (Job job = open("transactions", "throws")) {
+      Job.assertPass(job.run(losing));
     }
   }
 
@@ -91,7 +114,7 @@ class OutagesIT {
     if (sink.equals("jdbc")) {
       settings.add(TABLE);
     }
-    if (sink.equals("append") || sink.equals("commit")) {
+    if (sink.equals("append") || sink.equals("commit") || sink.equals("transactions")) {
       settings.add(STORE_CLIENT);
     }
     if (sink.equals("async")) {

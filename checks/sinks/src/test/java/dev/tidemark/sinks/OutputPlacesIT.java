@@ -30,6 +30,15 @@ class OutputPlacesIT {
   }
 
   @Test
+  void anOutputThatIsBoundToATopicIsNoLongerOneItself() {
+    assertPasses("partitions=3", OUT, "to=payments-out");
+    assertPasses("partitions=3", OUT, "pipeline.bindings.relayed=relayed");
+    try (Job job = Job.open("relay", "partitions=3", OUT)) {
+      job.assertInconclusive("binds that output to \"payments-out\"");
+    }
+  }
+
+  @Test
   void sinksThatShareTheirSettingsKeepTheirOwnOutputs() {
     assertPasses("to=one", "second=other", COPY, BY_UID);
   }

@@ -46,7 +46,11 @@ class LoggingTest {
             """
             public static Object run() throws Exception {
               int[] waits = {0};
-              dev.tidemark.determinism.runtime.Clocks.runInWaits(woken -> ++waits[0] < 0);
+              dev.tidemark.determinism.runtime.Clocks.runInWaits(
+                  new dev.tidemark.determinism.runtime.Background() {
+                    public void callerSleeps() { waits[0]++; }
+                    public boolean callerWaits(long millis, boolean again) { return ++waits[0] < 0; }
+                  });
               ch.qos.logback.Appenders.appendLoopOnAppenders();
               return Math.random() + " " + System.currentTimeMillis() + " " + waits[0];
             }

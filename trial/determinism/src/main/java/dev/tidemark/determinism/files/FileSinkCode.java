@@ -3,6 +3,7 @@ package dev.tidemark.determinism.files;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
@@ -27,8 +28,11 @@ import org.objectweb.asm.tree.MethodNode;
  *
  * @param classes the names of the sink's class and of the job's own classes that it calls
  * @param makesJson whether it calls a JSON library, or holds a text that has a JSON field's name
+ * @param paths the absolute ones among its texts
  */
-public record FileSinkCode(Set<String> classes, boolean makesJson) {
+public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> paths) {
+  private static final Pattern PATH = Pattern.compile("/[ -~]+");
+
   private static final Pattern WRITES =
       Pattern.compile(
           "java/nio/file/Files\\.(write|writeString|newBufferedWriter|newOutputStream)\\("
@@ -64,6 +68,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson) {
     }
     Set<String> classes = new HashSet<>(Set.of(sink.getName()));
     Deque<String> unread = new ArrayDeque<>(classes);
+    Set<String> texts = new HashSet<>();
     boolean writes = false;
     boolean json = false;
     while (!unread.isEmpty()) {
@@ -74,7 +79,10 @@ public record FileSinkCode(Set<String> classes, boolean makesJson) {
       for (MethodNode method : type.get().methods) {
         for (AbstractInsnNode instruction : method.instructions) {
           for (Object operand : operands(instruction)) {
-            json |= operand instanceof String text && JSON_FIELD.matcher(text).find();
+            if (operand instanceof String text) {
+              texts.add(text);
+              json |= JSON_FIELD.matcher(text).find();
+            }
             if (!(operand instanceof Handle target)) {
               continue;
             }
@@ -96,7 +104,16 @@ public record FileSinkCode(Set<String> classes, boolean makesJson) {
         }
       }
     }
-    return writes ? Optional.of(new FileSinkCode(classes, json)) : Optional.empty();
+    return writes
+        ? Optional.of(new FileSinkCode(classes, json, Set.of()).naming(texts))
+        : Optional.empty();
+  }
+
+  /** With the paths among these texts too. */
+  public FileSinkCode naming(Set<String> texts) {
+    Set<Path> all = new HashSet<>(paths);
+    texts.stream().filter(PATH.asMatchPredicate()).forEach(text -> all.add(Path.of(text)));
+    return new FileSinkCode(classes, makesJson, all);
   }
 
   /** An instruction's constants, with each method that it calls or refers to as a handle. */

@@ -1,57 +1,92 @@
 package dev.tidemark.determinism.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
 import java.io.OutputStream;
-import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 
-/** Cuts bytes into lines, with a character for each byte. Empty lines are left out. */
+/**
+ * Cuts bytes into lines, with a character for each byte. Blank lines are left out. A whole JSON
+ * object is a line before its break comes, and is one again with whatever is glued to it.
+ */
 final class LineStream extends OutputStream {
   static final String FULL = "No space left on device";
 
-  private final Consumer<String> lines;
-  private final Runnable end;
-  private final BooleanSupplier hasRoom;
-  private final StringBuilder line = new StringBuilder();
+  /** A file, at the place where the stream writes. */
+  interface Target {
+    boolean hasRoom();
+
+    void put(String line);
+
+    /** Takes the text after the last break, and whether every write has succeeded. */
+    void closed(String unbroken, boolean whole);
+  }
+
+  private final Target file;
+  private final StringBuilder line;
+
+  /** Whether the line has more than the file has been given. */
+  private boolean grown;
+
   private boolean closed;
   private boolean failed;
 
-  LineStream(Consumer<String> lines, Runnable end, BooleanSupplier hasRoom) {
-    this.lines = lines;
-    this.end = end;
-    this.hasRoom = hasRoom;
+  /**
+   * @param unbroken what the file has after its last break
+   */
+  LineStream(Target file, String unbroken) {
+    this.file = file;
+    line = new StringBuilder(unbroken);
   }
 
   @Override
   public void write(int value) throws IOException {
-    requireRoom();
-    put(value);
+    write(new byte[] {(byte) value}, 0, 1);
   }
 
-  /** A write fails whole, and only between two lines, so that none is torn. */
-  private void requireRoom() throws IOException {
+  /** A write fails whole, and never within a row or just before its break, so none is torn. */
+  @Override
+  public void write(byte[] bytes, int offset, int length) throws IOException {
     if (closed) {
       throw new IOException("Stream Closed");
     }
-    if (line.isEmpty() && !hasRoom.getAsBoolean()) {
+    String text = new String(bytes, offset, length, ISO_8859_1);
+    if (!grown && (line.isEmpty() || !text.isBlank()) && !file.hasRoom()) {
       failed = true;
       throw new IOException(FULL);
     }
-  }
-
-  private void put(int value) {
-    if (value == '\n') {
-      endLine();
-    } else {
-      line.append((char) (value & 0xFF));
+    text.chars().forEach(next -> put((char) next));
+    if (grown && text.stripTrailing().endsWith("}") && isBalanced()) {
+      show();
     }
   }
 
-  @Override
-  public void write(byte[] bytes, int offset, int length) throws IOException {
-    requireRoom();
-    for (int next = offset; next < offset + length; next++) {
-      put(bytes[next]);
+  private void put(char next) {
+    if (next == '\n') {
+      show();
+      line.setLength(0);
+    } else {
+      line.append(next);
+      grown |= next > ' ';
+    }
+  }
+
+  private boolean isBalanced() {
+    int depth = 0;
+    boolean quoted = false;
+    for (int at = 0; at < line.length(); at += line.charAt(at) == '\\' ? 2 : 1) {
+      quoted ^= line.charAt(at) == '"';
+      if (!quoted) {
+        depth += line.charAt(at) == '{' ? 1 : line.charAt(at) == '}' ? -1 : 0;
+      }
+    }
+    return depth == 0;
+  }
+
+  private void show() {
+    if (grown) {
+      grown = false;
+      file.put(line.toString());
     }
   }
 
@@ -59,18 +94,8 @@ final class LineStream extends OutputStream {
   public void close() {
     if (!closed) {
       closed = true;
-      endLine();
-      if (!failed) {
-        end.run();
-      }
-    }
-  }
-
-  private void endLine() {
-    if (!line.isEmpty()) {
-      String whole = line.toString();
-      line.setLength(0);
-      lines.accept(whole);
+      show();
+      file.closed(line.toString(), !failed);
     }
   }
 }

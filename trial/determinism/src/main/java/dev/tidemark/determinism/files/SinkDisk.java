@@ -16,12 +16,9 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,29 +36,21 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
     /** Whether the disk takes a write just now. */
     boolean hasRoom();
+
+    /** Comes before each opening, move and delete. The task may die here, or the step fail. */
+    boolean mayStep(Path file);
+
+    /** Whether the caller has died in a step. What it writes as it unwinds reaches no file. */
+    boolean isDead();
   }
-
-  private static final String MARK = "(tmp|temp|temporary|in-?progress|pending|staging|staged)";
-
-  /**
-   * A hidden file, one in a hidden folder or anywhere under a hidden staging folder, or one with a
-   * mark as an extension or at its end. Other hidden folders may lie above the one that is read.
-   */
-  private static final Pattern UNFINISHED =
-      Pattern.compile(
-          String.join(
-              "|",
-              "/[._][^/]*(/[^/]+)?$",
-              "/[._]" + MARK + "\\b",
-              "\\." + MARK + "\\b[^/]*$",
-              "[-_]" + MARK + "$"));
 
   private static final StackWalker WALKER =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
   private final Map<String, Reader> readersByClass = new HashMap<>();
   private final Map<Path, List<String>> files = new HashMap<>();
-  private final Set<Path> folders = new HashSet<>();
+  private final Map<Path, String> unbroken = new HashMap<>();
+  private final Folders folders = new Folders();
 
   /** Lets a sink write here for the rest of the trial. False if another runs the same code. */
   public boolean serve(FileSinkCode sink, Reader reader) {
@@ -73,6 +62,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
       WrittenFiles.mount(this);
     }
     sink.classes().forEach(name -> readersByClass.put(name, reader));
+    sink.paths().forEach(folders::name);
     return true;
   }
 
@@ -97,9 +87,10 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
   @Override
   public OutputStream open(Path file, List<OpenOption> options) throws IOException {
-    if (!Objects.requireNonNull(callersReader()).hasRoom()) {
+    if (!mayStep(file)) {
       throw new FileNotFoundException(file + " (" + LineStream.FULL + ")");
     }
+    requireParent(file);
     if (isFile(file) && options.contains(CREATE_NEW)) {
       throw new FileAlreadyExistsException(file.toString());
     }
@@ -110,8 +101,20 @@ public final class SinkDisk implements WrittenFiles.Disk {
     if (!options.contains(APPEND) && isUnfinished(file)) {
       files.remove(file);
     }
-    Cursor cursor = new Cursor(file, options.contains(APPEND));
-    return new LineStream(cursor::put, cursor::end, cursor.reader::hasRoom);
+    boolean appends = options.contains(APPEND);
+    String last = unbroken.remove(file);
+    return new LineStream(new Cursor(file, appends), appends && last != null ? last : "");
+  }
+
+  private boolean mayStep(Path file) {
+    Reader reader = Objects.requireNonNull(callersReader());
+    return reader.mayStep(file) && reader.hasRoom();
+  }
+
+  private void requireParent(Path file) throws NoSuchFileException {
+    if (!folders.hasParentOf(file)) {
+      throw new NoSuchFileException(file.toString(), null, "the sink has not made its folder");
+    }
   }
 
   @Override
@@ -121,15 +124,12 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
   @Override
   public boolean isFolder(Path path) {
-    return folders.contains(path);
+    return folders.has(path) && !isFile(path);
   }
 
   @Override
   public void makeFolders(Path folder) {
-    Path next = folder;
-    while (next != null && folders.add(next)) {
-      next = next.getParent();
-    }
+    folders.make(folder);
   }
 
   @Override
@@ -141,10 +141,12 @@ public final class SinkDisk implements WrittenFiles.Disk {
     if (isFile(to) && !replace) {
       throw new FileAlreadyExistsException(to.toString());
     }
-    if (!Objects.requireNonNull(callersReader()).hasRoom()) {
+    if (!mayStep(to)) {
       throw new FileSystemException(from.toString(), to.toString(), LineStream.FULL);
     }
-    delete(from);
+    requireParent(to);
+    unbroken.put(to, unbroken.getOrDefault(from, ""));
+    remove(from);
     if (isUnfinished(to)) {
       files.put(to, lines);
     } else {
@@ -156,6 +158,15 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
   @Override
   public boolean delete(Path file) {
+    if (isFile(file)) {
+      // A full disk still deletes.
+      boolean unused = Objects.requireNonNull(callersReader()).mayStep(file);
+    }
+    return remove(file);
+  }
+
+  private boolean remove(Path file) {
+    unbroken.remove(file);
     List<String> lines = files.remove(file);
     if (lines != null && !lines.isEmpty() && !isUnfinished(file)) {
       Objects.requireNonNull(callersReader()).takenBack(file);
@@ -163,40 +174,60 @@ public final class SinkDisk implements WrittenFiles.Disk {
     return lines != null;
   }
 
-  static boolean isUnfinished(Path file) {
-    return UNFINISHED.matcher(file.normalize().toString()).find();
+  private boolean isUnfinished(Path file) {
+    return folders.isUnfinished(file);
   }
 
   /** A writer's place in a file. */
-  private final class Cursor {
+  private final class Cursor implements LineStream.Target {
     private final Reader reader = Objects.requireNonNull(callersReader());
     private final Path file;
     private final List<String> lines;
     private final boolean appends;
+    private final boolean seen;
     private int next;
 
     Cursor(Path file, boolean appends) {
       this.file = file;
       this.appends = appends;
       lines = files.computeIfAbsent(file, absent -> new ArrayList<>());
-      makeFolders(Objects.requireNonNullElse(file.getParent(), file));
+      seen = !isUnfinished(file);
+    }
+
+    @Override
+    public boolean hasRoom() {
+      return reader.hasRoom();
+    }
+
+    @Override
+    public void closed(String last, boolean whole) {
+      if (!reader.isDead()) {
+        unbroken.put(file, last);
+        if (whole) {
+          end();
+        }
+      }
     }
 
     void end() {
-      if (!appends && next < lines.size() && !isUnfinished(file)) {
+      if (!appends && next < lines.size() && seen) {
         reader.takenBack(file);
       }
     }
 
-    void put(String line) {
+    @Override
+    public void put(String line) {
+      if (reader.isDead()) {
+        return;
+      }
       if (!appends && next < lines.size()) {
-        if (!lines.get(next++).equals(line) && !isUnfinished(file)) {
+        if (!lines.get(next++).equals(line) && seen) {
           reader.takenBack(file);
         }
       } else {
         lines.add(line);
         next++;
-        if (!isUnfinished(file)) {
+        if (seen) {
           reader.line(line.getBytes(ISO_8859_1));
         }
       }

@@ -49,10 +49,10 @@ public final class Waits {
   }
 
   public static void waitOn(Object monitor, long millis, int nanos) throws InterruptedException {
-    if (Clocks.endsWait()) {
+    boolean timed = millis > 0 || (millis == 0 && nanos > 0);
+    if (Clocks.endsTimedWait(timed ? millis : Long.MAX_VALUE, false)) {
       return;
     }
-    boolean timed = millis > 0 || (millis == 0 && nanos > 0);
     if (!timed || !simulated(TimeUnit.MILLISECONDS.toNanos(millis), nanos)) {
       monitor.wait(millis, nanos);
     }
@@ -60,7 +60,8 @@ public final class Waits {
 
   public static void timedWait(TimeUnit unit, Object monitor, long timeout)
       throws InterruptedException {
-    if (!Clocks.endsWait() && !simulated(unit.toNanos(timeout), 0)) {
+    if (!Clocks.endsTimedWait(unit.toMillis(timeout), false)
+        && !simulated(unit.toNanos(timeout), 0)) {
       unit.timedWait(monitor, timeout);
     }
   }

@@ -30,7 +30,7 @@ final class SchedulingPatch {
           method, new VarInsnNode(Opcodes.LLOAD, timeSlot), call(Clocks.class, method.name));
     }
     for (MethodNode method : jdk.methods("java/util/concurrent/locks/LockSupport", "park\\(")) {
-      Code.returnIf(method, Code.of(call(Clocks.class, "endsWait")));
+      Code.returnIf(method, Code.of(call(Clocks.class, "endsPark")));
     }
     for (MethodNode method : jdk.methods(PIPELINE, "isParallel")) {
       Code.whenControlled(

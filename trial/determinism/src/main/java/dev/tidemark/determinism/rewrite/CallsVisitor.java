@@ -44,6 +44,12 @@ final class CallsVisitor extends ClassVisitor {
       next = new AppenderCall(next, version);
     }
     // Kryo's identity maps never reveal a hash, and old ones break on many equal hashes.
-    return className.contains("kryo/util/") ? next : new CallRewriter(next, redirects, className);
+    if (className.contains("kryo/util/")) {
+      return next;
+    }
+    next = new CallRewriter(next, redirects, className);
+    return redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(className)
+        ? new SpinMarker(next)
+        : next;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.runtime;
 
 import java.time.Instant;
+import org.jspecify.annotations.Nullable;
 
 /** Simulated time. Waiting takes no real time: it moves the trial's clock on instead. */
 public final class Clocks {
@@ -23,7 +24,7 @@ public final class Clocks {
 
   public static void parkNanos(long nanos) {
     World world = Control.world();
-    if (world != null && !endsWait()) {
+    if (world != null && !endsTimedWait(nanos / 1_000_000, true)) {
       world.sleep(nanos);
     }
   }
@@ -44,10 +45,20 @@ public final class Clocks {
 
   /** Whether work was done that may have ended the wait which the caller is about to begin. */
   public static boolean endsWait() {
+    return endsTimedWait(Long.MAX_VALUE, false);
+  }
+
+  public static boolean endsPark() {
+    return endsTimedWait(Long.MAX_VALUE, true);
+  }
+
+  /** See {@link Background#callerWaits}. */
+  public static boolean endsTimedWait(long millis, boolean waitsAgain) {
     if (isLogging()) {
       return false;
     }
-    if (runBackground(true)) {
+    Background work = background();
+    if (work != null && work.callerWaits(millis, waitsAgain)) {
       return true;
     }
     Pools.beforeWait();
@@ -55,8 +66,9 @@ public final class Clocks {
   }
 
   public static void beforeSleep() {
-    if (!isLogging()) {
-      runBackground(false);
+    Background work = background();
+    if (work != null && !isLogging()) {
+      work.callerSleeps();
     }
   }
 
@@ -65,9 +77,9 @@ public final class Clocks {
     return world != null && world.loggingDepth > 0;
   }
 
-  private static boolean runBackground(boolean canBeWoken) {
+  private static @Nullable Background background() {
     World world = Control.trial();
-    return world != null && world.background != null && world.background.callerWaits(canBeWoken);
+    return world == null ? null : world.background;
   }
 
   public static void parkUntil(long deadlineMillis) {

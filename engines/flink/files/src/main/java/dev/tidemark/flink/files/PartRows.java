@@ -133,7 +133,8 @@ final class PartRows {
     String start = new String(bytes, 0, Math.min(4, bytes.length), StandardCharsets.ISO_8859_1);
     boolean json = output.wire().format() == Wire.Format.JSON;
     if (!json && !file.bulk && file.sources.isEmpty()) {
-      return records(bytes, file.marks);
+      List<Piece> records = records(bytes, file.marks);
+      return output.wire().format() == Wire.Format.PROTOBUF ? messages(bytes, records) : records;
     }
     if (!json) {
       throw unread("Bulk and compacted files are read as JSON or text, so say 'format: json'");
@@ -227,5 +228,19 @@ final class PartRows {
       }
     }
     return records;
+  }
+
+  /** A message has no end of its own. With no lengths, a reader takes the whole file for one. */
+  private static List<Piece> messages(byte[] file, List<Piece> records) {
+    for (LengthPrefix prefix : LengthPrefix.values()) {
+      List<Piece> messages = new ArrayList<>();
+      for (Piece record : records) {
+        prefix.strip(record.bytes).ifPresent(body -> messages.add(new Piece(record.offset, body)));
+      }
+      if (messages.size() == records.size()) {
+        return messages;
+      }
+    }
+    return List.of(new Piece(0, file));
   }
 }

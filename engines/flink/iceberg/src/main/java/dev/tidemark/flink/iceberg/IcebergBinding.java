@@ -1,5 +1,7 @@
 package dev.tidemark.flink.iceberg;
 
+import static org.apache.commons.lang3.reflect.MethodUtils.invokeMethod;
+
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BindingProvider;
 import dev.tidemark.flink.bind.BoundSource;
@@ -12,6 +14,9 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Spec;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -114,9 +119,35 @@ public final class IcebergBinding implements Binding {
       return false;
     }
     sinks.add(site.name());
+    noteEqualityColumns(connector);
     site.job().writesAnywhere();
     site.job().outputsInTables.addAll(SpecTables.inIceberg(spec).keySet());
     return true;
+  }
+
+  /** {@code FlinkSink}'s writer has them in its factory, and {@code IcebergSink} in itself. */
+  private void noteEqualityColumns(Object connector) {
+    Object factory = field(connector, "taskWriterFactory");
+    if (!(field(factory == null ? connector : factory, "equalityFieldIds")
+            instanceof Collection<?> ids)
+        || ids.isEmpty()) {
+      return;
+    }
+    try {
+      Object table = field(connector, "table");
+      Object name = table == null ? field(connector, "fullTableName") : invokeMethod(table, "name");
+      Object schema = factory == null ? invokeMethod(table, "schema") : field(factory, "schema");
+      List<String> columns = new ArrayList<>();
+      for (Object id : ids) {
+        columns.add((String) invokeMethod(schema, "findColumnName", id));
+      }
+      warehouse
+          .equalityColumns
+          .computeIfAbsent(String.valueOf(name), first -> new HashSet<>())
+          .add(columns);
+    } catch (ReflectiveOperationException e) {
+      throw new EngineFailure("This release of Iceberg is not hosted.", e);
+    }
   }
 
   @Override

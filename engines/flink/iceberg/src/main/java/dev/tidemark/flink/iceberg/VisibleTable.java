@@ -4,10 +4,12 @@ import dev.tidemark.flink.bind.JsonRows;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.sim.spi.ReadBackStore;
 import dev.tidemark.sim.spi.ReadBackStore.Origin;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.workload.Envelope;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +37,10 @@ final class VisibleTable {
     final Origin origin;
     final String partition;
     String recordKey = "";
+
+    /** Its values but for those that the contract ignores, if a delete can reach it. */
+    String checked = "";
+
     boolean deleted;
 
     Live(byte[] json, Origin origin, String partition) {
@@ -51,10 +58,16 @@ final class VisibleTable {
   private final boolean upserts;
   private final Map<String, List<Live>> byKey = new HashMap<>();
 
-  /** Null before the first row, and empty if the table is only appended to. */
+  /** Null until a sink or the first commit tells, and empty if the table is only appended to. */
   private @Nullable List<String> keyColumns;
 
-  VisibleTable(String name, String output, Contract.Output terms, Warehouse warehouse) {
+  VisibleTable(
+      String name,
+      String output,
+      Contract.Output terms,
+      Warehouse warehouse,
+      @Nullable List<String> keyColumns) {
+    this.keyColumns = keyColumns;
     this.name = name;
     this.output = output;
     this.terms = terms;
@@ -76,6 +89,9 @@ final class VisibleTable {
       } else if (!commit.data().isEmpty() || !commit.deletes().isEmpty()) {
         apply(commit, committer, added, removed);
       }
+    }
+    if (!upserts) {
+      cancelRowsPutBack(added, removed);
     }
     added.removeIf(row -> row.deleted);
     Set<String> replaced = new HashSet<>();
@@ -119,12 +135,37 @@ final class VisibleTable {
     }
   }
 
+  /** A reader sees no change where one swap removes a row and adds its like. */
+  private static void cancelRowsPutBack(List<Live> added, List<Live> removed) {
+    Set<Live> unseen = new HashSet<>(added);
+    removed.removeIf(unseen::contains);
+    Map<String, Queue<Live>> gone = new HashMap<>();
+    removed.forEach(row -> gone.computeIfAbsent(row.checked, first -> new ArrayDeque<>()).add(row));
+    Set<Live> cancelled = new HashSet<>();
+    for (Live row : added) {
+      Queue<Live> alike = gone.get(row.checked);
+      if (!row.deleted && alike != null && !alike.isEmpty()) {
+        cancelled.addAll(List.of(row, alike.remove()));
+      }
+    }
+    added.removeIf(cancelled::contains);
+    removed.removeIf(cancelled::contains);
+  }
+
+  private String checked(Map<String, @Nullable Object> row) {
+    return keyOf(
+        row,
+        row.keySet().stream()
+            .filter(column -> !Cell.IGNORED.equals(terms.fields().get(json.fieldOf(column))))
+            .toList());
+  }
+
   private List<String> keyColumnsAfter(Commit commit) {
     for (Commit.File file : commit.deletes()) {
       List<String> columns = file.equalityColumns();
       if (keyColumns == null && !columns.isEmpty()) {
         keyColumns = columns;
-      } else if (!columns.isEmpty() && !columns.equals(keyColumns)) {
+      } else if (!columns.isEmpty() && !Set.copyOf(columns).equals(Set.copyOf(keyColumns))) {
         throw warehouse.notSimulated(
             "The table %s is simulated as appended to, or as upserted by one set of columns, and not as both or by several."
                 .formatted(name));
@@ -166,6 +207,7 @@ final class VisibleTable {
         if (!key.isEmpty()) {
           List<Live> alike = byKey.computeIfAbsent(key, first -> new ArrayList<>(1));
           row.recordKey = alike.isEmpty() ? key : key + ", beside " + alike.size();
+          row.checked = upserts ? "" : checked(values);
           alike.add(row);
         }
       }

@@ -38,6 +38,12 @@ public final class Warehouse {
 
   final Map<String, String> settings = new TreeMap<>();
 
+  /**
+   * What the job's sinks delete by, under each table's full name. A changelog's first commit does
+   * not show it.
+   */
+  final Map<String, Set<List<String>>> equalityColumns = new TreeMap<>();
+
   private final Spec spec;
   private final ClassLoader userCode;
   private final Map<String, byte[]> files = new HashMap<>();
@@ -179,7 +185,13 @@ public final class Warehouse {
   private VisibleTable open(String table) {
     String output = outputOf(table);
     Contract.Output terms = Objects.requireNonNull(spec.contract().outputs().get(output));
-    return new VisibleTable(table, output, terms, this);
+    List<List<String>> keys =
+        equalityColumns.entrySet().stream()
+            .filter(sink -> ("." + sink.getKey()).endsWith("." + table))
+            .flatMap(sink -> sink.getValue().stream())
+            .distinct()
+            .toList();
+    return new VisibleTable(table, output, terms, this, keys.size() == 1 ? keys.get(0) : null);
   }
 
   /** A file that has gone has none, so its rows are lost. */

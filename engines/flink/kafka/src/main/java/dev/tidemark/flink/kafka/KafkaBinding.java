@@ -178,7 +178,7 @@ public final class KafkaBinding
     sinks.report(hazards);
     uses.moves.report(hazards);
     if (registry != null) {
-      registry.report(hazards);
+      registry.report(spec.pipeline().consumers().size() - 1, hazards);
     }
   }
 

@@ -12,6 +12,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import org.apache.flink.api.connector.sink2.Sink;
 
@@ -46,6 +48,7 @@ public final class SinkBinding {
   private final SinkHazards hazards = new SinkHazards();
   private final List<List<String>> clusters = new ArrayList<>();
   private final FutureStamps stamps;
+  private final Set<String> sinkNames = new HashSet<>();
   private final Set<String> starts = new HashSet<>();
 
   SinkBinding(
@@ -65,6 +68,11 @@ public final class SinkBinding {
             seed);
     if (!spec.assume().has(Assumption.SOLE_JOB_ON_BROKER) && !spec.servesAsBaseline()) {
       broker.shareWith(new RivalJob(seed));
+    }
+    FaultSpec faults = spec.faults();
+    if ((faults.search() != FaultSpec.Search.NONE || !faults.pinned().isEmpty())
+        && new SplittableRandom(seed + 1).nextBoolean()) {
+      broker.beginSlowly();
     }
   }
 
@@ -121,6 +129,7 @@ public final class SinkBinding {
             .isEmpty()) {
       return false;
     }
+    sinkNames.addAll(site.names());
     hazards.ownSink(site);
     descriptions.accept(
         "Sink \"%s\": all of %s is real. The store behind its client is simulated."
@@ -130,6 +139,7 @@ public final class SinkBinding {
 
   /** Sinks may share their settings, so each gets a copy to add to. */
   private void bindProducer(Object sink, String field, Optional<Object> topic, Site site) {
+    sinkNames.addAll(site.names());
     Internals.requireClient(site, userCode);
     Properties config = (Properties) ((Properties) Internals.get(sink, field)).clone();
     Internals.set(sink, field, config);
@@ -162,7 +172,23 @@ public final class SinkBinding {
   /**
    * Notes that a producer with these settings writes to a topic, and says what is wrong with it.
    */
-  public Optional<String> writes(Map<?, ?> config, String topic) {
+  public Optional<String> sends(Map<?, ?> config, String topic) {
+    Map<String, String> bindings = spec.pipeline().bindings();
+    if (config.containsKey(BOUND_OUTPUT) || bindings.containsKey(topic)) {
+      return writes(config, topic);
+    }
+    return bindings.keySet().stream()
+        .filter(name -> topic.equals(bindings.get(name)) && !sinkNames.contains(name))
+        .sorted()
+        .findFirst()
+        .map(
+            bound ->
+                "it writes to the topic \"%s\", but the spec binds that output to \"%s\". If both are meant, bind both under pipeline.bindings."
+                    .formatted(topic, bound))
+        .or(() -> writes(config, topic));
+  }
+
+  private Optional<String> writes(Map<?, ?> config, String topic) {
     String output =
         config.get(BOUND_OUTPUT) instanceof String bound
             ? bound

@@ -25,7 +25,7 @@ record Topics(Map<String, String> inputs, Map<String, String> outputs) {
         .findFirst();
   }
 
-  /** A topic has the contract's name, unless the spec binds other names to it. */
+  /** The contract's own name stays, since one that is bound to it may be an operator's. */
   private static Map<String, String> named(Set<String> names, Map<String, String> bindings) {
     Map<String, String> topics = new LinkedHashMap<>();
     for (String name : names) {

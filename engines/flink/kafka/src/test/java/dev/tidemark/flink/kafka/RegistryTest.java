@@ -43,7 +43,7 @@ class RegistryTest {
         {"name":"start","type":"long"},{"name":"clicks","type":"long"}]}""";
   private static final String SPEC =
       """
-      pipeline: {name: t, engine: flink, jars: job.jar, entry-point: Job, bindings: {prod.clicks: clicks}}
+      pipeline: {name: t, engine: flink, jars: job.jar, entry-point: Job, consumers: {old: {}, new: {v: 2}}, bindings: {prod.clicks: clicks}}
       workload: {events: 100, keys: 5}
       contract:
         inputs:
@@ -140,6 +140,17 @@ class RegistryTest {
     String field = "{\"name\":\"n\",\"type\":\"long\"" + (hasDefault ? ",\"default\":0}" : "}");
     register(ofExtended, COUNT.replace("]}", "," + field + "]}"));
     register(ofPlain, COUNT);
+    Hazards hazards = new Hazards();
+    binding.report(hazards);
+
+    assertThat(hazards.all().stream().anyMatch(hazard -> !hazard.modelled())).isEqualTo(bars);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Count, int, true", "Count, double, false", "record, int, false"})
+  void soDoesOneThatCannotReadTheContractsRecordOfItsName(String name, String type, boolean bars)
+      throws IOException {
+    register(1, COUNT.replace("long", type).replace("Count", name));
     Hazards hazards = new Hazards();
     binding.report(hazards);
 

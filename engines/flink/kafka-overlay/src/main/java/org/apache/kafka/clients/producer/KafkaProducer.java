@@ -25,6 +25,7 @@ import java.util.concurrent.Future;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.internals.TransactionManager;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
 import org.apache.kafka.common.PartitionInfo;
@@ -64,8 +65,6 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   /** Neither the producer nor the broker refuses a record up to this size. */
   private final long safeRecordBytes;
 
-  private final boolean acknowledged;
-
   /** False for a connector's producer, whose sink waits for records only by flushing. */
   private final boolean ofTheJob;
 
@@ -77,6 +76,9 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   private final List<Runnable> expired = new ArrayList<>();
 
   private final Queue<Runnable> untold = new ArrayDeque<>();
+
+  /** The job's own records in the open transaction, until they are flushed. */
+  private final List<SentRecord> unanswered = new ArrayList<>();
 
   public KafkaProducer(Properties config) {
     this(asMap(config), null, null);
@@ -110,8 +112,11 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     this.limits = broker.limits();
     this.stamps = kafka.sinks().stamps();
     this.safeRecordBytes = Math.min(settings.maxRecordBytes(), limits.messageBytes());
-    this.acknowledged = settings.isAcknowledged();
-    this.origin = new SentRecord.Origin(task, path, this::flushPlain, ofTheJob, expired::add);
+    if (!settings.isAcknowledged()) {
+      connection.asksForNoAcknowledgement();
+    }
+    this.origin =
+        new SentRecord.Origin(task, path, connection, this::await, ofTheJob, expired::add);
     this.transactionManager =
         id == null
             ? null
@@ -133,7 +138,7 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     }
     if (topics.add(record.topic())) {
       Optional<String> problem =
-          task.binding(KafkaBinding.class).sinks().writes(settings.config(), record.topic());
+          task.binding(KafkaBinding.class).sinks().sends(settings.config(), record.topic());
       if (problem.isPresent()) {
         throw task.notSimulated("No trial can judge this job: " + problem.get());
       }
@@ -208,7 +213,12 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     }
     if (transactionManager != null) {
       transactionManager.send(record);
-      sent.complete(null);
+      if (ofTheJob) {
+        unanswered.add(sent);
+        connection.mayBeAwaited(this::flushTransaction);
+      } else {
+        sent.complete(null);
+      }
       return;
     }
     try {
@@ -243,20 +253,43 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   @Override
   public void flush() {
     tellAll();
-    if (transactionManager != null) {
-      transactionManager.flush();
+    if (transactionManager == null) {
+      connection.flushPlain();
+      tellAll();
+    } else if (ofTheJob) {
+      flushTransaction();
     } else {
-      flushPlain();
+      transactionManager.flush();
     }
   }
 
-  private void flushPlain() {
-    if (acknowledged) {
-      connection.flushPlain();
+  private void await(RecordMetadata record) {
+    if (transactionManager == null) {
+      connection.flushPartition(record.topic(), record.partition());
+      tellAll();
     } else {
-      connection.flushUnacknowledged();
+      flushTransaction();
     }
-    tellAll();
+  }
+
+  /** As in Kafka, only the records and the next request tell of a failure. */
+  private void flushTransaction() {
+    if (transactionManager == null || unanswered.isEmpty()) {
+      return;
+    }
+    try {
+      transactionManager.flush();
+    } catch (KafkaException error) {
+      transactionManager.recordFailed(error);
+      answer(error);
+    }
+    answer(null);
+  }
+
+  private void answer(@Nullable KafkaException error) {
+    List<SentRecord> records = List.copyOf(unanswered);
+    unanswered.clear();
+    records.forEach(record -> record.report(error));
   }
 
   @Override
@@ -271,11 +304,13 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
 
   @Override
   public void commitTransaction() {
+    flushTransaction();
     transactions().end(true);
   }
 
   @Override
   public void abortTransaction() {
+    answer(null);
     transactions().end(false);
   }
 
@@ -311,11 +346,13 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     }
     closed = true;
     if (timeout.isZero()) {
+      unanswered.clear();
       connection.dropPlain();
     } else if (transactionManager == null) {
       connection.flushPlain();
       tellAll();
     } else {
+      answer(null);
       transactionManager.abortIfOpen();
     }
   }

@@ -2,6 +2,7 @@ package org.apache.kafka.clients.producer;
 
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.kafka.broker.BrokerException;
+import dev.tidemark.flink.kafka.broker.Connection;
 import dev.tidemark.flink.kafka.broker.Receipt;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -11,7 +12,9 @@ import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** One record's future. Waiting for it flushes, as no thread of the producer's would. */
+/**
+ * One record's future. Waiting for it flushes its partition, as no thread of the producer's would.
+ */
 final class SentRecord implements Future<RecordMetadata>, Receipt {
   /**
    * What all of one producer's records share.
@@ -22,7 +25,8 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   record Origin(
       RunningTask task,
       RecordPath<?, ?> path,
-      Runnable flush,
+      Connection connection,
+      Consumer<RecordMetadata> flush,
       boolean ofTheJob,
       Consumer<Runnable> later) {}
 
@@ -35,6 +39,7 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   private @Nullable KafkaException error;
   private boolean done;
   private int polls;
+  private long waitedMillis;
 
   SentRecord(Origin origin, RecordMetadata metadata, @Nullable Callback callback) {
     this.origin = origin;
@@ -44,22 +49,23 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
 
   @Override
   public void settle(@Nullable BrokerException expired) {
+    KafkaException outcome = expired == null ? null : new TimeoutException(expired.getMessage());
     if (expired == null || origin.ofTheJob) {
-      report(expired);
+      report(outcome);
     } else {
-      origin.later.accept(() -> report(expired));
+      origin.later.accept(() -> report(outcome));
     }
   }
 
   /** A callback may leave mail for its task, which then needs a step. */
-  private void report(@Nullable BrokerException expired) {
+  void report(@Nullable KafkaException outcome) {
     RunningTask before = RunningTask.enter(origin.task);
     try {
-      complete(expired == null ? null : new TimeoutException(expired.getMessage()));
+      complete(outcome);
     } finally {
       RunningTask.enter(before);
     }
-    if (expired != null || origin.ofTheJob) {
+    if (outcome != null || origin.ofTheJob) {
       origin.task.host().wake();
     }
   }
@@ -80,7 +86,7 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   @Override
   public RecordMetadata get() throws ExecutionException {
     if (!done) {
-      origin.flush.run();
+      origin.flush.accept(metadata);
     }
     if (!done) {
       throw new ExecutionException(new KafkaException("The producer was closed forcefully."));
@@ -92,7 +98,13 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   }
 
   @Override
-  public RecordMetadata get(long timeout, TimeUnit unit) throws ExecutionException {
+  public RecordMetadata get(long timeout, TimeUnit unit)
+      throws ExecutionException, java.util.concurrent.TimeoutException {
+    waitedMillis = Connection.after(waitedMillis, unit.toMillis(timeout));
+    if (!done && !origin.connection.answersWithin(waitedMillis)) {
+      throw new java.util.concurrent.TimeoutException(
+          "Timeout after waiting for " + unit.toMillis(timeout) + " ms.");
+    }
     return get();
   }
 
@@ -100,7 +112,7 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   public boolean isDone() {
     if (!done && ++polls == POLLS_OF_A_WAIT) {
       polls = 0;
-      origin.flush.run();
+      origin.flush.accept(metadata);
     }
     return done;
   }

@@ -39,6 +39,7 @@ public final class Broker {
   private final SplittableRandom draws;
   private @Nullable RivalJob rival;
   private final long inFlightMillis;
+  private boolean slow;
   private long batches;
   private long newestStart;
   private long lossInStart = -1;
@@ -54,6 +55,20 @@ public final class Broker {
     this.recordsOutrunOutages = habits.nextDouble() < OUTRUNNING_SHARE;
     this.offersVersion2 = habits.nextBoolean() && limits.allowsVersion2();
     this.outputsByTopic = outputsByTopic;
+  }
+
+  /** Lets a wait with a time-out end before the answer comes. */
+  public void beginSlowly() {
+    slow = true;
+  }
+
+  /**
+   * A slow broker recovers once the job has outwaited it or has restarted, so it costs a job that
+   * heeds its time-out one restart.
+   */
+  boolean answersWithin(long waitedMillis, long deliveryMillis, int restarts) {
+    slow &= restarts == 0 && waitedMillis < Math.min(inFlightMillis, deliveryMillis);
+    return !slow;
   }
 
   public void shareWith(RivalJob other) {

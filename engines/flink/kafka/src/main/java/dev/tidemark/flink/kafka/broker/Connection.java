@@ -11,7 +11,9 @@ import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.taps.Place;
 import dev.tidemark.workload.Envelope;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,8 +29,14 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
   private static final int MAX_ATTEMPTS = 10;
 
+  /**
+   * @param lane a topic's partition. A connector's sink waits only for all at once, and has one
+   */
   private record Batch(
-      String storeTransaction, BackingStore.RecordWriter writer, List<Receipt> receipts) {}
+      String lane,
+      String storeTransaction,
+      BackingStore.RecordWriter writer,
+      List<Receipt> receipts) {}
 
   private record Reply<T>(@Nullable T value, @Nullable BrokerException error) {}
 
@@ -37,7 +45,10 @@ public final class Connection {
   private final BackingStore store;
   private final long start;
   private final Patience patience;
-  private @Nullable Batch inFlight;
+  private final Map<String, Batch> inFlight = new LinkedHashMap<>();
+  private String newestLane = "";
+  private boolean acknowledged = true;
+  private @Nullable Runnable transactionFlush;
   private int cluster;
   private boolean ofSink;
   private boolean bothKnowVersion2;
@@ -86,7 +97,9 @@ public final class Connection {
   }
 
   public void send(String id, ProducerEpoch producer, OutgoingRecord record) {
-    requireBroker();
+    if (ofSink || !broker.recordsOutrunOutages) {
+      requireBroker();
+    }
     if (sendingAs == null || !sendingAs.isNamed(id)) {
       sendingAs = broker.id(cluster, id);
     }
@@ -133,18 +146,63 @@ public final class Connection {
   /** Sends a record outside any transaction. */
   public void sendPlain(OutgoingRecord record, Receipt receipt) {
     requireBroker();
-    if (inFlight == null) {
+    String lane = laneOf(record.topic(), record.envelope().partition());
+    newestLane = lane;
+    Batch batch = inFlight.get(lane);
+    if (batch == null) {
       String name = broker.nextBatch();
-      inFlight = new Batch(name, store.begin(name), new ArrayList<>());
-      host.schedule(broker.inFlightMillis(), () -> arrive(name));
+      Batch begun = new Batch(lane, name, store.begin(name), new ArrayList<>());
+      inFlight.put(lane, begun);
+      host.schedule(broker.inFlightMillis(), () -> arrive(begun));
+      batch = begun;
     }
-    write(record, inFlight.writer());
-    inFlight.receipts().add(receipt);
+    write(record, batch.writer());
+    batch.receipts().add(receipt);
+  }
+
+  private String laneOf(String topic, int partition) {
+    return ofSink ? "" : topic + "-" + partition;
   }
 
   /** Lets the task's waits flush the records that are now in flight. */
   public void mayBeAwaited() {
     broker.waiting.sent(this);
+  }
+
+  /** The same for a transaction's records, which this flush answers. */
+  public void mayBeAwaited(Runnable flush) {
+    transactionFlush = flush;
+    mayBeAwaited();
+  }
+
+  /** The time that a caller has waited in all, after one more wait. */
+  public static long after(long waitedMillis, long millis) {
+    return waitedMillis + Math.max(1, Math.min(millis, Integer.MAX_VALUE));
+  }
+
+  /** Whether a record is answered by the time that its sender has waited so long for it. */
+  public boolean answersWithin(long waitedMillis) {
+    return broker.answersWithin(waitedMillis, patience.deliveryMillis(), host.restarts());
+  }
+
+  void answerAll() {
+    broker.waiting.settled(this);
+    Runnable flush = transactionFlush;
+    transactionFlush = null;
+    if (flush == null) {
+      flushPlain();
+    } else {
+      flush.run();
+    }
+  }
+
+  /** The last record's partition is the first to answer. */
+  void answerNewest() {
+    if (inFlight.size() > 1) {
+      flushBatch(inFlight.getOrDefault(newestLane, inFlight.values().iterator().next()));
+    } else {
+      answerAll();
+    }
   }
 
   boolean isOf(TaskHost task) {
@@ -204,8 +262,20 @@ public final class Connection {
 
   /** Like Kafka's, it returns as usual if the records expire. Only their receipts tell. */
   public void flushPlain() {
-    Batch batch = inFlight;
-    if (batch == null) {
+    List.copyOf(inFlight.values()).forEach(this::flushBatch);
+  }
+
+  /** The same, for one partition. Each is answered apart. */
+  public void flushPartition(String topic, int partition) {
+    flushBatch(inFlight.get(laneOf(topic, partition)));
+  }
+
+  private void flushBatch(@Nullable Batch batch) {
+    if (batch == null || !isInFlight(batch)) {
+      return;
+    }
+    if (!acknowledged) {
+      flushUnacknowledged(batch);
       return;
     }
     BrokerException error = null;
@@ -221,56 +291,67 @@ public final class Connection {
       if (outruns && !host.reaches(STORE, 0)) {
         deliver(batch);
       } else {
-        dropPlain();
+        drop(batch);
         error = gaveUp;
       }
     }
     settle(batch, error);
   }
 
-  private void arrive(String name) {
-    Batch batch = inFlight;
-    if (batch != null && batch.storeTransaction().equals(name)) {
+  private boolean isInFlight(Batch batch) {
+    Batch current = inFlight.get(batch.lane());
+    return current != null && current.storeTransaction().equals(batch.storeTransaction());
+  }
+
+  private void arrive(Batch batch) {
+    if (isInFlight(batch)) {
       if (reaches(patience.deliveryMillis())) {
         deliver(batch);
         settle(batch, null);
       } else {
-        dropPlain();
+        drop(batch);
         settle(batch, expired());
       }
     }
   }
 
   private void settle(Batch batch, @Nullable BrokerException error) {
-    broker.waiting.settled(this);
+    if (inFlight.isEmpty()) {
+      broker.waiting.settled(this);
+    }
     batch.receipts().forEach(receipt -> receipt.settle(error));
     batch.receipts().clear();
   }
 
   /** With {@code acks=0} nothing tells the producer of a refusal, so it never repeats a request. */
-  public void flushUnacknowledged() {
-    Batch batch = inFlight;
-    if (batch != null) {
-      try {
-        host.remoteCall(StoreCall.COMMIT, batch.storeTransaction(), () -> deliver(batch));
-      } catch (StoreException refusedOrUnanswered) {
-        dropPlain();
-      }
-      settle(batch, null);
+  public void asksForNoAcknowledgement() {
+    acknowledged = false;
+  }
+
+  private void flushUnacknowledged(Batch batch) {
+    try {
+      host.remoteCall(StoreCall.COMMIT, batch.storeTransaction(), () -> deliver(batch));
+    } catch (StoreException refusedOrUnanswered) {
+      drop(batch);
     }
+    settle(batch, null);
   }
 
   /** Loses the records in flight, as closing a producer without waiting does. */
   public void dropPlain() {
-    if (inFlight != null) {
-      store.abort(inFlight.storeTransaction());
-      inFlight = null;
+    List.copyOf(inFlight.values()).forEach(this::drop);
+  }
+
+  private void drop(Batch batch) {
+    if (isInFlight(batch)) {
+      inFlight.remove(batch.lane());
+      store.abort(batch.storeTransaction());
     }
   }
 
   private boolean deliver(Batch batch) {
-    if (inFlight != null && inFlight.storeTransaction().equals(batch.storeTransaction())) {
-      inFlight = null;
+    if (isInFlight(batch)) {
+      inFlight.remove(batch.lane());
       store.prepare(batch.storeTransaction());
       store.commit(batch.storeTransaction());
     }
@@ -282,7 +363,7 @@ public final class Connection {
         kind,
         storeTransaction,
         MAX_ATTEMPTS,
-        patience.blockMillis(),
+        ofSink ? patience.blockMillis() : patience.deliveryMillis(),
         () -> {
           effect.run();
           return true;

@@ -2,17 +2,20 @@ package dev.tidemark.flink.kafka.broker;
 
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.TaskHost;
+import dev.tidemark.spec.Assumption;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 
 /**
  * Finds the topics for which a job needs more than a stock broker of Kafka 4 allows: most of their
- * records are stamped over an hour ahead. As in {@link BrokerLimits}, they are let through. A few
- * such records stem from the input's wrong clocks, or from the end of the trial's time.
+ * records are stamped over an hour ahead. Kafka 3 takes them, so no trial can decide. A few such
+ * records stem from the input's wrong clocks, or from the end of the trial's time.
  */
 public final class FutureStamps {
   private static final long MOST_AHEAD_MILLIS = 3_600_000;
+
+  private static final String SETTING = "message.timestamp.after.max.ms";
 
   private final long spanMillis;
 
@@ -35,8 +38,11 @@ public final class FutureStamps {
         .forEach(
             (topic, count) -> {
               if (count[0] > 0) {
-                hazards.trusted(
-                    "message.timestamp.after.max.ms of " + topic, "above Kafka 4's hour");
+                hazards.notModelled(
+                    Assumption.SETTINGS,
+                    SETTING,
+                    "Most records of the topic \"%s\" are stamped over an hour ahead, which Kafka 4 refuses unless its %s is raised. Send them with no timestamp."
+                        .formatted(topic, SETTING));
               }
             });
   }

@@ -2,20 +2,29 @@ package dev.tidemark.flink.kafka.files;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.api.StoreException;
 import dev.tidemark.determinism.files.SinkDisk;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.Killed;
 import dev.tidemark.sim.spi.OutsideSystem;
+import dev.tidemark.sim.spi.StoreCall;
 import dev.tidemark.spec.Contract;
 import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.SplittableRandom;
 
 /** Writes the lines of one sink's files to its output, each as soon as a reader could see it. */
 final class FileRows implements SinkDisk.Reader {
   private final String name;
   private final Contract.Output output;
+  private final Set<RunningTask> dead = new HashSet<>();
+  private final SplittableRandom cuts;
   private boolean begun;
 
-  FileRows(String name, Contract.Output output) {
+  FileRows(String name, Contract.Output output, long seed) {
+    cuts = new SplittableRandom(seed);
     this.name = name;
     this.output = output;
   }
@@ -50,6 +59,29 @@ final class FileRows implements SinkDisk.Reader {
   @Override
   public boolean hasRoom() {
     return RunningTask.current().host().reaches(OutsideSystem.DISK, 0);
+  }
+
+  /** A fault strikes the first call that it can, so only some steps are calls. */
+  @Override
+  public boolean mayStep(Path file) {
+    if (!isDead() && cuts.nextBoolean()) {
+      return true;
+    }
+    RunningTask task = RunningTask.current();
+    try {
+      task.host().remoteCall(StoreCall.COMMIT, String.valueOf(file.getFileName()), () -> {});
+      return true;
+    } catch (StoreException failed) {
+      return false;
+    } catch (Killed killed) {
+      dead.add(task);
+      throw killed;
+    }
+  }
+
+  @Override
+  public boolean isDead() {
+    return dead.contains(RunningTask.current());
   }
 
   private EngineFailure cannotJudge(String what) {

@@ -12,6 +12,7 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
+import java.io.File;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -19,6 +20,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.connector.sink2.Sink;
 
 /**
@@ -36,16 +39,18 @@ public final class OwnFileSinks implements Binding {
 
     @Override
     public Binding open(Spec spec, ClassLoader userCode, long seed) {
-      return new OwnFileSinks(spec);
+      return new OwnFileSinks(spec, seed);
     }
   }
 
   private final Spec spec;
+  private final long seed;
   private final SinkDisk disk = new SinkDisk();
   private final Map<String, FileRows> readers = new HashMap<>();
   private final Set<String> descriptions = new LinkedHashSet<>();
 
-  private OwnFileSinks(Spec spec) {
+  private OwnFileSinks(Spec spec, long seed) {
+    this.seed = seed;
     this.spec = spec;
   }
 
@@ -74,13 +79,22 @@ public final class OwnFileSinks implements Binding {
     if (code.isEmpty()
         || !fits(code.get(), output)
         || !disk.serve(
-            code.get(), readers.computeIfAbsent(name, absent -> new FileRows(name, output)))) {
+            code.get().naming(textsIn(sink)),
+            readers.computeIfAbsent(name, absent -> new FileRows(name, output, seed)))) {
       return false;
     }
     descriptions.add(
         "Sink \"%s\": %s runs as it is, on files in memory. Each line is a row of %s."
             .formatted(site.name(), sink.getClass().getName(), name));
     return true;
+  }
+
+  private static Set<String> textsIn(Object sink) {
+    return Stream.of(sink.getClass().getDeclaredFields())
+        .filter(field -> field.getType() == String.class || field.getType() == File.class)
+        .flatMap(field -> Parts.field(sink, field.getName()).stream())
+        .map(Object::toString)
+        .collect(Collectors.toSet());
   }
 
   /** A file of upserts has no last row that its reader is sure to take. */

@@ -3,8 +3,12 @@ package dev.tidemark.flink.kafka.registry;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.workload.RecordEncoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The schemas that the job has registered. By default a real registry refuses one that cannot read
@@ -29,9 +33,10 @@ final class Registrations {
     all.add(new Registered(subject, id, consumer));
   }
 
-  void report(Hazards hazards) {
+  void report(Map<String, Integer> contracted, int newestConsumer, Hazards hazards) {
     for (Registered newer : all) {
-      if (all.stream().anyMatch(older -> refuses(older, newer))) {
+      if (all.stream().anyMatch(older -> refuses(older, newer))
+          || (newer.consumer == newestConsumer && breaks(contracted.get(newer.subject), newer))) {
         hazards.notModelled(
             Assumption.SETTINGS,
             SETTING,
@@ -49,5 +54,22 @@ final class Registrations {
             ? !all.contains(new Registered(newer.subject, newer.id, older.consumer))
             : older.consumer == newer.consumer && !schemas.reads(older.id, newer.id))
         && !schemas.reads(newer.id, older.id);
+  }
+
+  /**
+   * A contract's record of another name only describes the rows, as for a schema that SQL makes.
+   */
+  private boolean breaks(@Nullable Integer contracted, Registered newer) {
+    return contracted != null
+        && nameOf(contracted).equals(nameOf(newer.id))
+        && !schemas.reads(newer.id, contracted);
+  }
+
+  private String nameOf(int id) {
+    try {
+      return RegistryApi.JSON.readTree(schemas.schema(id).orElseThrow()).path("name").asText();
+    } catch (IOException e) {
+      throw new UncheckedIOException("A registered schema is no JSON.", e);
+    }
   }
 }

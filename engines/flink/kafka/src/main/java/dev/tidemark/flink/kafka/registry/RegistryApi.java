@@ -26,7 +26,7 @@ public final class RegistryApi {
     RegistryApi registry(RecordEncoder schemas);
   }
 
-  private static final ObjectMapper JSON = new ObjectMapper();
+  static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern BY_ID =
       Pattern.compile(".*/schemas/ids/(-?\\d+)(/schema|/subjects|/versions)?/?");
   private static final Pattern BY_SUBJECT =
@@ -42,8 +42,8 @@ public final class RegistryApi {
     registrations = new Registrations(schemas);
   }
 
-  public void report(Hazards hazards) {
-    registrations.report(hazards);
+  public void report(int newestConsumer, Hazards hazards) {
+    registrations.report(subjects.ofOutputs, newestConsumer, hazards);
   }
 
   /** Empty if the request is none of a registry's. Outside a trial, every version is there. */

@@ -21,6 +21,9 @@ public final class Subjects {
   /** More starts than a trial's faults mostly cause, and fewer than make a crash loop. */
   private static final int MOST_STARTS = 12;
 
+  /** The id that each output's subject has before the job starts. */
+  final Map<String, Integer> ofOutputs = new HashMap<>();
+
   private final Map<String, List<Integer>> ids = new TreeMap<>();
   private final Map<String, String> inputs = new HashMap<>();
   private final Map<String, Set<Integer>> missedInStarts = new HashMap<>();
@@ -48,6 +51,7 @@ public final class Subjects {
           Contract.Output output = contract.outputs().get(name);
           if (output != null && output.wire().avroSchema() != null) {
             add(topic + SUFFIX, schemas.schemaIdOf(name));
+            ofOutputs.put(topic + SUFFIX, schemas.schemaIdOf(name));
           }
         });
   }
