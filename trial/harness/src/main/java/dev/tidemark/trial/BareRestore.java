@@ -1,6 +1,7 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.sim.spi.EngineProvider;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.FormerTerms;
@@ -32,7 +33,7 @@ record BareRestore(Executor own, FormerTerms terms) {
     for (boolean asBefore :
         own.commit.spec().logs() == null ? List.of(false, true) : List.of(false)) {
       Commit both = commit(asBefore);
-      Verdict verdict = execute(both, Recording.NOTHING);
+      Verdict verdict = excusingLostWatermarks(execute(both, Recording.NOTHING));
       Set<String> trouble = onlyTogether(both, verdict);
       if (!trouble.isEmpty()) {
         return blamed(both, verdict, trouble, recording);
@@ -47,6 +48,13 @@ record BareRestore(Executor own, FormerTerms terms) {
             + CURE
             + " Under this spec: "
             + obstacle);
+  }
+
+  /** After a change of inputs no guard may restore its watermark, so that is no release's fault. */
+  static Verdict excusingLostWatermarks(Verdict verdict) {
+    String hazard = "hazard " + Assumption.NO_TOO_LATE_AFTER_RESTORE;
+    return verdict.withCoverage(
+        verdict.coverage().stream().filter(cell -> !cell.contains(hazard)).toList());
   }
 
   private Set<String> onlyTogether(Commit both, Verdict verdict) {

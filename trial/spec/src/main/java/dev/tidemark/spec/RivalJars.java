@@ -33,8 +33,8 @@ final class RivalJars {
   private static final Pattern OF_A_LIBRARY =
       Pattern.compile(
           "(javax|jakarta|scala|kotlin|shaded|org/(apache|slf4j|w3c|xml|xmlpull|json|codehaus|jboss|objectweb"
-              + "|aopalliance|hamcrest|checkerframework|jetbrains|intellij|bouncycastle|rocksdb|eclipse)"
-              + "|com/(google|sun|fasterxml|amazonaws|esotericsoftware)|net/(jpountz|jcip)|edu/umd|io/netty)/.*");
+              + "|aopalliance|hamcrest|checkerframework|jetbrains|intellij|bouncycastle|rocksdb|eclipse|xerial|roaringbitmap)"
+              + "|com/(google|sun|fasterxml|amazonaws|esotericsoftware|github/(luben|benmanes))|net/(jpountz|jcip)|edu/umd|io/netty)/.*");
 
   /**
    * @param checksums of each file, by name

@@ -110,6 +110,7 @@ class PlainMeaningTest {
     "fees-1.0.jar, pricing-1.1.jar, io/firm/Fees.class, true",
     "fees-1.0.jar, pricing-1.1.jar, reference.conf, false",
     "logging-1.2.jar, bridge-1.7.jar, org/apache/commons/logging/Log.class, false",
+    "kafka-3.4.jar, iceberg-1.11.jar, com/github/luben/zstd/Zstd.class, false",
     "annotations-2.0.jar, annotations-13.0.jar, META-INF/MANIFEST.MF, false"
   })
   void aGlobMayMatchLibrariesThatOverlapButNotTwoBuildsOfAModule(
