@@ -174,8 +174,8 @@ final class Membership {
     CoordinatorConfig earlier = Files.exists(file) ? CoordinatorConfig.read(file) : null;
     if (earlier == null || !earlier.self().equals(joiner)) {
       ClusterSetup.addCoordinator(folder, joiner, voters, policy);
-    } else if (policy.differenceFrom(Policy.of(earlier)).isPresent()) {
-      earlier.withPolicy(policy).write(file);
+    } else {
+      ClusterSetup.renewed(folder, earlier).withPolicy(policy).write(file);
     }
   }
 

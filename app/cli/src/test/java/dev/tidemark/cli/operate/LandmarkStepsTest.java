@@ -17,6 +17,7 @@ import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.protocol.security.Tls;
 import java.io.IOException;
 import java.net.BindException;
 import java.net.InetAddress;
@@ -198,12 +199,7 @@ class LandmarkStepsTest {
     Path keys = folder.resolve(ClusterSetup.AUTHORITY);
     byte[] outdated = Files.readAllBytes(keys);
     try (ClusterClient admin = admin()) {
-      Rotation rotation =
-          new Rotation(
-              folder,
-              Issuer.Nodes.WORKERS,
-              ClusterFile.read(folder.resolve(ClusterSetup.ADMIN)),
-              admin.administration());
+      Rotation rotation = rotation(Issuer.Nodes.WORKERS, admin);
       rotation.begin();
       rotation.finish();
     }
@@ -212,5 +208,34 @@ class LandmarkStepsTest {
 
     assertThatThrownBy(() -> change.change(null, spelled(onFreePorts("d"))))
         .hasMessageContaining("does not trust the workers' authority");
+  }
+
+  @Test
+  void anAdditionThatIsRepeatedAfterARotationHandsOutTheNewKeys() throws Exception {
+    Member member = startThree().get(0);
+    Member newcomer = onFreePorts("d");
+    Membership cut = new Membership(folder, note -> fail("cut short"));
+    assertThatThrownBy(() -> cut.change(null, spelled(newcomer))).hasMessage("cut short");
+    try (ClusterClient admin = admin()) {
+      for (Issuer.Nodes nodes : Issuer.Nodes.values()) {
+        rotation(nodes, admin).begin();
+      }
+    }
+
+    assertThatThrownBy(() -> cut.change(null, spelled(newcomer))).hasMessage("cut short");
+
+    assertThat(config(newcomer).authority()).isEqualTo(config(member).authority());
+    assertThat(config(newcomer).workerAuthority()).isEqualTo(config(member).workerAuthority());
+    assertThat(Tls.certificate(config(newcomer).identity().certificate()).getIssuerX500Principal())
+        .isEqualTo(
+            Tls.certificate(config(member).identity().certificate()).getIssuerX500Principal());
+  }
+
+  private Rotation rotation(Issuer.Nodes nodes, ClusterClient admin) {
+    return new Rotation(
+        folder,
+        nodes,
+        ClusterFile.read(folder.resolve(ClusterSetup.ADMIN)),
+        admin.administration());
   }
 }

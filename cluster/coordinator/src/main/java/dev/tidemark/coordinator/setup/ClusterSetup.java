@@ -201,6 +201,15 @@ public final class ClusterSetup {
         folder, SecretFiles.read(folder.resolve(AUTHORITY), Keys.class), joiner, voters, policy);
   }
 
+  /**
+   * An earlier attempt's file for a newcomer, with today's keys. A rotation renews only members'.
+   */
+  public static CoordinatorConfig renewed(Path folder, CoordinatorConfig earlier) {
+    Keys keys = SecretFiles.read(folder.resolve(AUTHORITY), Keys.class);
+    return earlier.withKeys(
+        keys.identityOf(earlier.self()), trusted(folder, keys), keys.workers().certificate());
+  }
+
   /** Refuses an {@code authority.yaml} with a key that the cluster does not trust. */
   public static void requireTrustedKeys(Path folder, List<Issuer> authorities) {
     Path file = folder.resolve(AUTHORITY);
@@ -247,12 +256,6 @@ public final class ClusterSetup {
   private static Path configure(
       Path folder, Keys keys, Member self, List<Member> members, Policy policy) {
     Path file = coordinatorFile(folder, self.id());
-    // While the authority is being replaced, this file has the old one too.
-    Path admin = folder.resolve(ADMIN);
-    String trusted =
-        Files.exists(admin)
-            ? ClusterFile.read(admin).authority()
-            : keys.coordinators().certificate();
     new CoordinatorConfig(
             SecretFiles.VERSION,
             keys.cluster(),
@@ -264,10 +267,18 @@ public final class ClusterSetup {
             members.contains(self) ? null : LandmarkFiles.highest(folder, members),
             policy.grants(),
             keys.identityOf(self),
-            trusted,
+            trusted(folder, keys),
             keys.workers().certificate())
         .write(file);
     return file;
+  }
+
+  /** While the authority is being replaced, the administrator's file has the old one too. */
+  private static String trusted(Path folder, Keys keys) {
+    Path admin = folder.resolve(ADMIN);
+    return Files.exists(admin)
+        ? ClusterFile.read(admin).authority()
+        : keys.coordinators().certificate();
   }
 
   private static void grant(Path file, Keys keys, List<String> urls, Right... rights) {
