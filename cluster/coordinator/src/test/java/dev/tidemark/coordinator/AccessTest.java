@@ -13,6 +13,7 @@ import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.protocol.client.AccessClient;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Call;
+import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.http.Transport;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
@@ -496,6 +497,24 @@ class AccessTest {
             .filteredOn(status -> status == 200)
             .hasSameSizeAs(given.coordinators());
       }
+    }
+  }
+
+  @Test
+  void aLateCopyOfAHandoverDoesNotUndoTheNext() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      cluster.client().requireUpgraded();
+      Failover admin =
+          cluster.own(new Failover(cluster.file(ClusterSetup.ADMIN), Duration.ofMinutes(1)));
+      Call first =
+          Call.post(
+              "/v1/teams", Map.of("name", "risk", "pipelines", List.of("exposure"), "id", "first"));
+      admin.call(first);
+      access(cluster).setTeam(new Team.Request("fraud", null, List.of("exposure")));
+
+      admin.call(first);
+
+      assertThat(access(cluster).teams()).contains(new Team("fraud", 1, List.of("exposure")));
     }
   }
 }

@@ -54,6 +54,9 @@ public final class AccessService {
 
   public Team setTeam(Team.Request request) {
     CredentialRules.checkName("team", request.name());
+    if (request.id() != null) {
+      SubmissionRules.checkName("The request's id", request.id());
+    }
     Integer weight = request.weight();
     SubmissionRules.require(
         weight == null || (weight >= 1 && weight <= Team.MOST_WEIGHT),

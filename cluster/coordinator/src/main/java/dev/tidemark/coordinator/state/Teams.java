@@ -55,6 +55,13 @@ public final class Teams {
   }
 
   static void set(Change change, Team.Request request) {
+    String id = request.id();
+    if (id != null && Versions.load(change).isAtLeast(new ClusterVersion(0, 8))) {
+      if (change.get(Key.teamRequest(id)) != null) {
+        return;
+      }
+      change.put(Key.teamRequest(id), new byte[0]);
+    }
     String team = request.name();
     change.putJson(
         Key.team(team),

@@ -96,6 +96,11 @@ public final class Key {
     return text('T', name);
   }
 
+  /** A change of a team that has been applied. Never deleted. */
+  public static byte[] teamRequest(String id) {
+    return text('Q', id);
+  }
+
   /** To the name of the team that owns the pipeline. */
   public static byte[] owner(String pipeline) {
     return text('O', pipeline);

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Token;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * Teams, tokens and authorities. Each call can be repeated, and throws as {@link ClusterClient}
@@ -26,7 +27,10 @@ public final class AccessClient {
   }
 
   public Team setTeam(Team.Request request) {
-    return post("/v1/teams", request).as(Team.class);
+    var once =
+        new Team.Request(
+            request.name(), request.weight(), request.pipelines(), UUID.randomUUID().toString());
+    return post("/v1/teams", once).as(Team.class);
   }
 
   public List<Token> tokens() {

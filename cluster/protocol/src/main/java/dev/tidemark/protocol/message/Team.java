@@ -30,10 +30,16 @@ public record Team(String name, int weight, List<String> pipelines) {
    *
    * @param weight null for the one that it has, or 1
    * @param pipelines those that it takes over from other teams
+   * @param id if given, a repeat changes nothing, even after a later request
    */
-  public record Request(String name, @Nullable Integer weight, List<String> pipelines) {
+  public record Request(
+      String name, @Nullable Integer weight, List<String> pipelines, @Nullable String id) {
     public Request {
       pipelines = pipelines == null ? List.of() : pipelines;
+    }
+
+    public Request(String name, @Nullable Integer weight, List<String> pipelines) {
+      this(name, weight, pipelines, null);
     }
   }
 }
