@@ -95,7 +95,7 @@ class OutputSchemasTest {
   }
 
   @Test
-  void jsonIsWholeAndInUtf8_andNamesEachMemberOnce() {
+  void jsonIsWholeAndInUtf8_andGivesEachMemberOneValue() {
     String sound = "{\"card\": \"card-1\", \"time\": 0, \"x\": 1}";
     for (String rule :
         List.of(
@@ -107,9 +107,11 @@ class OutputSchemasTest {
                   sound.getBytes(UTF_8),
                   sound.getBytes(UTF_16),
                   sound.replace("}", "").getBytes(UTF_8),
-                  sound.replace("{", "{\"x\": 2, ").getBytes(UTF_8)))
+                  sound.replace("{", "{\"x\": 2, ").getBytes(UTF_8),
+                  sound.replace("{", "{\"x\": 1, ").getBytes(UTF_8),
+                  sound.replace("{", "{\"x\": null, ").getBytes(UTF_8)))
           .map(row -> shape.read(row, 0, row.length))
-          .containsExactly(true, false, false, false);
+          .containsExactly(true, false, false, false, true, false);
     }
   }
 

@@ -8,6 +8,9 @@ import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Reads rows that are JSON objects. A field that a row leaves out counts as null. */
@@ -15,7 +18,6 @@ final class JsonReader implements RowReader {
   private final JsonFactory factory =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
           .enable(StreamReadFeature.USE_FAST_DOUBLE_PARSER)
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
@@ -56,14 +58,20 @@ final class JsonReader implements RowReader {
   }
 
   private boolean readObject(JsonParser parser, String prefix) throws IOException {
+    Set<String> seen = new HashSet<>();
     for (String member = parser.nextFieldName(); member != null; member = parser.nextFieldName()) {
       String name = prefix.isEmpty() ? member : prefix + member;
       int cell = row.cellOf(name);
       JsonToken token = parser.nextToken();
-      if (cell >= 0) {
-        readValue(parser, token, cell);
-      } else if (cell == Row.IGNORED) {
+      boolean repeated = !seen.add(member);
+      if (cell == Row.IGNORED) {
         parser.skipChildren();
+      } else if (repeated) {
+        if (cell < 0 || !isRepeatedAlike(parser, token, cell)) {
+          return row.fail("its member '" + name + "' has two values");
+        }
+      } else if (cell >= 0) {
+        readValue(parser, token, cell);
       } else if (token == JsonToken.START_OBJECT) {
         if (!readObject(parser, name + ".")) {
           return false;
@@ -73,6 +81,15 @@ final class JsonReader implements RowReader {
       }
     }
     return true;
+  }
+
+  /**
+   * Jackson writes a field twice if it also names the type. Every reader gets the same row then.
+   */
+  private boolean isRepeatedAlike(JsonParser parser, JsonToken token, int cell) throws IOException {
+    Object first = row.actual(cell);
+    readValue(parser, token, cell);
+    return Objects.equals(first, row.actual(cell));
   }
 
   private void readValue(JsonParser parser, JsonToken token, int cell) throws IOException {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.util.JsonRecyclerPools;
 import com.google.protobuf.Message;
@@ -46,7 +45,6 @@ public final class WholeReader {
   private final JsonFactory factory =
       JsonFactory.builder()
           .disable(JsonFactory.Feature.CHARSET_DETECTION)
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
           .recyclerPool(JsonRecyclerPools.newConcurrentDequePool())
           .enable(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
           .build();
@@ -219,7 +217,11 @@ public final class WholeReader {
             member != null;
             member = parser.nextFieldName()) {
           parser.nextToken();
-          members.put(member, jsonValue(parser));
+          Object value = jsonValue(parser);
+          if (members.containsKey(member) && !Objects.equals(members.get(member), value)) {
+            throw new IOException("'" + member + "' has two values");
+          }
+          members.put(member, value);
         }
         yield members;
       }
