@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.oracle.compare.Comparison;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FormerTerms;
@@ -73,9 +74,10 @@ record Succession(
       return true;
     }
     progress.show(Optional.empty());
-    // Under a comparison, each release is its own standard.
+    // Under a comparison, each release is its own standard, unless both gave the same rows.
     if (both.outcome() == Outcome.INCONCLUSIVE
         && both.ending() == Ending.Kind.UNDECIDED
+        && !String.valueOf(both.reason()).contains(Comparison.DID_NOT_RECUR)
         && own.spec().contract().basis() == Contract.Basis.FAULT_FREE) {
       return false;
     }

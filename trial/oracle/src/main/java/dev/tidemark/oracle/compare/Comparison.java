@@ -49,6 +49,10 @@ public final class Comparison {
     }
   }
 
+  /** Ends the reason for a difference that neither the order nor the version has explained. */
+  public static final String DID_NOT_RECUR =
+      "But the same faults at other paces mostly made no difference, so this is either a race or a rare order of arrival on which the rows depend";
+
   private static final long LONGEST_ROUND_MILLIS = 240_000;
   private static final List<List<Probe>> PASSES =
       List.of(

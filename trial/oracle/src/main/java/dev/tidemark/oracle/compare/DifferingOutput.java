@@ -76,9 +76,8 @@ final class DifferingOutput {
 
   void excuseAsChance() {
     excuse =
-        ("the rows of '%s' differ with and without faults: %s. But the same faults at other paces mostly made no difference,"
-                + " so this is either a race or a rare order of arrival on which the rows depend")
-            .formatted(name, difference.example());
+        "the rows of '%s' differ with and without faults: %s. %s"
+            .formatted(name, difference.example(), Comparison.DID_NOT_RECUR);
   }
 
   void excuseLateness(String when, Observed run) {
