@@ -60,6 +60,17 @@ class HeldRowsTest {
   }
 
   @Test
+  void aRowThatAnUnknownFilterLetsThroughIsDueLikeAnyOther() {
+    String spec =
+        spec(Kind.STAGES, "max-delay: 1m, ")
+            .replace("sums: {key: k,", "sums: {filter: unknown, key: k,");
+
+    assertThat(judge(new ScriptedJob(spec, 1), 1, time -> time)).isEmpty();
+    assertThat(judge(new ScriptedJob(spec, 1), 1, time -> time + 3 * MINUTE))
+        .containsExactly(FindingKind.STALLED_RESULT);
+  }
+
+  @Test
   void aModelIsNotAskedWhenTheRowsOfAnUncheckedOutputAreDue() {
     String spec = spec(Kind.MODEL, "").replace("late: {", "late: {holds: unchecked, ");
     ScriptedJob job = new ScriptedJob(spec, 0);

@@ -20,6 +20,7 @@ import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
+import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -86,23 +88,29 @@ public final class GraphJudge implements Judge {
     inputs = new Inputs(spec, scenario);
     monitor = new JobMonitor(spec, inputs, workload, findings, spill, events -> {});
 
-    run = new GraphRun(spec, scenario, inputs, findings, spill, listener, hindsight.rowsHeld());
+    List<String> names = List.copyOf(contract.outputs().keySet());
+    ComparedSums sums =
+        new ComparedSums(Objects.requireNonNull(scenario.stages()).code(), names, scenario.rows());
+    Predicate<Stage> maySkip = window -> !hindsight.secondExecution() && sums.includeOneOf(window);
+    run =
+        new GraphRun(spec, scenario, inputs, findings, spill, listener, hindsight.rowsHeld())
+            .lettingWindowsSkip(maySkip);
     ledger = run.wiring.ledger;
     run.routes.overtaken = monitor.overtaken;
     silentRuns =
         () ->
             new GraphRun(
-                spec,
-                scenario,
-                new Inputs(spec, scenario),
-                findings.aside(),
-                spill,
-                RouteListener.NOBODY,
-                hindsight.rowsHeld());
+                    spec,
+                    scenario,
+                    new Inputs(spec, scenario),
+                    findings.aside(),
+                    spill,
+                    RouteListener.NOBODY,
+                    hindsight.rowsHeld())
+                .lettingWindowsSkip(maySkip);
     lost = new LostHistories(contract, monitor, spill);
     reports = run.reports;
     routes = run.routes;
-    List<String> names = List.copyOf(contract.outputs().keySet());
     Supplier<UpsertTopic> topics =
         () -> new UpsertTopic(spec.assume(), UpsertTopic.Identities.DISTINCT, findings, spill);
     for (int output = 0; output < names.size(); output++) {
@@ -266,6 +274,14 @@ public final class GraphJudge implements Judge {
     if (!reports.anyFound()) {
       monitor.finish(run.wiring.timers);
     }
+    conclude();
+  }
+
+  /** A second execution lets no window skip, and so names the filter that the job forgot. */
+  private void conclude() {
+    if (run.anyWindowHasSkipped() && reports.hasFound(FindingKind.WRONG_TOTAL)) {
+      reports.askForACloserLook();
+    }
     reports.sort();
   }
 
@@ -273,7 +289,7 @@ public final class GraphJudge implements Judge {
   public void stopped() {
     commits.rejectWaiting();
     ledger.settle();
-    reports.sort();
+    conclude();
   }
 
   @Override

@@ -15,6 +15,8 @@ import dev.tidemark.workload.Scenario;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,6 +65,22 @@ final class GraphRun implements StepListener {
     copies = new FirstCopies(inputs, findings);
     routes = new Routes(scenario.workload(), inputs, listener);
     sources = new Sources(contract, scenario.workload(), inputs, wiring, routes, this::deadLetters);
+  }
+
+  /** A skipped record would still join sessions, and a purge would hide it from the next total. */
+  GraphRun lettingWindowsSkip(Predicate<Stage> shows) {
+    windows()
+        .filter(window -> !window.hasSessions() && window.accumulates())
+        .forEach(window -> window.maySkip = shows.test(window.code.stage()));
+    return this;
+  }
+
+  boolean anyWindowHasSkipped() {
+    return windows().anyMatch(window -> window.hasSkipped);
+  }
+
+  private Stream<WindowRule> windows() {
+    return Stream.of(rules).filter(WindowRule.class::isInstance).map(WindowRule.class::cast);
   }
 
   private Readers deadLetters(String output) {

@@ -37,7 +37,7 @@ final class InFlight {
       this.stage = stage;
       this.note = note;
       this.serial = serial;
-      due = need == Need.OWED ? terms.due : Expected.NEVER_DUE;
+      due = need.hasADeadline() ? terms.due : Expected.NEVER_DUE;
       rank = terms.rank;
       epoch = terms.epoch;
     }

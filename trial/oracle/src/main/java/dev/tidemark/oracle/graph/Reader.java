@@ -13,7 +13,7 @@ interface Reader {
    * A filter has dropped the update of a total, so nothing replaces the records of its earlier
    * firings.
    *
-   * @param need {@link Need#OPTIONAL} if the filter is unknown, and only may have dropped it
+   * @param need {@link Need#CHOSEN} if the filter is unknown, and only may have dropped it
    */
   default void withdraw(TrueRecord.Total update, Need need, long lineage) {}
 

@@ -75,6 +75,10 @@ final class Reports {
     }
   }
 
+  boolean hasFound(FindingKind kind) {
+    return firstPlaces.containsKey(kind);
+  }
+
   boolean anyFound() {
     return !findings.list().isEmpty();
   }

@@ -88,7 +88,7 @@ final class StageOutlet implements Reader {
       return Need.OWED;
     }
     if (filterIsUnknown || formulas == null || record.values() == null) {
-      return Need.OPTIONAL;
+      return filterIsUnknown ? Need.CHOSEN : Need.OPTIONAL;
     }
     return registers[filter] == 1 ? Need.OWED : Need.FILTERED;
   }

@@ -23,6 +23,9 @@ final class WindowContents {
   /** A firing has emptied it, or a session that it has merged. */
   static final long EMPTIED = 8;
 
+  /** A record that its function must skip has come since it last fired. */
+  static final long SKIPS_ONE = 16;
+
   static final int JOB_KEY = 0;
   static final int END = 1;
   static final int START = 2;
@@ -137,6 +140,16 @@ final class WindowContents {
     mark(OWED, true);
   }
 
+  /** It holds the record, which counts in none of its totals. */
+  void carry(TrueRecord record) {
+    cells[tally() + Tallies.LINEAGE] += record.lineage();
+    mark(SKIPS_ONE, true);
+  }
+
+  boolean countsNothing() {
+    return cells[tally() + Tallies.ADDED] == 0 && cells[tally() + Tallies.UNKNOWN] == 0;
+  }
+
   void oweUpdateAt(long watermark) {
     updatesDue.putIfAbsent(row, watermark);
   }
@@ -202,7 +215,7 @@ final class WindowContents {
 
   /** What is added from now on is for its next firing. */
   void fired() {
-    mark(OWED | TIMED, false);
+    mark(OWED | TIMED | SKIPS_ONE, false);
     updatesDue.remove(row);
     cells[at + STATE] += 1L << Integer.SIZE;
     cells[at + FIRED_WITH] = lineage();

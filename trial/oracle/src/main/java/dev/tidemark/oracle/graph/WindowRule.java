@@ -61,6 +61,15 @@ final class WindowRule extends Rule {
   private boolean sentAside;
   private boolean anyMissed;
 
+  /** Whether its function may be what drops the records that a filter before it must drop. */
+  boolean maySkip;
+
+  /** Whether it has had to. */
+  boolean hasSkipped;
+
+  /** Of the last firing's record. One that no counted record has caused must not come. */
+  private Need need = Need.OWED;
+
   WindowRule(StageCode code, Wiring wiring) {
     super(code, wiring);
     window = Objects.requireNonNull(code.stage().window());
@@ -106,6 +115,10 @@ final class WindowRule extends Rule {
     long jobKey = arrival.key;
     TrueRecord record = inlet.take(arrival, any -> keys.fits(jobKey, any.values()));
     int key = keys.numberOf(jobKey);
+    long[] values = record.values();
+    if (inlet.need() == Need.FILTERED && maySkip && values != null && keys.bind(key, values)) {
+      return skipped(record, arrival, key);
+    }
     record = admitted(record, arrival, key);
     if (extremes != null) {
       extremes.arrived(record);
@@ -148,6 +161,17 @@ final class WindowRule extends Rule {
     }
     late.offer(record, Need.OWED, name);
     return Route.TOO_LATE;
+  }
+
+  private Route skipped(TrueRecord record, Seen arrival, int key) {
+    hasSkipped = true;
+    long purgedBy = purgedBy(window.byClock() ? Long.MIN_VALUE : arrival.watermark);
+    for (boolean more = bounds.first(arrival.time); more; more = bounds.next()) {
+      if (windows.enter(arrival.key, key, bounds, purgedBy)) {
+        contents.carry(record);
+      }
+    }
+    return Route.FILTERED;
   }
 
   @Override
@@ -219,9 +243,17 @@ final class WindowRule extends Rule {
     if (open) {
       contents.emptyIfFiredWith(firing.lineage);
     }
+    need = Need.OWED;
     if (!open || contents.lineage() != firing.lineage) {
       fired = TrueRecord.unknown(firing.lineage, firing.time);
       reportStrange(firing, open);
+    } else if (contents.countsNothing()
+        || (contents.is(WindowContents.SKIPS_ONE)
+            && !contents.is(WindowContents.OWED)
+            && !window.early()
+            && !window.repeats())) {
+      need = contents.countsNothing() ? Need.FILTERED : Need.REPEATED;
+      fired = TrueRecord.unknown(firing.lineage, firing.time);
     } else {
       fired = totals.record();
       checkTiming(firing);
@@ -325,6 +357,10 @@ final class WindowRule extends Rule {
     if (record == null) {
       return;
     }
+    if (!need.allowed()) {
+      outlet.offer(record, need, name);
+      return;
+    }
     if (emission.step == Step.EMITTED_ASIDE) {
       // This may be the firing's one record, and the next stage may take it at once.
       if (emitted == 0 && !sentAside && hasOneRow()) {
@@ -354,7 +390,11 @@ final class WindowRule extends Rule {
   private void settle() {
     TrueRecord record = fired;
     fired = null;
-    if (record == null || emitted > 0 || sentAside || window.rows() == Stage.Rows.ANY) {
+    if (record == null
+        || !need.allowed()
+        || emitted > 0
+        || sentAside
+        || window.rows() == Stage.Rows.ANY) {
       return;
     }
     if (!outlet.wants(record)) {

@@ -21,7 +21,7 @@ public final class Entries {
   private static final int ADDRESS = 0;
   private static final int SERIAL = 1;
 
-  /** The epoch, above the flags and two bits for the need. */
+  /** The epoch, above the flags and three bits for the need. */
   private static final int STATE = 2;
 
   /**
@@ -33,11 +33,11 @@ public final class Entries {
   private static final int TERMS = 4;
   private static final int VALUES = TERMS + Expected.COLUMNS;
 
-  private static final long NEED_MASK = 3;
-  private static final long TWIN = 4;
+  private static final long NEED_MASK = 7;
+  private static final long TWIN = 8;
 
   /** It was not the first at its address when it was added. */
-  private static final long FOLLOWED = 8;
+  private static final long FOLLOWED = 16;
 
   private static final long REMOVED = -1;
   private static final Need[] NEEDS = Need.values();
@@ -151,13 +151,13 @@ public final class Entries {
     rows.set(entry, STATE, (rows.get(entry, STATE) & ~NEED_MASK) | Need.OPTIONAL.ordinal());
   }
 
-  /** Valid until the next call. Only a row that is owed is ever due. */
+  /** Valid until the next call. */
   public Expected terms(int entry) {
     long[] page = rows.read(entry);
     int at = rows.start(entry);
     long state = page[at + STATE];
     cursor.read(page, at + TERMS, (int) (state >> Integer.SIZE));
-    cursor.due = (state & NEED_MASK) == Need.OWED.ordinal() ? cursor.due : Expected.NEVER_DUE;
+    cursor.due = need(entry).hasADeadline() ? cursor.due : Expected.NEVER_DUE;
     return cursor;
   }
 

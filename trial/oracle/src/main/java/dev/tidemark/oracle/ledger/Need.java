@@ -7,10 +7,16 @@ public enum Need {
   /** It must not: its source has read it before. */
   REPEATED,
   OPTIONAL,
+  /** The job chooses whether it comes, but not when. */
+  CHOSEN,
   OWED;
 
   public boolean allowed() {
-    return this == OPTIONAL || this == OWED;
+    return compareTo(OPTIONAL) >= 0;
+  }
+
+  public boolean hasADeadline() {
+    return compareTo(CHOSEN) >= 0;
   }
 
   public Need atMost(Need other) {

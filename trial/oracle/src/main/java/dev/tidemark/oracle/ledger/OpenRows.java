@@ -96,6 +96,10 @@ public final class OpenRows implements RowCheck {
     if ((account.ordersKeys() || terms.window != Expected.UNORDERED) && hasTwin(entry, rows)) {
       terms.unordered();
     }
+    if (entries.need(entry) == Need.CHOSEN && hasTwin(entry, rows)) {
+      // The row may be the later one's.
+      terms.due = Expected.NEVER_DUE;
+    }
     account.paid(terms, account.write(rows, index));
     if (survived || !counts.allowsRepeats()) {
       entries.remove(entry);
