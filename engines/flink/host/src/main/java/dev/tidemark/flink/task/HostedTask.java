@@ -62,6 +62,7 @@ public final class HostedTask implements SimTask {
   private final TaskNetwork network;
   private final SimulatedTimers timers;
   private final PeriodicFlush flushes;
+  private final AwakeAtTheEnd awake = new AwakeAtTheEnd();
   private final TaskEnvironment environment;
   private @Nullable StreamTask<?, ?> task;
   private @Nullable UnalignedInputs unaligned;
@@ -94,7 +95,10 @@ public final class HostedTask implements SimTask {
     running.letSpareReadersIdle(stage.idlesWithoutPartitions() || host.rescaled());
     running.lingerFor(
         List.of(
-            trial.expiries()::lingerMillis,
+            () -> {
+              awake.waitBegins();
+              return trial.expiries().lingerMillis();
+            },
             () -> trial.expiries().waitForTimersMillis(environment.epochNowMillis()),
             last::roundMillis));
   }
@@ -138,6 +142,9 @@ public final class HostedTask implements SimTask {
                 UnkeyedOperators.trace(created, stage.tracing(), register);
                 FlushBeforeIdle.attach(created, job.buffers().emptiedBeforeIdle());
                 flushes.attach(created);
+                if (stage.inputs().isEmpty()) {
+                  awake.attach(created);
+                }
                 PlacedRows.attach(created, running, job);
               });
           created.restore();
