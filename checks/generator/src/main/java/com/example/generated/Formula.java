@@ -7,9 +7,9 @@ import org.apache.flink.api.common.functions.FlatMapFunction;
 import org.apache.flink.util.Collector;
 import org.jspecify.annotations.Nullable;
 
-/** A step with no state: a filter, a flag or a rounded product. */
+/** A step with no state: a filter, a flag, a rounded product, or a total cut down to its peak. */
 final class Formula implements FlatMapFunction<Item, Item> {
-  static final Set<String> NAMES = Set.of("filter", "flag", "round");
+  static final Set<String> NAMES = Set.of("filter", "flag", "round", "peak");
 
   private static final long serialVersionUID = 1;
 
@@ -28,6 +28,12 @@ final class Formula implements FlatMapFunction<Item, Item> {
   }
 
   static @Nullable Item apply(Terms terms, Item item) {
+    if (terms.name.equals("peak")) {
+      Item peak = item.copy();
+      peak.events = 1;
+      peak.qty = 5;
+      return peak;
+    }
     BigDecimal value = item.product(terms.list("of"));
     if (terms.name.equals("filter")) {
       return holds(terms, value) ? item : null;

@@ -82,6 +82,16 @@ public final class GeneratedJob {
               .process(new NewestQuote<>(step))
               .uid(step.name);
       case "delay" -> keys.of(items).process(new Delay<>(step)).uid(step.name);
+      case "batch" ->
+          keys.of(items).transform(step.name, items.getType(), new Batch()).uid(step.name);
+      case "drain" -> keys.of(items).process(new Drain<>()).uid(step.name);
+      case "changes" -> keys.of(items).process(new OnlyChanges<>()).uid(step.name);
+      case "combine" -> keys.of(items).process(new NewestOfEach<>()).uid(step.name);
+      case "deal" -> items.rebalance().map(Item::copy).name(step.name);
+      case "unchain" -> {
+        flink.disableOperatorChaining();
+        yield items;
+      }
       case "by-key" -> keys.of(items);
       case "reorder" -> items.rebalance();
       default -> items.flatMap(new Slip(step)).name(step.name);

@@ -2,6 +2,7 @@ package com.example.generated;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import org.apache.flink.api.common.functions.RuntimeContext;
 import org.apache.flink.api.common.state.MapState;
 import org.apache.flink.api.common.state.MapStateDescriptor;
@@ -23,6 +24,16 @@ final class Held {
     items.add(item);
     byTime.put(time, items);
     timers.registerEventTimeTimer(time);
+  }
+
+  List<Item> releaseUpTo(long watermark) throws Exception {
+    TreeSet<Long> times = new TreeSet<>();
+    byTime.keys().forEach(times::add);
+    List<Item> items = new ArrayList<>();
+    for (long time : times.headSet(watermark, true)) {
+      items.addAll(release(time));
+    }
+    return items;
   }
 
   List<Item> release(long time) throws Exception {

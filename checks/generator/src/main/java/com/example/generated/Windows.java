@@ -18,6 +18,7 @@ import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.util.Collector;
 import org.apache.flink.util.OutputTag;
+import org.jspecify.annotations.Nullable;
 
 /** Totals by Flink's own windows, which add as records come or, if {@code buffered}, keep them. */
 final class Windows {
@@ -38,8 +39,8 @@ final class Windows {
     }
     SingleOutputStreamOperator<Item> totals =
         terms.has("buffered")
-            ? windows.process(new Bounds<>(false, terms.has("skips")))
-            : windows.aggregate(new Sum(), new Bounds<>(true, false));
+            ? windows.process(new Bounds<>(false, terms))
+            : windows.aggregate(new Sum(), new Bounds<>(true, terms));
     if (terms.has("late")) {
       topics.write(
           totals.getSideOutput(LATE),
@@ -93,17 +94,25 @@ final class Windows {
 
     private final boolean summed;
     private final boolean skips;
+    private final @Nullable Terms filter;
 
-    Bounds(boolean summed, boolean skips) {
-      this.skips = skips;
+    Bounds(boolean summed, Terms terms) {
+      skips = terms.has("skips");
+      filter = terms.has("keeps") ? new Terms(terms.text("keeps").replace(';', ' ')) : null;
       this.summed = summed;
     }
 
     @Override
     public void process(K key, Context context, Iterable<Item> items, Collector<Item> out) {
       Item total = new Item();
-      items.forEach(
-          item -> total.add(item, summed ? item.events : skips && item.qty % 7 == 0 ? 0 : 1));
+      for (Item item : items) {
+        if (filter == null || Formula.apply(filter, item) != null) {
+          total.add(item, summed ? item.events : skips && item.qty % 7 == 0 ? 0 : 1);
+        }
+      }
+      if (filter != null && total.events == 0) {
+        return;
+      }
       total.opens = context.window().getStart();
       total.closes = context.window().getEnd();
       out.collect(total);

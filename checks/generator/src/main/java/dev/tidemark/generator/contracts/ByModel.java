@@ -7,6 +7,7 @@ import dev.tidemark.generator.job.Job;
 import dev.tidemark.generator.job.Step;
 import dev.tidemark.generator.steps.Filter;
 import dev.tidemark.generator.steps.Flag;
+import dev.tidemark.generator.steps.Peak;
 import dev.tidemark.generator.steps.Rounding;
 import dev.tidemark.generator.steps.RunningTotal;
 import dev.tidemark.generator.steps.Window;
@@ -38,7 +39,10 @@ final class ByModel {
   }
 
   private static boolean isFormula(Step step) {
-    return step instanceof Filter || step instanceof Flag || step instanceof Rounding;
+    return step instanceof Filter
+        || step instanceof Flag
+        || step instanceof Rounding
+        || step instanceof Peak;
   }
 
   private static @Nullable String classOf(Step keyed) {

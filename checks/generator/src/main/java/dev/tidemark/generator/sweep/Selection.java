@@ -3,6 +3,7 @@ package dev.tidemark.generator.sweep;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -28,22 +29,28 @@ public final class Selection {
       description = "Only cases such as 'stages.drop' or '.*\\.rounding', and their right jobs.")
   Pattern only = Pattern.compile(".*");
 
+  @Option(names = "--shapes", description = "Writes each job in its other shapes, chained and not.")
+  boolean shapes;
+
   List<List<Case>> cases() {
     return LongStream.range(firstSeed, firstSeed + jobs)
-        .mapToObj(seed -> cases(seed, mutants, each -> only.matcher(each.kind()).matches()))
+        .mapToObj(seed -> cases(seed, each -> only.matcher(each.kind()).matches()))
         .toList();
   }
 
   /** The wanted cases of one job, with at most so many mutants under each contract. */
-  public static List<Case> cases(long seed, int mutants, Predicate<Case> wanted) {
+  private List<Case> cases(long seed, Predicate<Case> wanted) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-    List<Case> all = Case.of(seed);
+    List<Case> all = shapes ? Case.inOtherShapes(seed) : Case.of(seed);
     List<Case> chosen = new ArrayList<>();
     for (Case right : all.stream().filter(each -> each.mutant() == null).toList()) {
       List<Case> wrong = new ArrayList<>(all);
       wrong.removeIf(
           each ->
-              each.mutant() == null || each.contract() != right.contract() || !wanted.test(each));
+              each.mutant() == null
+                  || each.contract() != right.contract()
+                  || !Objects.equals(each.shape(), right.shape())
+                  || !wanted.test(each));
       Collections.shuffle(wrong, random);
       if (wanted.test(right) || !wrong.isEmpty()) {
         chosen.add(right);
