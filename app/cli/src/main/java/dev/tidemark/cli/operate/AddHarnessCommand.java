@@ -23,7 +23,7 @@ import picocli.CommandLine.Parameters;
     name = "add-harness",
     description =
         "Keeps another release in the cluster, so that the commits that began on its harness"
-            + " version can be replayed and finished. Coordinators keep their own release.",
+            + " version can be replayed. Coordinators keep their own release.",
     footerHeading = "%nExample:%n",
     footer = "  tidemark cluster add-harness --cluster secrets/admin.yaml /opt/tidemark-0.4.0")
 @SuppressWarnings("NullAway.Init")
