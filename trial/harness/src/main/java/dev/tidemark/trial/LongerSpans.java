@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import static dev.tidemark.trial.Plan.Twist.ASIDE;
 import static dev.tidemark.trial.Plan.Twist.CLOCK_SET_BACK;
 import static dev.tidemark.trial.Plan.Twist.CLOSE_CHECKPOINTS;
+import static dev.tidemark.trial.Plan.Twist.DENSE_RESENDS;
 import static dev.tidemark.trial.Plan.Twist.LASTING_STATE;
 import static dev.tidemark.trial.Plan.Twist.LATE_RESENDS;
 import static dev.tidemark.trial.Plan.Twist.NO_FAULTS;
@@ -60,7 +61,9 @@ record LongerSpans(
           SHORT_WAITS,
           SpanCells.SHORT_WAITS,
           LATE_RESENDS,
-          SpanCells.LATE_RESENDS);
+          SpanCells.LATE_RESENDS,
+          DENSE_RESENDS,
+          SpanCells.DENSE_RESENDS);
 
   private static final String STARVED =
       "the rows differ over a span that holds the job's timers and the contract's durations, but its events were so few that an input went idle between them, which can make some late. Raise workload.events until there are three in each idleness timeout, shorten the timers for the test, or name their operator under assume.harmless-expiry";
@@ -88,6 +91,12 @@ record LongerSpans(
         return resent;
       }
       passed.add(resent);
+    }
+    if (seed % 2 != 0 && !Stretching.withDenseResends(spec).equals(spec)) {
+      End dense = over(Plan.FIRST.with(DENSE_RESENDS));
+      if (dense.verdict().outcome() == Outcome.FAIL) {
+        return dense;
+      }
     }
     long factor = first.source().spanFactor();
     boolean leftToOthers =
@@ -272,6 +281,13 @@ record LongerSpans(
               "The trial ran with workload.span=%s and workload.events=%d, for its timers, windows and bounds to pass with records still to come."
                   .formatted(Quantities.spellDuration(longer.spanMillis()), longer.events()));
       cells.add(SpanCells.cell(plan.spanFactor()));
+    }
+    if (plan.has(DENSE_RESENDS)) {
+      verdict =
+          verdict.withSentence(
+              "The trial ran with workload.span=%s, for restores to fall between records and their resends."
+                  .formatted(
+                      Quantities.spellDuration(plan.appliedTo(spec).workload().spanMillis())));
     }
     plan.twists().stream().filter(CELLS::containsKey).map(CELLS::get).forEach(cells::add);
     verdict = plan.has(LATE_RESENDS) ? verdict.withSentence(RESENT) : verdict;

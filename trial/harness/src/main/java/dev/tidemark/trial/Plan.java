@@ -58,6 +58,8 @@ record Plan(
     SHORT_WAITS,
     /** Records are sent again as late as the spec trusts a time to live to be. */
     LATE_RESENDS,
+    /** The span is so short that restores fall between records and their resends. */
+    DENSE_RESENDS,
     /** No event is old by the clock. */
     CLOCK_SET_BACK,
     /** The job starts as a rescale to one more task would leave it. */
@@ -122,6 +124,7 @@ record Plan(
           has(Twist.SPARSE) ? Stretching.sparsely(own, spanFactor) : Stretching.of(own, spanFactor);
     }
     spec = has(Twist.LATE_RESENDS) ? Stretching.withLateResends(spec) : spec;
+    spec = has(Twist.DENSE_RESENDS) ? Stretching.withDenseResends(spec) : spec;
     spec = has(Twist.SHORT_WAITS) ? Stretching.withShortWaits(spec, spanFactor) : spec;
     spec = has(Twist.CLOCK_SET_BACK) ? Stretching.withClockSetBack(spec) : spec;
     spec = has(Twist.CLOSE_CHECKPOINTS) ? Stretching.withCloseCheckpoints(spec, spanFactor) : spec;

@@ -6,7 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 
-/** Gives a spec a longer span. */
+/** Gives a spec another span. */
 public final class Stretching {
   /** No trial is made larger than one of the default size. */
   private static final long MOST_EVENTS = 200_000;
@@ -15,6 +15,10 @@ public final class Stretching {
   private static final int EVENTS_PER_IDLENESS = 3;
 
   private static final long WEEK_MILLIS = 7 * 86_400_000L;
+
+  private static final int RESENDS_PER_DELAY = 4;
+  private static final int DENSE_ENOUGH = 10;
+  private static final long SHORTEST_DENSE_MILLIS = 1_800_000;
 
   private Stretching() {}
 
@@ -82,6 +86,26 @@ public final class Stretching {
                 ? feed.withResends(new WorkloadSpec.Resends(feed.resends().share(), millis))
                 : feed);
     return spec.withWorkload(spec.workload().withInputs(feeds));
+  }
+
+  /**
+   * With so short a span that some record awaits its resend at most checkpoints. It is the same
+   * spec if that is often so already.
+   */
+  public static Spec withDenseResends(Spec spec) {
+    WorkloadSpec workload = spec.workload();
+    double spanMillis = workload.spanMillis();
+    for (WorkloadSpec.Feed feed : workload.inputs().values()) {
+      WorkloadSpec.Resends resends = feed.resends();
+      if (resends != null && feed.share() > 0 && resends.share() > 0) {
+        double count = workload.events() * feed.share() * resends.share();
+        spanMillis = Math.min(spanMillis, count * resends.withinMillis() / RESENDS_PER_DELAY);
+      }
+    }
+    long shorter = Math.max(SHORTEST_DENSE_MILLIS, (long) spanMillis);
+    return shorter * DENSE_ENOUGH > workload.spanMillis()
+        ? spec
+        : spec.withWorkload(workload.withSpan(shorter, workload.events()));
   }
 
   /** With a clock by which no event is old. Whole weeks keep its times of day and its weekdays. */

@@ -10,6 +10,9 @@ public final class SpanCells {
   /** Its records were sent again as late as a time to live is trusted to be. */
   public static final String LATE_RESENDS = "hosting/with-late-resends";
 
+  /** Its span was shorter, for restores to fall between records and their resends. */
+  public static final String DENSE_RESENDS = "hosting/with-dense-resends";
+
   /** It had no more events than over the spec's span. */
   public static final String SPARSE = "hosting/with-sparse-events";
 

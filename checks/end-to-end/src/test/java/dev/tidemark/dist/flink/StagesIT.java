@@ -35,6 +35,18 @@ class StagesIT {
   }
 
   @ParameterizedTest
+  @CsvSource({"'', PASS", "pipeline.options.bug=ids-on-the-heap, FAIL"})
+  void restoresFallBetweenRecordsAndResendsThatFollowThemClosely(String bug, Outcome outcome) {
+    try (Harness harness =
+        open(
+            EXAMPLE,
+            (SMALL + "workload.span=30h workload.inputs.fills.resent-within=50s " + bug).strip())) {
+      assertThat(verdicts(harness, 8).filter(verdict -> verdict.outcome() == outcome))
+          .hasSizeGreaterThanOrEqualTo(bug.isEmpty() ? 8 : 3);
+    }
+  }
+
+  @ParameterizedTest
   @CsvSource({
     "ids-on-the-heap, dedup, duplicate",
     "last-id-only, dedup, duplicate",

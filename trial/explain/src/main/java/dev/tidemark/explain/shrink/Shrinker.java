@@ -88,6 +88,9 @@ public final class Shrinker {
     if (cells.contains(SpanCells.LATE_RESENDS)) {
       best = Stretching.withLateResends(best);
     }
+    if (cells.contains(SpanCells.DENSE_RESENDS)) {
+      best = Stretching.withDenseResends(best);
+    }
     List<Fault> plan = lab.ask(Question.of(Question.Kind.PLAN, best, null, Reach.ALL)).plan();
     best = withFaults(plan, best.faults().exclude());
     for (int round = 0; round < MAX_ROUNDS && !outOfTime.getAsBoolean(); round++) {
