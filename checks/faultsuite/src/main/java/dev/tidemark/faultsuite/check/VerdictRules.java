@@ -10,6 +10,7 @@ import dev.tidemark.faultsuite.history.Event;
 import dev.tidemark.faultsuite.history.Execution;
 import dev.tidemark.faultsuite.history.Promise;
 import dev.tidemark.protocol.message.Receipt.Fate;
+import dev.tidemark.verdict.Outcome;
 import java.util.List;
 
 /** One (commit, seed) is a register that is written once, with a set of reruns that only grows. */
@@ -19,7 +20,9 @@ record VerdictRules(Trial trial, boolean sendsKnown, Violations violations) {
     require(saves <= 1, ONE_VERDICT, "a seed is saved once");
     for (Attempt attempt : trial.attempts) {
       require(
-          !attempt.met(Fate.UNCONFIRMED) || !attempt.execution().conclusive(),
+          !attempt.met(Fate.UNCONFIRMED)
+              || !attempt.execution().conclusive()
+              || bearsOnAFailure(attempt),
           SAVED_IS_SAFE,
           "a conclusive result needs no confirmation");
     }
@@ -43,6 +46,15 @@ record VerdictRules(Trial trial, boolean sendsKnown, Violations violations) {
               .count();
       require(witnesses >= 2, NO_FALSE_PASS, "one worker alone makes no trial inconclusive");
     }
+  }
+
+  /** A failure waits for a second witness, and so does a pass of that seed that disputes it. */
+  private boolean bearsOnAFailure(Attempt attempt) {
+    return trial.attempts.stream()
+        .anyMatch(
+            other ->
+                other.execution().outcome() == Outcome.FAIL
+                    && !attempt.span().precedes(other.span()));
   }
 
   private void checkSighting(Sighting sighting, Event.Row last) {
