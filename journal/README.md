@@ -208,113 +208,79 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A script is held to its tables](a-script-is-held-to-its-tables.md)
 - [A finding is confirmed before it is saved](confirming-findings.md)
 - [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
+- [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
+- [A query's conditions are drawn for, and then observed](met-conditions.md)
+- [Which notes beside a pass can hide a wrong job](notes-beside-a-pass.md)
 - [A runner serves one commit](one-commit-per-runner.md)
 - [One rule decides what is green](one-rule-for-green.md)
+- [The promises that the manual had dropped](promises-that-the-manual-dropped.md)
 - [When recorded records come, and where the faults fall](recorded-arrivals.md)
+- [Rougher inputs, which leave saved cases alone](rough-inputs.md)
 - [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
 - [Where the host alters a job](what-the-host-alters.md)
 
 ## Bugs that are open
 
-- [Any wait flushes a producer](bug-any-wait-flushes-the-producer.md)
-- [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
-- [No well-formed record has a bad value](bug-bad-time-in-sound-json-passes.md)
-- [A join's bound is counted by the input's key, not the join's](bug-bound-counted-by-input-key.md)
-- [Rows may go to a bound topic's other name](bug-bound-topic-keeps-its-old-name.md)
-- [A mended case fails under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
-- [A saved case replays the old script after it is mended](bug-case-keeps-the-old-script.md)
-- [State that is lost quietly goes unseen if the contract changes too](bug-changed-contract-hides-lost-state.md)
-- [Processing time never moves within a call](bug-clock-never-ticks-within-a-call.md)
-- [Rows that are minutes late pass if timers are rounded to seconds](bug-coalesced-hold-passes.md)
-- [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
-- [An endless job with no `finish()` fails at the input's end](bug-end-of-input-fails-endless-job.md)
-- [A data folder that already exists stays readable to all](bug-existing-data-folder-stays-readable.md)
-- [`explain` blames `hashCode` for a wrong key](bug-explain-blames-hashcode-for-wrong-key.md)
-- [Exports lack the records' keys](bug-exports-lack-record-keys.md)
-- [Flink 1.20's Commons Text does not link](bug-flinks-commons-text-does-not-link.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
-- [A gate waits for a long run of the same content](bug-gate-waits-for-long-run-of-same-content.md)
-- [A replacement that was given up removes a member later](bug-given-up-replace-removes-member-later.md)
-- [No two keys read alike when their parts are joined](bug-glued-key-passes.md)
-- [A short run misses that the guard forgets its watermark behind a topic pattern](bug-guard-behind-pattern-passes-unwarned.md)
-- [The guard misses a shift back in time that leaves some records ahead](bug-guard-misses-small-shift-of-time.md)
-- [With sessions, a fixed job id or at-least-once checkpoints, it does not stop a deployment whose events it drops](bug-guard-stop-is-off-for-some-jobs.md)
-- [Rows that stay two levels below a hidden folder count as committed](bug-hidden-folder-two-up-passes.md)
-- [An Iceberg changelog without upsert mode never passes](bug-iceberg-changelog-never-passes.md)
-- [A repeated Iceberg upsert is read as a delete](bug-iceberg-idempotent-upsert-fails.md)
-- [Generated ids always rise](bug-ids-always-rise.md)
-- [A SQL join may never find a partner](bug-join-never-finds-partner.md)
-- [JUnit finds no Table API in a folder of classes](bug-junit-finds-no-table-api-in-classes.md)
-- [A job whose rows Kafka 4 refuses passes](bug-kafka-4-refuses-future-timestamps.md)
-- [A leader behind a slow link keeps the lead](bug-leader-behind-slow-link-keeps-the-lead.md)
-- [A library's deep recursion can pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
-- [With `--known`, another size's unfinished trials are excused](bug-listed-problem-hides-crash-in-other-run.md)
-- [With `--known`, a rare listed problem may grow far worse](bug-lock-misses-far-harder-strike.md)
-- [A lone node forgets verdicts if its log is cut](bug-lone-node-forgets-cut-log.md)
-- [A lookup may never find a row](bug-lookup-ids-never-asked-for.md)
-- [A bad escape or tag in a spec crashes the command](bug-malformed-input-crashes-the-command.md)
-- [A member that has restarted can still count as stopped](bug-may-stop-outlives-restart.md)
-- [A number in MySQL's `tinyint(1)` is read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
-- [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
-- [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
+- [The guard drops a few events if a new decoder moves their times back](bug-guard-misses-shift-outside-the-assigner.md)
+- [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
+- [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
 - [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
-- [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
-- [An outdated `authority.yaml` puts a retired authority back into the files](bug-outdated-keys-bring-back-retired-authority.md)
-- [No kill cuts a sink's own commit of a file in two](bug-own-file-commit-is-never-cut.md)
-- [Rows that a sink glues together in its own file pass](bug-own-file-lines-end-with-the-stream.md)
-- [A sink can write into a folder that does not exist](bug-own-file-sink-needs-no-folder.md)
-- [Protobuf files pass with no delimiters, and fail with them](bug-protobuf-files-are-split-by-the-writer.md)
-- [Some racy static fields are taken for safe](bug-racy-statics-taken-for-safe.md)
+- [Some races are beyond what is sampled](bug-races-beyond-the-sample.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
-- [A run of rechecks gets no share of the fleet](bug-rechecks-get-no-share.md)
-- [The registry takes a schema that breaks its subject](bug-registry-takes-schema-that-breaks-the-subject.md)
+- [A recursion across a library's classes can pass warm and overflow cold](bug-recursion-across-library-classes.md)
 - [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
-- [A jar with a repeated entry is called damaged](bug-repeated-entry-is-called-damage.md)
-- [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
-- [After a restore, a lost run's id is given to another](bug-restore-gives-lost-run-id-to-another.md)
-- [A restored cluster serves while its jars are on one disk](bug-restored-jars-on-one-disk.md)
-- [A roll-up may count an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
-- [A bound under a minute may never be reached](bug-short-bound-never-owed.md)
-- [Very short runs are charged to no team](bug-short-runs-are-not-charged.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
-- [A sleep moves the system's clock and not Flink's](bug-sleeps-part-the-two-clocks.md)
-- [A small disk keeps no release to replay with](bug-small-disk-keeps-no-release.md)
-- [A sparse input's events are always late](bug-sparse-input-always-late.md)
-- [A test of a text function may never come out true](bug-text-function-test-unlisted.md)
-- [No generated text is empty or has a separator](bug-text-is-never-empty-or-tabbed.md)
-- [A top-N's limit may never be reached](bug-top-n-limit-never-reached.md)
-- [A transactional flush throws the errors that a job ignores](bug-transactional-flush-throws-for-the-job.md)
-- [A job that is wrong exactly on a limit passes, if its model hides the limit](bug-unseen-limit-of-a-model-passes.md)
-- [An upsert may keep a row that has left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
 
 ## Bugs that were fixed in 0.8.0
 
+- [A guarded job that added a topic was told to add its guard](bug-added-topic-is-told-to-add-its-guard.md)
 - [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
 - [An alarm now and then names no event](bug-alarm-loses-its-event.md)
+- [Any wait flushed all of a producer's records](bug-any-wait-flushes-the-producer.md)
 - [An asynchronous appender broke replay](bug-async-logging-breaks-replay.md)
 - [Asynchronous state never expired](bug-async-state-ttl-ignored.md)
+- [Commits with an "@" in their names were taken for sizes of one](bug-at-sign-merges-commits.md)
 - [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
+- [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
 - [A command that could not be parsed left green reports](bug-bad-flag-leaves-green-reports.md)
+- [No well-formed record had a bad value](bug-bad-time-in-sound-json-passes.md)
+- [A job that batched, and split only some updates, passed](bug-batch-with-some-split-updates-passes.md)
 - [A mirror that writes in batches fails as a split update](bug-batched-mirror-fails-as-split-update.md)
+- [Pairs of another key counted for a join's bound](bug-bound-counted-by-input-key.md)
+- [An output that was bound to a topic was still a topic itself](bug-bound-topic-keeps-its-old-name.md)
 - [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
+- [A mended case failed under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
+- [A saved case replayed the old script after it was mended](bug-case-keeps-the-old-script.md)
 - [A saved case passed while its bug was still there](bug-case-passes-with-its-bug.md)
+- [A write that copied an id from PostgreSQL's catalog could not replay](bug-catalog-id-does-not-replay.md)
 - [A catch that swallowed a chained `FileSink`'s errors passed](bug-catch-around-file-sink-passes.md)
 - [A chain hid the aborted rows of a transactional upsert topic](bug-chain-hides-aborted-upserts.md)
 - [A topic that was keyed by another field spread the reader's keys unseen](bug-chain-keyed-by-another-field-passes.md)
 - [A right chain over lines of text failed](bug-chain-of-text-lines-fails.md)
 - [A chain passed although its writer had renamed the column that its reader sums](bug-chain-renamed-column-passes.md)
+- [State that was lost quietly went unseen if the contract changed too](bug-changed-contract-hides-lost-state.md)
 - [The deployed jar was held to the new commit's model](bug-changed-model-fails-the-deployed-jar.md)
+- [Clean rechecks lengthened a run's tail](bug-clean-rechecks-lengthen-the-tail.md)
+- [Processing time never moved within a call](bug-clock-never-ticks-within-a-call.md)
+- [`cluster up` gave its workers an option that is gone](bug-cluster-up-keeps-removed-flag.md)
+- [Rows that were minutes late passed if timers were rounded to seconds](bug-coalesced-hold-passes.md)
+- [A column that only some rows had passed](bug-column-missing-from-some-rows.md)
 - [Rows that are not in their schema's format pass under compare](bug-compare-passes-unreadable-rows.md)
 - [A query took any computed event time for an alias](bug-computed-event-time-misread.md)
 - [A query's `CONCAT_WS` left a separator before a last null](bug-concat-ws-trailing-null.md)
+- [`confirm` accepted a drafted tolerance with all the other lines](bug-confirm-accepts-a-tolerance.md)
+- [The shipped containers ran jobs with no isolation](bug-containers-run-jobs-unisolated.md)
 - [An empty text in CSV files failed a right script](bug-csv-empty-string-fails.md)
 - [A leader that is cut off denies a commit](bug-cut-off-leader-denies-a-commit.md)
+- [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
 - [A daily log file shifted the job's random numbers](bug-daily-log-file-breaks-replay.md)
 - [A damaged Avro record is a sound one of an older version](bug-damaged-avro-is-an-older-version.md)
 - [A damaged JDK patch refused a right job](bug-damaged-patch-refuses-right-job.md)
 - [A damaged spill file failed a right job for good](bug-damaged-spill-fails-right-job.md)
+- [The dashboard's token read the default team's jars](bug-dashboard-token-reads-default-teams-jars.md)
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
 - [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
 - [Deleting a draft's remark forgets a saved failure](bug-deleted-remark-forgets-saved-failure.md)
@@ -323,16 +289,30 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
 - [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
+- [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
+- [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
+- [An empty loop that waited for a send never ended](bug-empty-loop-on-a-send-hangs.md)
+- [An endless job with no `finish()` failed at the input's end](bug-end-of-input-fails-endless-job.md)
+- [A column of epoch seconds failed its own query](bug-epoch-column-fails-own-query.md)
+- [One test for equality shrank a column to three values](bug-equality-test-shrinks-column.md)
+- [The run of a job that does not replay was abandoned](bug-erratic-jobs-run-is-abandoned.md)
+- [A data folder that already exists stays readable to all](bug-existing-data-folder-stays-readable.md)
+- [`explain` blamed `hashCode` for a wrong key](bug-explain-blames-hashcode-for-wrong-key.md)
+- [Exports lacked the records' keys](bug-exports-lack-record-keys.md)
 - [A failed commit passed in the middle of an upgrade](bug-failed-commit-passes-mid-upgrade.md)
 - [Content that had failed ran out of runs](bug-failed-content-runs-out-of-runs.md)
+- [A failed run turned green when the size that had failed expired](bug-failed-run-turns-green-when-other-size-expires.md)
 - [A failure from before the upgrade did not reach a new label](bug-failure-from-before-upgrade-is-not-shared.md)
 - [Right watermarks fail before a ChangelogNormalize](bug-false-bad-watermark.md)
+- [The fault suite forbade a failure to wait for its witness](bug-fault-suite-forbids-second-witness.md)
 - [Rows that were left in `_temporary` counted as committed](bug-file-in-hidden-folder-counts-as-committed.md)
 - [A `FileSink`'s folders were no columns](bug-file-sink-folder-unchecked.md)
 - [A generated text was too long for its column](bug-filler-text-too-long.md)
+- [A filter inside the window's function failed under stages](bug-filter-in-window-function-fails-under-stages.md)
 - [A filter inside the window's function fails](bug-filter-in-window-function-fails.md)
 - [One pipeline's time zone reached another's verdict](bug-flinks-commons-leak-between-pipelines.md)
+- [Flink 1.20's Commons Text did not link](bug-flinks-commons-text-does-not-link.md)
 - [Tasks got the date parser that main made in 2003](bug-flinks-date-format-keeps-mains-century.md)
 - [Flink's Guava kept an enum of an earlier trial](bug-flinks-guava-keeps-old-enum.md)
 - [Flink's Jackson ignored the trial's locale](bug-flinks-jackson-ignores-the-locale.md)
@@ -340,111 +320,193 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A query that filters by a folder's column fails a right job](bug-folder-named-in-where-fails-right-job.md)
 - [A follower redirects a wrong password](bug-follower-redirects-a-wrong-password.md)
 - [A forgotten deduplication passed when the totals were ignored](bug-forgotten-dedup-passes.md)
+- [A contract with formulas was barred as one that proves nothing](bug-formulas-count-as-proving-nothing.md)
 - [A frozen coordinator's time counts towards retention](bug-frozen-time-counts-as-retention.md)
+- [A gate waited for a long run of the same content](bug-gate-waits-for-long-run-of-same-content.md)
 - [A commit expires seconds after its gate passed](bug-gated-commit-expires-for-good.md)
+- [A replacement that was given up removes a member later](bug-given-up-replace-removes-member-later.md)
+- [No two keys read alike when their parts were joined](bug-glued-key-passes.md)
+- [A short run missed that the guard forgets its watermark behind a topic pattern](bug-guard-behind-pattern-passes-unwarned.md)
 - [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
 - [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
+- [The guard missed a shift back in time that left some records ahead](bug-guard-misses-small-shift-of-time.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
 - [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
+- [With sessions, a fixed job id or at-least-once checkpoints, the guard dropped a deployment's old events](bug-guard-stop-is-off-for-some-jobs.md)
 - [The guard stopped a job whose window would have counted every record](bug-guard-stops-job-that-drops-nothing.md)
 - [A newer guard changed the ids within an earlier sink](bug-guard-upgrade-loses-sinks-state.md)
+- [A guard with no window after it could stop a sound job](bug-guard-without-window-stops-sound-job.md)
+- [A guarded job lost events in a rescale from an unaligned checkpoint](bug-guarded-job-loses-events-in-unaligned-rescale.md)
 - [A right copy failed on a text that ends in half an emoji](bug-half-an-emoji-fails.md)
+- [A pipeline's mutants stayed with its old team](bug-handover-leaves-mutants-with-old-team.md)
+- [A deduplication in a plain `HashSet` passed with hourly windows](bug-heap-dedup-passes-with-hourly-windows.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
+- [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
+- [A changelog into Iceberg never passed](bug-iceberg-changelog-never-passes.md)
+- [A repeated Iceberg commit that changed nothing failed](bug-iceberg-idempotent-upsert-fails.md)
+- [The wait at a trial's end made held rows late](bug-idle-wait-at-the-end-makes-rows-late.md)
+- [Generated ids always rose](bug-ids-always-rise.md)
+- [An ignored field, or a session, failed a job that skips or filters](bug-ignored-field-fails-other-habits.md)
 - [State that Flink refuses to restore is restored](bug-incompatible-avro-state-restores.md)
 - [`init`'s draft sent no null](bug-init-drops-null.md)
 - [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
+- [An interval as long as the zone's offset was taken for a change of zone](bug-interval-taken-for-zone-offset.md)
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
+- [An isolated job could read other teams' jars](bug-job-sees-other-teams-jars.md)
+- [A join that never matched counted as proved](bug-join-never-finds-partner.md)
 - [JSON in UTF-16, or with a member twice, passes](bug-json-in-utf16-passes.md)
 - [A list's items were never found in a recorded or chained record](bug-json-list-items-not-read.md)
 - [A name in JSON is taken for the machine's time](bug-json-literal-taken-for-today.md)
+- [JSON that named its type twice was malformed](bug-json-with-a-repeated-type-fails.md)
+- [JUnit found no Table API in a folder of classes](bug-junit-finds-no-table-api-in-classes.md)
 - [In parallel, JUnit failed a right job](bug-junit-parallel-fails-right-job.md)
 - [A rerun in JUnit passed a spec that no trial had tested](bug-junit-rerun-passes-untested-spec.md)
 - [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
+- [A job whose rows Kafka 4 refuses passed](bug-kafka-4-refuses-future-timestamps.md)
 - [Late rows with negated amounts pass](bug-late-output-values-not-compared.md)
+- [A late copy of `team set` undid a later one](bug-late-team-set-undoes-a-later-one.md)
 - [A join that releases several records at once never passes](bug-latest-join-that-waits-never-passes.md)
+- [A leader behind a slow link keeps the lead](bug-leader-behind-slow-link-keeps-the-lead.md)
 - [A leak that spared the first seed passed a wrong job](bug-leak-spares-first-seed.md)
+- [A failure that a leak caused was dropped with no alarm](bug-leaks-failure-raises-no-alarm.md)
+- [A library's deep recursion could pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
 - [A pipeline behind a link was skipped](bug-linked-pipeline-is-skipped.md)
 - [A listed kind of finding hid a new bug](bug-listed-kind-hides-new-bug.md)
+- [With `--known`, a bug in another output hid behind a listed one](bug-listed-output-hides-another.md)
+- [With `--known`, another size's unfinished trials were excused](bug-listed-problem-hides-crash-in-other-run.md)
 - [A listed problem hid a failure that another run had saved](bug-listed-problem-hides-saved-failure.md)
 - [A listed problem hid that no trial could finish](bug-listed-problem-hides-unfinished-trials.md)
 - [A listed problem that only another run had met exited with 1](bug-listed-problem-in-other-run-exits-1.md)
 - [A listed problem upstream let a job through that never ran](bug-listed-upstream-problem-leaves-job-unrun.md)
 - [A query in a local zone was not refused](bug-local-zone-not-refused.md)
+- [With `--known`, a rare listed problem could grow far worse](bug-lock-misses-far-harder-strike.md)
+- [A lone node forgets verdicts if its log is cut](bug-lone-node-forgets-cut-log.md)
 - [Sixteen long lists at once kill the leader](bug-long-lists-kill-coordinators.md)
 - [A long run expires as it ends](bug-long-run-expires-as-it-ends.md)
 - [The manual left out that a new retention needs a restart](bug-longer-retention-waits-for-restart.md)
+- [No event asked for a looked-up id](bug-lookup-ids-never-asked-for.md)
+- [Under compare, an upgrade that lost its state could pass](bug-lost-state-passes-from-deployed-under-compare.md)
+- [A bad escape or tag in a spec crashed the command](bug-malformed-input-crashes-the-command.md)
+- [A trial with many wrong rows took minutes to judge](bug-many-wrong-rows-stall-the-judge.md)
 - [`max-ahead` was measured against the same wrong clock](bug-max-ahead-trusts-producers-stamp.md)
+- [Late rows passed behind `filter: unknown`](bug-max-delay-ignored-behind-unknown-filter.md)
+- [A second output took away a `max-delay`](bug-max-delay-ignored-beside-second-output.md)
+- [A member that has restarted can still count as stopped](bug-may-stop-outlives-restart.md)
 - [Mini-batches beside a window fail as bad watermarks](bug-mini-batch-fails-as-bad-watermark.md)
 - [Rows that come 15 minutes before their model's timer pass](bug-model-early-timer-passes.md)
 - [A mirror that reorders its changelog passes under a model](bug-model-is-given-reordered-changelog.md)
 - [A closed MySQL statement still wrote](bug-mysql-closed-statement-still-writes.md)
 - [A duplicate's message named another key than MySQL does](bug-mysql-duplicate-names-another-key.md)
 - [MySQL's errors were not of the driver's classes](bug-mysql-exceptions-are-not-the-drivers.md)
+- [An XA sink that would wait on InnoDB's gap locks passed](bug-mysql-gap-locks-pass.md)
 - [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
+- [A number in MySQL's `tinyint(1)` was read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
+- [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
+- [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
 - [A null amount and a time in seconds pass where an output lists no fields](bug-null-value-passes.md)
+- [A column that was always null passed, if an older version lacked it](bug-nulled-column-passes-if-a-version-lacks-it.md)
+- [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
+- [A commit of 0.6.0 that first failed after the upgrade passed under a new label](bug-older-commit-that-fails-later-is-not-shared.md)
 - [An older version's compatible rows fail](bug-older-output-schema-fails.md)
+- [One member's file cut a restored cluster's retention](bug-one-file-shortens-restored-retention.md)
 - [One future timestamp held back the rest of its partition](bug-one-future-stamp-holds-its-partition.md)
 - [One old timestamp drew every fault away from a recording](bug-one-old-stamp-draws-faults-away.md)
 - [An open tie in a frame failed a right script](bug-open-tie-in-over-fails.md)
 - [A replay on another JDK raised an alarm, and did not say why](bug-other-jdk-does-not-replay.md)
+- [Another output's `max-delay` excused late totals](bug-other-outputs-max-delay-excuses-late-rows.md)
+- [An outdated `authority.yaml` puts a retired authority back into the files](bug-outdated-keys-bring-back-retired-authority.md)
+- [No kill fell inside the commit of a job's own file sink](bug-own-file-commit-is-never-cut.md)
+- [Closing a stream ended its last line, and flushing hid it](bug-own-file-lines-end-with-the-stream.md)
+- [A job's own file sink wrote into folders that did not exist](bug-own-file-sink-needs-no-folder.md)
+- [The dashboard said four things that were not so](bug-pages-say-what-is-not-so.md)
 - [A leader that was paused refuses a new token](bug-paused-leader-refuses-new-token.md)
 - [The dashboard was green for a broken commit](bug-pipelines-page-is-green-for-broken-commit.md)
 - [A sink that lost a row at each restart of PostgreSQL passed](bug-postgres-restart-has-another-state.md)
 - [The printed replay command changed a value](bug-printed-replay-indents-a-value.md)
 - [A producer took settings that Kafka refuses](bug-producer-takes-settings-that-kafka-refuses.md)
+- [Files of Protobuf were split where only the writer could](bug-protobuf-files-are-split-by-the-writer.md)
 - [A query did not know a script's types](bug-query-lacks-declared-types.md)
+- [A test for null made another table's column null](bug-query-null-test-spreads-by-name.md)
 - [`'now()'` in quotes read the machine's clock](bug-quoted-now-reads-machines-clock.md)
+- [Some racy static fields were taken for safe](bug-racy-statics-taken-for-safe.md)
 - [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
+- [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
 - [A deep recursion through streams passed](bug-recursion-through-streams-passes.md)
 - [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
 - [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
+- [The registry took a schema that could not read its subject's first](bug-registry-takes-schema-that-breaks-the-subject.md)
 - [A job that relays an older version's records failed](bug-relay-of-older-version-fails.md)
 - [The repeat of a refused submit started a second run](bug-repeat-of-refused-twin-starts-a-run.md)
+- [A repeated `cluster add` handed out a retired certificate](bug-repeated-add-keeps-retired-certificate.md)
+- [A jar with a repeated entry was called damaged](bug-repeated-entry-is-called-damage.md)
 - [Repeated headers, and those with a null value, were not played](bug-repeated-headers-dropped.md)
 - [A repeated mark undid a later deployment](bug-repeated-mark-undoes-a-later-one.md)
+- [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
 - [A report overwrote a spec, whose job then never ran](bug-report-overwrites-a-spec.md)
 - [Rescales were counted that changed nothing](bug-rescale-counted-but-not-made.md)
 - [A job fails for keeping the resend that came first](bug-resend-overtakes-original-fails.md)
 - [A contract in another spelling turned the upgrade off](bug-respelled-contract-skips-upgrade.md)
 - [A job that gives up at its eleventh failure passed](bug-restart-limit-never-reached-passes.md)
+- [After a restore, a lost run's id is given to another](bug-restore-gives-lost-run-id-to-another.md)
+- [A restored cluster serves while its jars are on one disk](bug-restored-jars-on-one-disk.md)
 - [`retire` keeps the leaked authority](bug-retire-keeps-leaked-authority.md)
+- [After an upgrade, a retry of an older commit cancelled a newer one's gate](bug-retry-after-upgrade-cancels-newer-commit.md)
 - [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
+- [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A query's `ROW` became the address of an array](bug-row-column-in-query.md)
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
 - [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
 - [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
 - [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
+- [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
+- [A short run could have no rescale](bug-short-run-has-no-rescale.md)
+- [Very short runs were charged to no team](bug-short-runs-are-not-charged.md)
 - [A time to live counted as tested though nothing had expired](bug-short-ttl-passes-as-tested.md)
 - [A sink whose keys changed their format passed](bug-sink-key-format-changed.md)
+- [A sleep moved the system's clock, and not Flink's](bug-sleeps-part-the-two-clocks.md)
 - [A slow start of PostgreSQL was blamed on the job](bug-slow-postgres-start-blamed-on-job.md)
+- [Nobody was elected on disks that take seconds to sync](bug-slow-votes-elect-nobody.md)
+- [Slow watermarks passed if event time was the record's timestamp](bug-slow-watermark-passes-on-kafka-timestamps.md)
 - [A watermark that waits a minute for five seconds passes](bug-slow-watermark-passes.md)
+- [A small disk keeps no release to replay with](bug-small-disk-keeps-no-release.md)
 - [A wrong job passed in a small heap](bug-small-heap-passes-wrong-job.md)
+- [A trial made its own sparse input late](bug-sparse-input-always-late.md)
 - [A sorter that releases all that is due fails as a stage](bug-stage-model-draining-timer-fails.md)
 - [Combined updates fail under stages](bug-stages-combined-updates-fail.md)
 - [Totals that come half an hour late pass under stages](bug-stages-late-firing-passes.md)
 - [A window that writes every final total twice passes under stages](bug-stages-repeated-firing-passes.md)
 - [A window's side output fails at the next stage](bug-stages-window-side-output-fails.md)
+- [A story left out the event that was doubled](bug-story-leaves-out-its-event.md)
 - [`strength` counted a changed uid as killed, though the gate passed it](bug-strength-counts-uid-as-killed.md)
 - [`strength` planted mistakes in the model's helper](bug-strength-mutates-models-helper.md)
 - [`strength` scored a job whose run could not pass](bug-strength-scores-job-that-cannot-pass.md)
 - [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
+- [A test of a text that never held was not even listed](bug-text-function-test-unlisted.md)
+- [No generated text was empty or had a separator](bug-text-is-never-empty-or-tabbed.md)
+- [A top-N whose limit cut no row counted as proved](bug-top-n-limit-never-reached.md)
+- [A transaction's flush threw for a job that ignored its records' errors](bug-transactional-flush-throws-for-the-job.md)
 - [Sinks on two Kafka clusters fenced each other](bug-two-clusters-share-transactional-ids.md)
 - [Two consumers passed though no trial moved from one to the other](bug-two-consumers-pass-without-an-upgrade.md)
+- [Iceberg beside a Kafka connector was taken for a stale build](bug-two-copies-of-zstd-are-rival-builds.md)
 - [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
+- [Without `--commit`, one size of a build cancelled another](bug-unlabelled-sizes-supersede-each-other.md)
 - [A transaction that was never prepared outlived its task](bug-unprepared-transaction-survives.md)
 - [Rows that no consumer can read pass](bug-unreadable-output-schema-passes.md)
+- [A job that was wrong exactly on a limit passed, if its model left the limit to a library](bug-unseen-limit-of-a-model-passes.md)
 - [An upgrade that adds a shuffle fails under two stages](bug-upgrade-of-two-stages-fails.md)
 - [The deployed release ran at the new commit's parallelism](bug-upgrade-runs-deployed-at-new-parallelism.md)
 - [A build with another stamp was taken for the deployed one](bug-upgrade-skipped-for-stamp-that-job-reads.md)
 - [An output that was split over two folders passed](bug-upgrade-to-another-folder-passes.md)
 - [An upgrade to another Kafka cluster passed](bug-upgrade-to-another-kafka-cluster-passes.md)
 - [With two consumers, the upgrade was a rollback](bug-upgrade-with-consumers-is-a-rollback.md)
+- [An upsert kept a row that had left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
+- [An upsert with a list could not skip an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 - [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
 - [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
 - [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)

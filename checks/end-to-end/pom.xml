@@ -13,7 +13,7 @@
 
   <properties>
     <!-- A test keeps two to five cores busy. Maven rounds this down, but not below one fork. -->
-    <forkCount>0.25C</forkCount>
+    <forkCount>0.32C</forkCount>
   </properties>
 
   <dependencies>
