@@ -10,7 +10,7 @@ Plain Flink keeps them until its sources send a watermark.
 **Fix.** No rule on the records alone can do it: a record that was moved back looks just like a too-late one. So the timestamp assigner is now part of the inputs. `Stamps` takes a digest of its instructions, of the job's methods
 that it calls, and of the values that it holds. After a change the guard restores nothing. An assigner that cannot be read counts as changed in each deployment.
 
-A record that is ahead now only cancels one that is behind, so a partition that is read again amid live traffic [refutes the watermark](guard-gives-its-watermark-up.md) too.
+**A wrong guess.** A record that was ahead at first cancelled only one that was behind. The corpus then failed a right job: an idle partition's backlog refuted a sound watermark. So one record ahead still ends the doubt.
 
 | Option | Why not |
 |---|---|

@@ -13,11 +13,11 @@ The next attempt has to know why the last one failed.
 | Distrust each later attempt that restores the same savepoint | Any crash before the first checkpoint would reopen windows |
 | A static field | The next attempt may run in another JVM, and all subtasks must give up |
 | Hold the first records back until they decide, with no restart | A quiet subtask would wait for the next barrier, in every deployment |
-| **Flink's global aggregates** | Chosen. The job's master keeps them through failovers and no longer, which also tells a deployment from a failover with no job id |
+| **Flink's global aggregates** | Chosen. The job's master keeps them through failovers and no longer |
 
 By hand, on MiniClusters of Flink 1.20.3 and 2.3.0, a plain job, a fixed id, at-least-once checkpoints and sessions each counted 50 of 50 old events. Savepoints of the guards of 0.6.0 and 0.7.0 restored on both.
 
-**Cost.** The failed attempt may have sent up to 32 records for each subtask to a late output that is not transactional. Each subtask makes one call to the master as it starts. A master that fails over counts as a deployment. A job with no restarts is stopped as before, with the same advice.
+**Cost.** The failed attempt may have sent up to 32 records for each subtask to a late output that is not transactional. Each subtask makes one call to the master as it starts. A job with no restarts is stopped as before, with the same advice.
 
 **The control of `WatermarkGuardIT`** had come to expect the stop, where it once counted lost events. That was weaker: it no longer showed that the scenario loses any, so its twin could have passed for nothing.
 It counts them again, with an operator that cannot be refuted. Neither job may restart, since that would hide a wrong watermark.

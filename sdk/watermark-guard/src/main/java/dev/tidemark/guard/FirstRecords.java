@@ -11,24 +11,23 @@ final class FirstRecords {
 
   private final long restored;
   private final Lateness lateness;
-  private int surplus;
+  private boolean inDoubt;
+  private int behind;
 
-  FirstRecords(long restored, Lateness lateness) {
+  FirstRecords(long restored, Lateness lateness, boolean inDoubt) {
+    this.inDoubt = inDoubt;
     this.lateness = lateness;
     this.restored = restored;
   }
 
   /**
-   * Takes a record, its time, and the watermark that plain Flink would have. True once some stretch
-   * has over {@link #MOST_BEHIND} more records that the watermark drops than records ahead of it.
+   * Takes a record, its time, and the watermark that plain Flink would have. One that is ahead ends
+   * the doubt, since the backlog of an idle partition may follow it.
    */
   boolean refute(Object value, long time, long received) {
-    if (time > restored) {
-      surplus = Math.max(0, surplus - 1);
-      return false;
-    }
-    return received < restored
+    inDoubt &= time <= restored;
+    return inDoubt
         && lateness.isTooLateOnlyBy(restored, received, value, time)
-        && ++surplus > MOST_BEHIND;
+        && ++behind > MOST_BEHIND;
   }
 }

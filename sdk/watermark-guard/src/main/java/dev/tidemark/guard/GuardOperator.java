@@ -3,7 +3,9 @@ package dev.tidemark.guard;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import org.apache.flink.api.common.ExecutionConfig;
+import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
@@ -37,6 +39,10 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
       "start it from the savepoint with a new uid for the guard, and --allowNonRestoredState";
 
   private final Inputs inputs;
+
+  /** A job's id can be fixed in its configuration. */
+  private final long submission = UUID.randomUUID().getLeastSignificantBits();
+
   private Lateness lateness = Lateness.NONE;
 
   private transient Runnable onTranslation = () -> {};
@@ -84,7 +90,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     recent =
         new RecentTimes(
             restored == NO_WATERMARK ? RecentTimes.NONE : SavedWatermark.typicalTime(saved));
-    first = new FirstRecords(restored, lateness);
+    first =
+        new FirstRecords(
+            restored, lateness, handover.inDoubt() && SavedWatermark.handedOver(saved, job()));
     behindRestored = getMetricGroup().counter("numRecordsBehindRestoredWatermark");
     received = NO_WATERMARK;
     sent = NO_WATERMARK;
@@ -140,6 +148,11 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     return NO_WATERMARK;
   }
 
+  private long job() {
+    JobID id = getRuntimeContext().getJobInfo().getJobId();
+    return id.getLowerPart() ^ id.getUpperPart() ^ submission;
+  }
+
   private TaskInfo task() {
     return getRuntimeContext().getTaskInfo();
   }
@@ -154,7 +167,8 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
             drains(options.getCheckpointType()) ? NO_WATERMARK : highest(),
             recent.typical(),
             getProcessingTimeService().getCurrentProcessingTime(),
-            options.isExactlyOnceMode()),
+            options.isExactlyOnceMode(),
+            job()),
         inputs.names);
     return super.snapshotState(checkpoint, time, options, streams);
   }
@@ -178,7 +192,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (record.hasTimestamp()) {
       long time = record.getTimestamp();
       recent.add(time);
-      if (handover.inDoubt() && first.refute(record.getValue(), time, received)) {
+      if (first.refute(record.getValue(), time, received)) {
         restartWithoutWatermark(time);
       }
       if (time <= restored && time > received) {
@@ -193,7 +207,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     handover.refute();
     throw new IllegalStateException(
         String.format(
-            "WatermarkGuard restored the watermark %s, and most records since are behind it, the"
+            "WatermarkGuard restored the watermark %s, and all records since are behind it, the"
                 + " last at %s. So that none is dropped, the job restarts once, without that"
                 + " watermark. If its restart strategy forbids that, %s.",
             restored, time, RESET));

@@ -9,26 +9,40 @@ final class SavedWatermark {
   /** Longer than a monthly window, whose results are all the records that a later guard sees. */
   private static final long MOST_LEAD = Duration.ofDays(32).toMillis();
 
+  /** The guards of 0.6.0 and 0.7.0 saved no id. */
+  private static final long EARLIER_JOB = -1;
+
   final int subtask;
   final long watermark;
   final long typicalTime;
   final long clock;
   final boolean aligned;
 
-  SavedWatermark(int subtask, long watermark, long typicalTime, long clock, boolean aligned) {
+  /** A hash of the id and the submission of the job that saved it. */
+  final long job;
+
+  SavedWatermark(
+      int subtask, long watermark, long typicalTime, long clock, boolean aligned, long job) {
     this.subtask = subtask;
     this.watermark = watermark;
     this.typicalTime = typicalTime;
     this.clock = clock;
     this.aligned = aligned;
+    this.job = job;
   }
 
   static SavedWatermark of(long[] stored) {
-    return new SavedWatermark((int) stored[0], stored[1], stored[2], stored[3], stored[4] != 0);
+    return new SavedWatermark(
+        (int) stored[0],
+        stored[1],
+        stored[2],
+        stored[3],
+        stored[4] != 0,
+        stored.length > 5 ? stored[5] : EARLIER_JOB);
   }
 
   long[] stored() {
-    return new long[] {subtask, watermark, typicalTime, clock, aligned ? 1 : 0};
+    return new long[] {subtask, watermark, typicalTime, clock, aligned ? 1 : 0, job};
   }
 
   /**
@@ -54,6 +68,11 @@ final class SavedWatermark {
 
   static long highest(List<SavedWatermark> all) {
     return all.stream().mapToLong(saved -> saved.watermark).max().orElse(Long.MIN_VALUE);
+  }
+
+  /** Whether another deployment saved this. */
+  static boolean handedOver(List<SavedWatermark> all, long job) {
+    return all.stream().allMatch(saved -> saved.job != job);
   }
 
   /**

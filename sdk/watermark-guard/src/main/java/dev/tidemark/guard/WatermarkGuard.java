@@ -23,7 +23,7 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  *
  * <p>It restores no watermark after a drain, for inputs that may have changed, or if the watermark
  * had run far ahead of the records. It refuses a restore that hands it another operator's state. A
- * new deployment whose records are mostly behind the watermark restarts once, without it.
+ * new deployment whose records are all behind the watermark restarts once, without it.
  *
  * <p>Barriers are always aligned on the shuffles that the job asks for above the guard, even if its
  * checkpoints are unaligned. A barrier that overtook records would leave each subtask with a

@@ -9,7 +9,7 @@ class FirstRecordsTest {
   private static final long RESTORED = 1_000;
 
   private static boolean refute(LongStream times, long received) {
-    FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE);
+    FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE, true);
     return times.anyMatch(time -> first.refute("any", time, received));
   }
 
@@ -21,12 +21,12 @@ class FirstRecordsTest {
   }
 
   @Test
-  void oneRecordAheadDoesNotHideThoseThatWereMovedBack() {
+  void aBacklogThatFollowsLiveTrafficRefutesNothing() {
     assertThat(
             refute(
                 LongStream.concat(LongStream.of(RESTORED + 1), LongStream.range(0, 100)),
                 Long.MIN_VALUE))
-        .isTrue();
+        .isFalse();
   }
 
   @Test

@@ -18,19 +18,28 @@ class SavedWatermarkTest {
 
   private static List<SavedWatermark> saved(boolean aligned) {
     return List.of(
-        new SavedWatermark(0, 10, 10, NOW, aligned), new SavedWatermark(1, 90, 90, NOW, aligned));
+        new SavedWatermark(0, 10, 10, NOW, aligned, 7),
+        new SavedWatermark(1, 90, 90, NOW, aligned, 7));
   }
 
   private static List<SavedWatermark> trafficAt(long time) {
     return List.of(
-        new SavedWatermark(0, 0, time, NOW, true),
-        new SavedWatermark(1, 0, RecentTimes.NONE, NOW, true));
+        new SavedWatermark(0, 0, time, NOW, true, 7),
+        new SavedWatermark(1, 0, RecentTimes.NONE, NOW, true, 7));
+  }
+
+  @Test
+  void onlyASnapshotOfAnotherJobIsHandedOver() {
+    assertThat(SavedWatermark.handedOver(saved(true), 8)).isTrue();
+    assertThat(SavedWatermark.handedOver(saved(true), 7)).isFalse();
+    assertThat(SavedWatermark.handedOver(saved(false), 8)).isTrue();
   }
 
   @Test
   void whatEarlierGuardsStoredIsRead() {
     List<SavedWatermark> earlier = List.of(SavedWatermark.of(new long[] {0, 10, 11, NOW, 1}));
     assertThat(inherited(earlier, 0, 1)).isEqualTo(10);
+    assertThat(SavedWatermark.handedOver(earlier, 7)).isTrue();
   }
 
   @Test

@@ -102,7 +102,10 @@ class LateRowsIT {
 
   @Test
   void soDoesOneOfTheJobsOwnTrigger() throws Exception {
-    TimeRun.of(folder, Basis.COMPARE, 2, "purges=P1D", CALM, PLAIN).assertPassesOverALongerSpan();
+    // Its early rows are stamped with the end of their week.
+    String stamps = "assume.settings=[message.timestamp.after.max.ms]";
+    TimeRun.of(folder, Basis.COMPARE, 2, "purges=P1D", stamps, CALM, PLAIN)
+        .assertPassesOverALongerSpan();
     assertThat(TimeRun.of(folder, Basis.COMPARE, 2, "purges=P3000D", CALM, PLAIN).shortfall())
         .contains("hazard harmless-expiry", "Purges.onElement");
     TimeRun.of(folder, Basis.COMPARE, 2, "purges=PT0S", CALM, PLAIN).assertPasses();
