@@ -126,8 +126,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     if (strict.equals(yaml) || yaml.contains(SpecOptions.FILL_IN)) {
       return yaml;
     }
-    Verdict calm =
-        slot.run(Subject.of(load(strict, job, SMALL, CONFIRMED, "faults.search=none")), 1);
+    Verdict calm = slot.run(Subject.of(load(strict, job, CONFIRMED, "faults.search=none")), 1);
     // A wrong value says nothing of how many records a firing has.
     return calm.findings().stream().anyMatch(found -> found.kind() != FindingKind.WRONG_TOTAL)
         ? yaml
