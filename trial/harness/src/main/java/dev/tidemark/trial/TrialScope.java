@@ -28,6 +28,7 @@ import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Assumed;
 import dev.tidemark.verdict.Scope.Gap;
 import dev.tidemark.verdict.Subject;
+import dev.tidemark.workload.InputLogs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -288,8 +289,17 @@ final class TrialScope {
   }
 
   private void rows(Seen seen) {
-    boolean anyResult = false; // A mended job may rightly write nothing for an incident.
-    boolean owed = !(spec.restsOnARecording() && spec.followsALog());
+    boolean anyResult = false;
+    boolean drawn = !(spec.restsOnARecording() && spec.followsALog());
+    // An incident's few records need not reach every output. But with no row, nothing is proved.
+    boolean owed =
+        drawn
+            || spec.workload().events() > InputLogs.FEW_RECORDS
+            || contract.outputs().entrySet().stream()
+                .noneMatch(
+                    each ->
+                        each.getValue().holds() != Holds.UNCHECKED
+                            && seen.written.contains(each.getKey()));
     for (var entry : contract.outputs().entrySet()) {
       String name = entry.getKey();
       Holds holds = entry.getValue().holds();
@@ -300,7 +310,7 @@ final class TrialScope {
         add(
             new Subject(Subject.Kind.EMPTY_OUTPUT, name),
             Scope.NO_ROW + cure,
-            owed && expectsRows(name, holds));
+            owed && (drawn || holds == Holds.RESULTS) && expectsRows(name, holds));
       }
     }
     if (!anyResult) {

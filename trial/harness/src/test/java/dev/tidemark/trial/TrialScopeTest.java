@@ -81,7 +81,9 @@ class TrialScopeTest {
       Logs.Recorded file = new Logs.Recorded("file", 0, 1, false, null);
       var spec =
           SpecFile.parse(
-                  SPEC, Path.of(""), List.of("contract.inputs.side={key: k, watermarks: 1s}"))
+                  SPEC,
+                  Path.of(""),
+                  List.of("contract.inputs.side={key: k, watermarks: 1s}", "workload.events=100"))
               .withLogs(new Logs(Map.of(recorded, file), Map.of(), List.of()));
       Seen noResult =
           new Seen(200_000, true, Set.of("late"), true, true, false, List.of(), Map.of());
@@ -90,6 +92,21 @@ class TrialScopeTest {
           .filteredOn(Scope.Gap::required)
           .hasSize(recorded.equals("side") ? 1 : 0);
     }
+  }
+
+  @Test
+  void aRecordingMustGiveSomeRowAndTrafficMustGiveResults() {
+    Logs.Recorded file = new Logs.Recorded("file", 0, 1, false, null);
+    Map.of(20, Set.<String>of(), 5_000, Set.of("late"))
+        .forEach(
+            (events, written) -> {
+              var spec =
+                  SpecFile.parse(SPEC, Path.of(""), List.of("workload.events=" + events))
+                      .withLogs(new Logs(Map.of("events", file), Map.of(), List.of()));
+              Seen seen = new Seen(events, true, written, true, true, false, List.of(), Map.of());
+
+              assertThat(TrialScope.of(spec, hazards, seen).shortfall()).contains(Scope.NO_ROW);
+            });
   }
 
   @Test

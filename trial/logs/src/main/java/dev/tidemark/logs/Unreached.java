@@ -1,6 +1,6 @@
 package dev.tidemark.logs;
 
-import dev.tidemark.spec.Contract;
+import dev.tidemark.logs.store.UsedFields;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
@@ -73,23 +73,20 @@ public final class Unreached {
   /** A field that no record has is null or its default throughout, for the job and the oracle. */
   private static List<Target> fieldsOf(Spec spec, InputLogs logs) {
     List<Target> targets = new ArrayList<>();
-    Contract contract = spec.contract();
-    contract
+    spec.contract()
         .inputs()
         .forEach(
             (name, input) -> {
               InputLog log = logs.byInput().get(name);
-              boolean chained = spec.logsOrNone().chained().containsKey(name);
-              if (log == null
-                  || spec.isACase()
-                  || (!chained && log.length() <= InputLogs.FEW_RECORDS)) {
+              if (log == null || log.length() == 0 || spec.isACase()) {
                 return;
               }
+              // Each seed of a chain has other records, and one that has the field is enough.
+              boolean chained = spec.logsOrNone().chained().containsKey(name);
+              UsedFields used = new UsedFields(spec, name);
               for (Field field : input.fields()) {
                 boolean lacking = log.facts().lacking().contains(field.name());
-                if (chained
-                    ? log.length() > 0 && UsedFields.mayBeUsed(contract, name, field.name())
-                    : lacking && UsedFields.isNamed(contract, name, field.name())) {
+                if ((chained || lacking) && used.mayBeUsed(field.name())) {
                   targets.add(
                       new Target("'%s' in %s".formatted(field.name(), name), NO_FIELD, !lacking));
                 }

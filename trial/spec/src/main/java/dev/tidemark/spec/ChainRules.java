@@ -1,10 +1,13 @@
 package dev.tidemark.spec;
 
+import dev.tidemark.spec.sql.LinkedTables;
+import dev.tidemark.spec.sql.Script;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.verdict.Names;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** What jobs must have in common to form a chain. */
 final class ChainRules {
@@ -30,6 +33,26 @@ final class ChainRules {
           "%s is written as %s, and this input is read as %s"
               .formatted(subject, Names.of(output.wire().format()), Names.of(read)));
     }
+  }
+
+  /** A trial links any two topics. Only scripts say before they run which ones they mean. */
+  static void checkTables(PipelineSpec writer, String output, PipelineSpec reader, String input) {
+    Optional<String> objection =
+        endOf(writer, output)
+            .flatMap(
+                sink ->
+                    endOf(reader, input).flatMap(source -> LinkedTables.objection(sink, source)));
+    if (objection.isPresent()) {
+      throw new Mistake("'%s' of %s %s".formatted(output, writer.name(), objection.get()));
+    }
+  }
+
+  private static Optional<LinkedTables.End> endOf(PipelineSpec job, String name) {
+    return Script.among(job.files())
+        .map(
+            script ->
+                new LinkedTables.End(
+                    script, own -> name.equals(job.bindings().getOrDefault(own, own))));
   }
 
   static Spec check(Spec last) {

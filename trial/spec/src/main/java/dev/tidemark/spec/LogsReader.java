@@ -102,7 +102,7 @@ final class LogsReader {
     }
     boolean routes = terms.at("unreadable").given();
     if (feed == null || origin.equals(from)) {
-      chained.put(name, from.attempt(() -> chain(from, input, routes)));
+      chained.put(name, from.attempt(() -> chain(from, name, input, routes)));
     } else if (from.given()) {
       throw origin.error("the input comes 'from' another job, so it cannot be recorded too");
     } else {
@@ -124,7 +124,7 @@ final class LogsReader {
         String.valueOf(file.getFileName()), archives.size(), partitions, routes, null);
   }
 
-  private Logs.Chained chain(Node from, Contract.Input input, boolean routes) {
+  private Logs.Chained chain(Node from, String name, Contract.Input input, boolean routes) {
     int hash = from.text().lastIndexOf('#');
     if (hash <= 0) {
       throw new Mistake(
@@ -145,6 +145,7 @@ final class LogsReader {
         jobs.computeIfAbsent(real, first -> SpecFile.upstream(file, trail, withFiles)).spec();
     String output = from.text().substring(hash + 1);
     ChainRules.checkTopic(upstream, output, input);
+    ChainRules.checkTables(upstream.pipeline(), output, spec.pipeline(), name);
     guessedEvents = Math.max(guessedEvents, upstream.workload().events());
     return new Logs.Chained(List.copyOf(jobs.keySet()).indexOf(real), output, routes);
   }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,5 +88,45 @@ class LogsTest {
         .hasMessageContaining("another year");
     assertThatThrownBy(() -> SpecFile.load(last, List.of("workload.inputs.one.recorded=two.jsonl")))
         .hasMessageContaining("cannot be recorded too");
+  }
+
+  /** Copies the table {@code a} to {@code b}, each of which has these options too. */
+  private Path script(String name, String ofSource, String ofSink, String input)
+      throws IOException {
+    String table =
+        "CREATE TABLE %s (k STRING, n BIGINT) WITH ('connector'='kafka', 'format'='json', %s);\n";
+    Files.writeString(
+        folder.resolve(name + ".sql"),
+        table.formatted("a", ofSource)
+            + table.formatted("b", ofSink)
+            + "INSERT INTO b SELECT * FROM a;");
+    return Files.writeString(
+        folder.resolve(name + ".yaml"),
+        "{pipeline: {sql: %s.sql}, contract: {inputs: {%s}, outputs: {b: {}}}}"
+            .formatted(name, input));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          'topic'='mid'          | avro |
+          'topic'='mid-v2'       | avro | the topic mid
+          'topic'='mid'          | raw  | keys in avro
+          """)
+  void twoScriptsMustAgreeOnTheTopicAndItsKeys(String topic, String keys, @Nullable String why)
+      throws IOException {
+    String keyed = "%s, 'key.fields'='k', 'key.format'='%s'";
+    script("up", "'topic'='in'", keyed.formatted("'topic'='mid'", "avro"), "a: {key: k}");
+    String source = keyed.formatted(topic, keys) + ", 'value.fields-include'='EXCEPT_KEY'";
+    Path last = script("last", source, "'topic'='out'", from("a", "up.yaml#b"));
+
+    if (why == null) {
+      assertThat(SpecFile.load(last, List.of()).spec().chain()).hasSize(2);
+    } else {
+      assertThatThrownBy(() -> SpecFile.load(last, List.of())).hasMessageContaining(why);
+    }
   }
 }

@@ -2,9 +2,9 @@ package dev.tidemark.logs.chain;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.logs.UsedFields;
 import dev.tidemark.logs.store.LogWriter;
 import dev.tidemark.logs.store.TrueRows;
+import dev.tidemark.logs.store.UsedFields;
 import dev.tidemark.logs.store.Versions;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
@@ -40,8 +40,7 @@ public final class Link {
   final Topics written;
   final Topic topic;
 
-  private final Contract contract;
-  private final String name;
+  private final UsedFields used;
   private final Contract.Input input;
   private final boolean routesUnreadable;
   private final TrueRows rows;
@@ -62,13 +61,12 @@ public final class Link {
     leastPartitions = LogWriter.leastPartitions(reader, name);
     this.writer = writer;
     this.written = written;
-    this.name = name;
-    contract = reader.contract();
-    input = requireNonNull(contract.inputs().get(name));
+    used = new UsedFields(reader, name);
+    input = requireNonNull(reader.contract().inputs().get(name));
     topic = written.get(chained.output());
     routesUnreadable = chained.routesUnreadable();
     rows = new TrueRows(topic.sent, input);
-    versions = new Versions(input);
+    versions = new Versions(reader, name);
     known = new long[topic.records.size()];
   }
 
@@ -90,7 +88,7 @@ public final class Link {
   private void refuseIfAlwaysNull(String field) {
     int slot = input.indexOf(field);
     if (input.versions().get(0).wire().avro()
-        && UsedFields.isNamed(contract, name, field)
+        && used.isNamed(field)
         && Arrays.stream(known)
             .allMatch(row -> row == 0 || !rows.isAFact(row) || rows.isNull(row, slot))) {
       throw new Misfit(

@@ -105,7 +105,11 @@ final class AvroScalars {
           .toByteArray();
     }
     require(value.isTextual() && text.chars().allMatch(each -> each <= 0xFF));
-    return text.getBytes(ISO_8859_1);
+    byte[] bytes = text.getBytes(ISO_8859_1);
+    require(
+        !(type.getLogicalType() instanceof LogicalTypes.Decimal decimal)
+            || new BigDecimal(new BigInteger(bytes)).precision() <= decimal.getPrecision());
+    return bytes;
   }
 
   private static byte[] fixed(byte[] bytes, Schema type) {

@@ -1,5 +1,7 @@
 package dev.tidemark.logs.recorded;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.text.Nearest;
@@ -93,7 +95,7 @@ final class KcatLines {
         bytes(line.path("key"), charset),
         line.has("headers") || line.has("key") ? headers(line.path("headers"), charset) : null,
         number(line, "at"),
-        line.hasNonNull("version") ? line.path("version").asText() : null,
+        line.hasNonNull("version") ? text(line.path("version").asText(), charset) : null,
         line.path("unreadable").asBoolean(),
         line.path("aborted").asBoolean());
   }
@@ -137,12 +139,20 @@ final class KcatLines {
       if (!all.get(next).isTextual()) {
         throw new IOException("the name of one of its \"headers\" is no string");
       }
-      headers.add(new Envelope.Header(all.get(next).asText(), bytes(all.get(next + 1), charset)));
+      headers.add(
+          new Envelope.Header(
+              text(all.get(next).asText(), charset), bytes(all.get(next + 1), charset)));
     }
     for (var header : all.properties()) {
-      headers.add(new Envelope.Header(header.getKey(), bytes(header.getValue(), charset)));
+      headers.add(
+          new Envelope.Header(text(header.getKey(), charset), bytes(header.getValue(), charset)));
     }
     return headers;
+  }
+
+  /** A name is UTF-8, also in a line that was read byte by byte. */
+  private static String text(String read, Charset charset) {
+    return new String(read.getBytes(charset), UTF_8);
   }
 
   private static byte @Nullable [] bytes(JsonNode value, Charset charset) throws IOException {

@@ -11,6 +11,7 @@ import dev.tidemark.logs.store.SentRecords;
 import dev.tidemark.logs.store.TrueRows;
 import dev.tidemark.logs.store.Versions;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.expression.Type;
@@ -54,13 +55,14 @@ final class LineReader {
   private final Map<Schema, List<Integer>> readers = new HashMap<>();
   private long lastTime = UNDATED_MILLIS;
 
-  LineReader(Contract contract, Contract.Input input, boolean routesUnreadable, Pages pages) {
-    this.input = input;
+  LineReader(Spec spec, String name, boolean routesUnreadable, Pages pages) {
+    Contract contract = spec.contract();
+    input = requireNonNull(contract.inputs().get(name));
     this.routesUnreadable = routesUnreadable;
     wire = input.versions().get(0).wire();
     sent = new SentRecords(pages);
     rows = new TrueRows(sent, input);
-    versions = new Versions(input);
+    versions = new Versions(spec, name);
     names = input.versions().stream().map(Contract.Version::name).toList();
     ids = new SchemaIds(versions);
     texts = new Texts(new Texts(contract), List.of(rows.strings()));
@@ -81,7 +83,11 @@ final class LineReader {
   /** What is wrong with a line is left for {@link #add} to tell. */
   void survey(Line line) {
     byte[] payload = line.payload();
-    if (payload == null || line.unreadable() || line.writer() != null) {
+    if (payload == null || line.writer() != null) {
+      return;
+    }
+    if (line.unreadable()) {
+      ids.noteUnreadable(payload);
       return;
     }
     JsonNode object = objectIn(line, payload);

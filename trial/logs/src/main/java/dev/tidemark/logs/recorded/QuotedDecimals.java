@@ -13,6 +13,11 @@ import org.jspecify.annotations.Nullable;
 final class QuotedDecimals {
   private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d+)?([eE][-+]?\\d+)?");
 
+  /** Base64, hexadecimal, or digits with a comma, a currency or the like. Few bytes look so. */
+  private static final Pattern SPELLED =
+      Pattern.compile("[\\p{Print}\\p{Sc}\\h]{3,}|\\p{XDigit}{2}|\\p{Sc}\\d");
+
+  private long spelled;
   private long numbers;
   private long others;
   private boolean anyPoint;
@@ -33,6 +38,7 @@ final class QuotedDecimals {
     }
     if (!NUMBER.matcher(text).matches()) {
       others++;
+      spelled += SPELLED.matcher(text).matches() ? 1 : 0;
       other = text;
       return false;
     }
@@ -58,6 +64,12 @@ final class QuotedDecimals {
               .formatted(
                   Nearest.quoted(amount == null ? number : amount),
                   others == 0 ? "" : ", since the file also has " + Nearest.quoted(other)));
+    }
+    if (spelled > 0 && numbers + spelled >= others - spelled) {
+      throw new Misfit(
+          Misfit.Kind.UNJUDGED,
+          "the decimal %s may be bytes as in Avro's own JSON, or another spelling, such as Base64. Write it as a number, without quotes"
+              .formatted(Nearest.quoted(other)));
     }
   }
 }

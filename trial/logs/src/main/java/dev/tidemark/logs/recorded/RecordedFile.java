@@ -65,7 +65,7 @@ public final class RecordedFile {
     this.pages = pages;
     input = requireNonNull(spec.contract().inputs().get(name));
     recorded = requireNonNull(spec.logsOrNone().recorded().get(name));
-    reader = new LineReader(spec.contract(), input, recorded.routesUnreadable(), pages);
+    reader = new LineReader(spec, name, recorded.routesUnreadable(), pages);
     rows = new Longs(pages);
     partitions = new Longs(pages);
     stamps = new Longs(pages);

@@ -4,9 +4,12 @@ import dev.tidemark.logs.store.Frames;
 import dev.tidemark.logs.store.Versions;
 import dev.tidemark.workload.format.Misfit;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +18,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class SchemaIds {
   private static final int SAMPLES = 1_000;
+
+  /** A registry counts up. A larger id is the start of other bytes that begin with a zero. */
+  private static final int MAX_ID = 10_000_000;
+
   private static final String CURE =
       ". List each schema under 'versions', and give one line of each id its \"version\"";
 
@@ -30,6 +37,8 @@ final class SchemaIds {
 
   private final Versions versions;
   private final Map<Integer, Seen> byId = new TreeMap<>();
+  private final Set<Integer> undecoded = new TreeSet<>();
+  private final Set<Integer> knownAsDamaged = new HashSet<>();
 
   SchemaIds(Versions versions) {
     this.versions = versions;
@@ -53,6 +62,15 @@ final class SchemaIds {
       seen.versions = able;
       seen.named = named >= 0;
       seen.records++;
+    } else if (Frames.schemaId(framed) > 0 && Frames.schemaId(framed) <= MAX_ID) {
+      undecoded.add(Frames.schemaId(framed));
+    }
+  }
+
+  /** A record that its line calls unreadable. */
+  void noteUnreadable(byte[] payload) {
+    if (Frames.isFramed(payload)) {
+      knownAsDamaged.add(Frames.schemaId(payload));
     }
   }
 
@@ -62,6 +80,14 @@ final class SchemaIds {
    * @throws Misfit unless each id has one schema, which no other has
    */
   void decide() {
+    for (int id : undecoded) {
+      if (!byId.containsKey(id) && !knownAsDamaged.contains(id)) {
+        throw new Misfit(
+            Misfit.Kind.UNJUDGED,
+            "no version can read the records of schema %d. List it under 'versions'. If they are damaged, give one of their lines \"unreadable\": true"
+                .formatted(id));
+      }
+    }
     Map<List<Integer>, Integer> ids = new HashMap<>();
     byId.forEach(
         (id, seen) -> ids.compute(seen.versions, (same, other) -> seen.named ? id : other));

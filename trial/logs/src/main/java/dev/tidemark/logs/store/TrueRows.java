@@ -33,8 +33,9 @@ public final class TrueRows {
   final Dictionary keys;
   boolean fineTimes;
 
-  /** The fields that every fact so far lacks; null before the first. */
-  private @Nullable BitSet lacking;
+  // The fields that some fact lacks, and those that some fact has.
+  private final BitSet lacked = new BitSet();
+  private final BitSet shown = new BitSet();
 
   private final Pages pages;
   private final int[] keySlots;
@@ -56,6 +57,7 @@ public final class TrueRows {
                     field -> field.type().kind() == Type.Kind.TEXT ? "" : (Object) 0L)
                 .toList(),
             false,
+            new BitSet(),
             new BitSet());
   }
 
@@ -68,20 +70,17 @@ public final class TrueRows {
    */
   public long add(long record, int version, RecordReader.Truth truth, long otherTime) {
     fineTimes |= truth.fineTimes();
-    if (lacking == null) {
-      lacking = (BitSet) truth.lacking().clone();
-    }
-    lacking.and(truth.lacking());
+    lacked.or(truth.lacking());
+    shown.or(truth.shown());
     long time = timeSlot >= 0 && truth.values().get(timeSlot) instanceof Long own ? own : otherTime;
     return put(record, FACT, version, truth, time);
   }
 
   Set<String> lacking() {
-    return lacking == null
-        ? Set.of()
-        : lacking.stream()
-            .mapToObj(slot -> input.fields().get(slot).name())
-            .collect(Collectors.toCollection(TreeSet::new));
+    return lacked.stream()
+        .filter(slot -> !shown.get(slot))
+        .mapToObj(slot -> input.fields().get(slot).name())
+        .collect(Collectors.toCollection(TreeSet::new));
   }
 
   public long addDelete(long record, RecordReader.Truth key, long time) {

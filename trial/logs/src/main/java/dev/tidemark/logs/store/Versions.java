@@ -1,12 +1,16 @@
 package dev.tidemark.logs.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.avro.Columns;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.format.Misfit;
 import dev.tidemark.workload.format.RecordReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -28,12 +32,15 @@ public final class Versions {
   public record Read(int version, Written written, RecordReader.Truth truth) {}
 
   private final Contract.Input input;
+  private final UsedFields used;
+  private final Map<Schema, List<Optional<String>>> misreadings = new HashMap<>();
   private final List<RecordReader> readers;
   private final List<Optional<Schema>> schemas;
   private final List<Integer> all;
 
-  public Versions(Contract.Input input) {
-    this.input = input;
+  public Versions(Spec spec, String name) {
+    input = requireNonNull(spec.contract().inputs().get(name));
+    used = new UsedFields(spec, name);
     readers = input.versions().stream().map(version -> new RecordReader(input, version)).toList();
     schemas =
         input.versions().stream()
@@ -51,8 +58,30 @@ public final class Versions {
     return schemas.get(version).orElse(null);
   }
 
-  /** Those that have this schema. If none has, any may be able to read it. */
+  /**
+   * Those that may read the records of a schema.
+   *
+   * @throws Misfit if each would misread them
+   */
   public List<Integer> readersOf(Schema writer) {
+    List<Optional<String>> whyNot = misreadings.computeIfAbsent(writer, this::misreadingsOf);
+    List<Integer> nearest = nearestTo(writer);
+    List<Integer> right =
+        nearest.stream().filter(version -> whyNot.get(version).isEmpty()).toList();
+    if (right.isEmpty()) {
+      throw new Misfit(Misfit.Kind.MALFORMED, whyNot.get(nearest.get(0)).orElseThrow());
+    }
+    return right;
+  }
+
+  private List<Optional<String>> misreadingsOf(Schema writer) {
+    return input.versions().stream()
+        .map(version -> new Misreading(version, used, Columns.of(writer)).why())
+        .toList();
+  }
+
+  /** Those that have this schema. If none has, any may be able to read it. */
+  private List<Integer> nearestTo(Schema writer) {
     List<Integer> same = all.stream().filter(version -> writer.equals(schema(version))).toList();
     if (!same.isEmpty() || OpaqueField.of(input).isEmpty()) {
       return same.isEmpty() ? all : same;

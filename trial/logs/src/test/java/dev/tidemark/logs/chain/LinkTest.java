@@ -20,18 +20,27 @@ import dev.tidemark.workload.InputLogs;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.format.Misfit;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.avro.LogicalTypes;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkTest {
+  @TempDir Path folder;
+
   private final Pages pages = new Pages();
   private long sequence;
 
@@ -199,6 +208,8 @@ class LinkTest {
   @CsvSource({
     "SELECT n FROM t, false",
     "SELECT COUNT(*) AS n FROM t, false",
+    "SELECT n FROM t -- not renamed, false",
+    "SELECT /* all */ * FROM t, true",
     "SELECT * FROM t, true",
     "SELECT n + renamed AS n FROM t, true",
     ", true"
@@ -212,15 +223,84 @@ class LinkTest {
     commit(topics, write("t1", Stretch.Fate.SURVIVED, 0, 1, 2), 100);
     InputLogs logs = new InputLogs(Map.of("in", link(reader, topics).log()), List.of());
 
-    Verdict verdict =
-        Unreached.excused(
-            Verdict.inconclusive(1, "unused").withCells(List.of("any")),
-            chained(reader),
-            logs,
-            false,
-            Set.of());
+    Logs.Recorded file = new Logs.Recorded("file", 0, 1, false, null);
+    Spec recorded = reader.withLogs(new Logs(Map.of("in", file), Map.of(), List.of()));
 
-    assertThat(verdict.notChecked().stream().filter(Scope.Gap::required).map(Scope.Gap::what))
-        .isEqualTo(owed ? List.of("'renamed' in in") : List.of());
+    for (Spec spec : List.of(chained(reader), recorded)) {
+      Verdict verdict =
+          Unreached.excused(
+              Verdict.inconclusive(1, "unused").withCells(List.of("any")),
+              spec,
+              logs,
+              false,
+              Set.of());
+
+      assertThat(verdict.notChecked().stream().filter(Scope.Gap::required).map(Scope.Gap::what))
+          .isEqualTo(owed ? List.of("'renamed' in in") : List.of());
+    }
+  }
+
+  /** Each column is a long, or with a digit after its name, a decimal of that scale. */
+  private Path schema(String columns) throws IOException {
+    var fields = SchemaBuilder.record("R").fields();
+    for (String column : Pattern.compile(" ").splitAsStream(columns).toList()) {
+      fields
+          .name(column.substring(0, 1))
+          .type(
+              column.length() == 1
+                  ? Schema.create(Schema.Type.LONG)
+                  : LogicalTypes.decimal(9, column.charAt(1) - '0')
+                      .addToSchema(Schema.create(Schema.Type.BYTES)))
+          .noDefault();
+    }
+    return Files.writeString(folder.resolve(columns + ".avsc"), fields.endRecord().toString());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "a b c2, a + b + c, false",
+    "b a c2, a, true",
+    "b a c2, c, false",
+    "a b c4, c, true",
+    "a b c4, a, false",
+    "a c2, c, true"
+  })
+  void aReaderMustFindWhatItUsesInItsPlaceAndScale(String columns, String used, boolean misread)
+      throws IOException {
+    String avro = "{format: avro, schema: '%s'}";
+    Topics topics = topics(spec("{key: k}", avro.formatted(schema("a b c2"))));
+    Stretch stretch = new Stretch("sink", 0);
+    Rows rows = new Rows(0, "t1", stretch);
+    rows.add(new byte[] {2, 4, 2, 7}, 4, 0, 0);
+    commit(topics, rows, 100);
+    String output = "{query: 'SELECT %s AS x FROM t'}".formatted(used);
+    Link link = link(spec(avro.formatted(schema(columns)), output), topics);
+
+    if (misread) {
+      assertThatThrownBy(link::log)
+          .isInstanceOfSatisfying(
+              Misfit.class, misfit -> assertThat(link.isAtFault(misfit)).isTrue());
+    } else {
+      assertThat(link.log().length()).isOne();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"k, true", "envelope, false"})
+  void aKeyInJsonIsNotTheFieldThatItHolds(String field, boolean misread) {
+    Topics topics = topics(spec("exactly-once"));
+    Rows rows = write("t1", Stretch.Fate.SURVIVED, 0, 1);
+    rows.wrapLast(new Envelope(0, "{\"k\":\"a\"}".getBytes(UTF_8), List.of(), false));
+    commit(topics, rows, 100);
+    Link link =
+        link(
+            spec("{key: %s, key-in-value: false, fields: {n: long}}".formatted(field), "{}"),
+            topics);
+
+    if (misread) {
+      assertThatThrownBy(link::log).hasMessageContaining("key is a JSON object");
+    } else {
+      assertThat(link.log().length()).isOne();
+    }
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.logs.recorded;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,6 +15,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.avro.Columns;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.InputLog;
@@ -21,6 +23,7 @@ import dev.tidemark.workload.InputLogs;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -31,6 +34,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -426,5 +430,88 @@ class RecordedFileTest {
 
     assertThat(SavedRecords.of(load(JSON).spec(), played).orElseThrow().logsOrNone().toString())
         .contains(headers);
+  }
+
+  @Test
+  void decimalsInAnotherSpellingAreNotTakenForBytes() {
+    for (Function<BigDecimal, String> spelling :
+        List.<Function<BigDecimal, String>>of(
+            amount -> amount.toString().replace('.', ','),
+            amount -> "$" + amount,
+            amount -> HexFormat.of().formatHex(amount.unscaledValue().toByteArray()),
+            amount -> Base64.getEncoder().encodeToString(amount.unscaledValue().toByteArray()))) {
+      byte[] file =
+          prices(
+              new Random(1)
+                  .longs(50, 1, 999)
+                  .mapToObj(cents -> BigDecimal.valueOf(cents, 2))
+                  .map(spelling));
+
+      assertThatThrownBy(() -> values(AVRO, file)).hasMessageContaining("Write it as a number");
+    }
+  }
+
+  @Test
+  void aDecimalsBytesMustFitItsPrecision() {
+    assertThatThrownBy(() -> values(AVRO, prices(Stream.of("\1\2\3\4\5"))))
+        .hasMessageContainingAll("line 1", "price");
+  }
+
+  /** The id 41 has a whole record and one that is cut short. That of 42 has a further column. */
+  @Test
+  void anIdThatNoVersionReadsIsDamageOnlyIfALineSaysSo() throws IOException {
+    Files.writeString(
+        folder.resolve("n.avsc"),
+        SchemaBuilder.record("R").fields().requiredLong("n").endRecord().toString());
+    String input = "{schema: n.avsc, unreadable: dropped}";
+    String line = "{\"payload\": {\"base64\": \"%s\"}}\n";
+    String known = line.formatted("AAAAACkC") + line.formatted("AAAAACmA");
+    String newer = line.formatted("AAAAACoCAg==");
+    String marked = newer.replace("}}", "}, \"unreadable\": true}");
+
+    assertThatThrownBy(() -> values(input, (known + newer).getBytes(UTF_8)))
+        .hasMessageContaining("no version can read the records of schema 42");
+    assertThat(values(input, (known + newer + marked).getBytes(UTF_8)))
+        .containsExactly("{n=1}", "unreadable", "unreadable", "unreadable");
+    assertThat(values(input, (known + line.formatted("AGdhcmJhZ2U=")).getBytes(UTF_8)))
+        .containsExactly("{n=1}", "unreadable", "unreadable");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"[\"größe\", \"XL\", \"id\", \"@\"]", "{\"größe\": \"XL\", \"id\": \"@\"}"})
+  void aHeadersNameIsTextThoughItsLineIsNot(String headers) throws IOException {
+    byte[] text = "{\"headers\": %s, \"payload\": \"{}\"}".formatted(headers).getBytes(UTF_8);
+    byte[] binary = new String(text, ISO_8859_1).replace('@', (char) 0xFE).getBytes(ISO_8859_1);
+    var input = requireNonNull(load(JSON).spec().contract().inputs().get("trades"));
+
+    Line line =
+        requireNonNull(new JsonLines(new ByteArrayInputStream(binary), false, input).next());
+
+    assertThat(line.headers()).map(Envelope.Header::name).containsExactly("größe", "id");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          item.n    | {"m": 1}   | null        | true
+          item[0].n | [{"m": 1}] | []          | true
+          item.n    | {"m": 1}   | {"n": null} | false
+          item.n    | null       | null        | false
+          """)
+  void aNullAroundAFieldDoesNotShowThatRecordsHaveIt(
+      String field, String one, String other, boolean lacking) throws IOException {
+    Files.writeString(
+        folder.resolve("trades.dump"), "{\"item\": %s}\n{\"item\": %s}".formatted(one, other));
+    LoadedSpec loaded =
+        load(
+            "{fields: {'%s': long or null}}".formatted(field),
+            "workload.inputs.trades.recorded=trades.dump");
+    List<Path> archives = loaded.spec().logsOrNone().archivesOf("trades", loaded.jars());
+
+    assertThat(RecordedFile.read(loaded.spec(), "trades", archives, pages).facts().lacking())
+        .hasSize(lacking ? 1 : 0);
   }
 }

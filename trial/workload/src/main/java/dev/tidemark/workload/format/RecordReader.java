@@ -49,8 +49,10 @@ public final class RecordReader {
    * @param values by field: a Long as an event holds it, a String, or null
    * @param fineTimes whether digits below a millisecond were cut from a time
    * @param lacking the fields that its value should hold, and does not even name
+   * @param shown the others, but for those inside a null or past the end of a list
    */
-  public record Truth(List<@Nullable Object> values, boolean fineTimes, BitSet lacking) {}
+  public record Truth(
+      List<@Nullable Object> values, boolean fineTimes, BitSet lacking, BitSet shown) {}
 
   private final Contract.Input input;
   private final Contract.Version version;
@@ -105,11 +107,14 @@ public final class RecordReader {
     BitSet read = new BitSet();
 
     BitSet lacking = new BitSet();
+    BitSet shown = new BitSet();
+    shown.set(0, values.length);
     boolean fine = false;
     for (FieldReader field : inValue) {
       Object written = findByAnyName(members, field.column(), writer);
       // Protobuf does not write a field that has its default.
       lacking.set(field.slot, written == Absent.MEMBER && protobuf == null);
+      shown.set(field.slot, !(written instanceof Absent));
       if (written == Absent.MEMBER
           && !version.wire().described()
           && !input.fields().get(field.slot).nulls()) {
@@ -117,7 +122,7 @@ public final class RecordReader {
       }
 
       written = written == Absent.MEMBER ? inItsPlace(members, field.column(), writer) : written;
-      values[field.slot] = field.read(written);
+      values[field.slot] = field.read(written == Absent.PARENT ? null : written);
       fine |= field.wasFine();
       read.set(field.slot);
     }
@@ -131,7 +136,7 @@ public final class RecordReader {
               : field.read(text(headers.apply(field.column())));
     }
     requireValues(IntStream.range(0, values.length), values);
-    return new Truth(Arrays.asList(values), fine, lacking);
+    return new Truth(Arrays.asList(values), fine, lacking, shown);
   }
 
   /** How many of the version's columns a record has, less those that it lacks. */
@@ -147,7 +152,7 @@ public final class RecordReader {
     @Nullable Object[] values = new Object[defaults.length];
     inKey.forEach(field -> values[field.slot] = fromKey(field, key));
     requireValues(Arrays.stream(input.keySlots()), values);
-    return new Truth(Arrays.asList(values), false, new BitSet());
+    return new Truth(Arrays.asList(values), false, new BitSet(), new BitSet());
   }
 
   private void requireValues(IntStream slots, @Nullable Object[] values) {
@@ -175,6 +180,13 @@ public final class RecordReader {
           "only its key holds '%s', and a key in %s cannot be read back"
               .formatted(field.column(), Names.of(format)));
     }
+    String name = input.fields().get(field.slot).name();
+    if (!keyIsAnObject && key != null && isAnObjectWith(name, key)) {
+      throw new Misfit(
+          Misfit.Kind.MALFORMED,
+          "its key is a JSON object with '%s', and the input takes all its text for that field"
+              .formatted(name));
+    }
     try {
       return field.read(
           keyIsAnObject && key != null
@@ -182,6 +194,14 @@ public final class RecordReader {
               : text(key));
     } catch (IOException e) {
       throw new Misfit(Misfit.Kind.MALFORMED, "its key is no JSON object");
+    }
+  }
+
+  private static boolean isAnObjectWith(String member, byte[] key) {
+    try {
+      return key.length > 0 && key[0] == '{' && JSON.readTree(key).has(member);
+    } catch (IOException otherText) {
+      return false;
     }
   }
 
@@ -252,23 +272,28 @@ public final class RecordReader {
   }
 
   private enum Absent {
-    MEMBER
+    MEMBER,
+    /** What would hold it is null, or too short. So it is null too. */
+    PARENT
   }
 
   private static @Nullable Object find(Map<?, ?> members, String path) {
     return members.containsKey(path) ? members.get(path) : find(members, "." + path, 0);
   }
 
-  /** By the rest of a {@link JsonPath}. All that is inside a null is null. */
+  /** By the rest of a {@link JsonPath}. */
   private static @Nullable Object find(@Nullable Object outer, String path, int from) {
-    if (outer == null || from == path.length()) {
+    if (from == path.length()) {
       return outer;
+    }
+    if (outer == null) {
+      return Absent.PARENT;
     }
     String step = JsonPath.stepAt(path, from);
     int next = from + step.length();
     if (outer instanceof List<?> items && step.startsWith("[")) {
       int index = Integer.parseInt(step, 1, step.length() - 1, 10);
-      return index < items.size() ? find(items.get(index), path, next) : null;
+      return index < items.size() ? find(items.get(index), path, next) : Absent.PARENT;
     }
     if (outer instanceof Map<?, ?> members && step.startsWith(".")) {
       String rest = path.substring(from + 1);
