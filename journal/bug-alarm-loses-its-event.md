@@ -10,7 +10,12 @@ the failure three times, and each of those had a sixth execution of the seed.
 **Cause.** A finding now waits for a second witness. The recheck that had located the event could have another kind of finding than the saved one, and was withheld.
 The execution that then served as its witness was saved, and had no event.
 
-**Fix.** The worker sends that event again with each later result of the same seed. A first try sent it only with a disagreement, and still failed 3 of 12:
-a witness's lease has no digests to disagree with.
+**What fell short.** At first the worker sent that event again with each later disagreement of the seed, and 3 of 12 still failed: a witness's lease has no digests to disagree with.
+Then it sent it with each later result. That served the test's one runner. But only the slot that had located the event knew it, and a witness is another machine wherever there is one.
+The slot also forgot it when a second commit diverged.
 
-**Test.** The same test, which meets the case in about one run of four. None forces it yet.
+**Fix.** The leader withholds the result, so it keeps the event (`WithheldDifferences`), and saves it with the seed's next believed result. The worker's copy is gone.
+
+**Cost.** The leader holds up to 1,000 such texts in memory. If it is deposed between the two results, the alarm may have only its digests.
+
+**Test.** `AlarmsEventTest` forces the case, with a witness on another worker. It fails without the fix.

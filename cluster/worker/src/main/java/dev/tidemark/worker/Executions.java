@@ -10,9 +10,7 @@ import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import dev.tidemark.worker.supervision.MemoryTakenException;
 import java.io.IOException;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +37,6 @@ public final class Executions {
 
   private @Nullable String openCommit;
   private int failures;
-  private final Map<TrialId, String> differences = new HashMap<>();
 
   public Executions(TrialSlot slot, HeldTrials held, LongSupplier clockMillis) {
     this.slot = slot;
@@ -84,11 +81,6 @@ public final class Executions {
     Lease.Recheck recheck = task.trial().recheck();
     boolean clean = task.trial().clean() || (recheck != null && recheck.wantsNewRunner());
     Report.Result result = clean ? runClean(task) : runHere(task);
-    // The result that first carried it may have been withheld for lack of a witness.
-    String known = differences.get(task.trial().id());
-    if (known != null) {
-      return result.located(known, false);
-    }
     if (!disagrees(recheck, result.verdict())) {
       return result;
     }
@@ -161,10 +153,8 @@ public final class Executions {
       return null;
     }
     lastDiverged = id.commit();
-    differences.clear();
     try {
-      differences.put(id, slot.locateDivergence(task.subject(), id.seed()));
-      return differences.get(id);
+      return slot.locateDivergence(task.subject(), id.seed());
     } catch (IOException | RuntimeException failure) {
       LOG.warn("Could not compare two traces of seed {}", id.seed(), failure);
       return null;

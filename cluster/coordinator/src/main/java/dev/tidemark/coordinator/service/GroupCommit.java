@@ -46,6 +46,7 @@ final class GroupCommit {
   private final Leadership leadership;
   private final Executor executor;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
+  private final WithheldDifferences differences = new WithheldDifferences();
   private long waitingBytes;
   private int inFlight;
 
@@ -148,10 +149,12 @@ final class GroupCommit {
       each.report().loaded().forEach(notes -> loaded.putIfAbsent(notes.commit(), notes));
       for (int i = 0; i < each.verdicts().size(); i++) {
         Scheduler.Ruling ruling = each.rulings().get(i);
+        Report.Result reported = each.report().results().get(i);
         if (ruling.withheld()) {
+          differences.keep(reported);
           continue;
         }
-        Report.Result result = each.report().results().get(i);
+        Report.Result result = differences.addedTo(reported);
         commits.add(result.commit());
         executions.add(
             execution(each.report().worker().id(), result, each.verdicts().get(i), ruling, cells));
