@@ -10,4 +10,5 @@ Status: fixed.
 
 **Cost.** A leader that often stalls keeps commits longer.
 
-**Test.** Only the finder's script, which freezes a real process. It has no quick test yet.
+**Test.** `LeadershipTest` moves the leader's clock by twice the retention. With the fix taken out, one tick books 180 days in place of two minutes.
+It also holds that time before and after the freeze is booked in full, and only once.

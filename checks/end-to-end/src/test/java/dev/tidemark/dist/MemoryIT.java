@@ -89,7 +89,7 @@ class MemoryIT {
             ONE_TRIAL,
             "--set=workload.events=" + (FULL ? 2_000_000 : 300_000),
             "--set=workload.skew=uniform",
-            "--set=faults.exclude=[upgrade]",
+            "--set=faults.pinned=[{kind: upgrade, checkpoint: 3}]",
             "--set=faults.crashes=12")
         .expect(0);
   }

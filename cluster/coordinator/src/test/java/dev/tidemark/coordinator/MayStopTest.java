@@ -8,6 +8,7 @@ import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.client.Administration;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.ClusterFile;
@@ -105,6 +106,23 @@ class MayStopTest {
 
       assertThat(told.join()).isNotEmpty();
       ids.subList(0, 2).forEach(cluster::awaitReady);
+    }
+  }
+
+  @Test
+  void aMembersKeyDeclaresNobodyGoneWithALesserToken() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      String id = ready(cluster).get(0);
+      for (String lesser : List.of(ClusterSetup.READER, ClusterSetup.CLIENT)) {
+        ClusterFile keyed = cluster.file(lesser).withIdentity(cluster.config(id).identity());
+        Administration caller =
+            cluster.own(new ClusterClient(keyed, Duration.ofSeconds(60))).administration();
+
+        assertThatThrownBy(() -> caller.declareGone("nobody"))
+            .isInstanceOfSatisfying(
+                ApiException.class,
+                refusal -> assertThat(refusal.code()).isEqualTo(ApiError.Code.FORBIDDEN));
+      }
     }
   }
 

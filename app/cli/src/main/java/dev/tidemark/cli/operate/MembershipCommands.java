@@ -114,7 +114,7 @@ final class MembershipCommands {
             "Any member's coordinator.yaml, whose key is needed too. Default: one in a folder beside --cluster.")
     @Nullable Path config;
 
-    private Path membersFile() throws IOException {
+    Path membersFile() throws IOException {
       if (config != null) {
         return config;
       }
@@ -122,7 +122,7 @@ final class MembershipCommands {
         return beside
             .map(folder -> folder.resolve(ClusterSetup.COORDINATOR))
             .filter(Files::exists)
-            // A former member's file stays, and no rotation renews it.
+            // The file of a member that was removed elsewhere stays, and no rotation renews it.
             .max(Comparator.comparingLong(file -> file.toFile().lastModified()))
             .orElseThrow(
                 () ->

@@ -117,12 +117,13 @@ class DurationsIT {
     tellsApart(LengthsRun.underAQuery(query, EVENTS), "P7D", "P1D", "step=window");
   }
 
-  @Test
-  void aSessionsGap_whenNoKeyIsEverSoQuiet() throws Exception {
+  @ParameterizedTest
+  @ValueSource(strings = {"PT25M", "PT45M"})
+  void aSessionsGap_whenNoKeyIsEverSoQuiet(String wrong) throws Exception {
     String contract =
         "inputs: {%s}, stages: {sum: {key: key, window: {session: 30m, late: dropped}, fields: {total: sum(amount)}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"
             .formatted(EVENTS, FIELDS);
-    tellsApart(contract, "PT30M", "PT45M", "step=session", "workload.keys=5");
+    tellsApart(contract, "PT30M", wrong, "step=session", "workload.keys=5");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.tidemark.dist.flink;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
@@ -78,7 +79,10 @@ class LateTimersIT {
   void aStatedDelayIsCheckedThoughNoStageGoesByEventTime_andRefusedWhereNothingIsDue()
       throws Exception {
     copies("", MAX_DELAY + "1m").assertEachTrialPasses();
-    copies("delay/PT15M", CALM).assertEachTrialPasses();
+    TimeRun unstated = copies("delay/PT15M", CALM);
+    unstated.assertEachTrialPasses();
+    assertThat(unstated.verdicts().get(0).coverage())
+        .anyMatch(cell -> cell.contains("how soon a row is written"));
     copies("delay/PT3M", MAX_DELAY + "1m").assertFailsWith(FindingKind.STALLED_RESULT, "max-delay");
     assertThatThrownBy(() -> run(Basis.COMPARE, 1, MAX_DELAY + "1m"))
         .hasMessageContaining("cannot tell when a row is due");

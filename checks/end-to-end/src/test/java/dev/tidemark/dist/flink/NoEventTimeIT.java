@@ -76,13 +76,14 @@ class NoEventTimeIT {
         .hasMessageContaining("'watermarks' is missing");
   }
 
-  /** The job sends watermarks that nothing reads, and most events are behind them. */
-  @Test
-  void lateEventsExcuseNoneOfItsRows() throws Exception {
+  /** The job sends watermarks that nothing reads, and the repeats are behind them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"5s", "10m"})
+  void lateEventsExcuseNoneOfItsRows(String disorder) throws Exception {
     String query = "SELECT `key`, amount FROM (SELECT DISTINCT `key`, amount, `count` FROM events)";
     LengthsRun run =
         new LengthsRun(
-            folder, LengthsRun.underAQuery(query, input("events", true).replace("5s", "10m")));
+            folder, LengthsRun.underAQuery(query, input("events", true).replace("5s", disorder)));
     String[] repeats = {
       "workload.inputs.events.resent=20%", "workload.inputs.events.resent-within=1h", "step=first"
     };

@@ -6,11 +6,13 @@ import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
 import dev.tidemark.consensus.ReplicatedState;
+import dev.tidemark.consensus.snapshot.DamageException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
@@ -28,6 +30,9 @@ final class KeyList implements ReplicatedState {
 
   /** A file of this size goes into each checkpoint, beside the keys. */
   volatile int paddingBytes;
+
+  /** Each checkpoint then has damage that only the state's own check can see. */
+  volatile boolean damaged;
 
   KeyList(Path folder) throws IOException {
     file = Files.createDirectories(folder).resolve("keys");
@@ -68,6 +73,16 @@ final class KeyList implements ReplicatedState {
     Files.write(Files.createDirectory(folder).resolve("keys"), lines);
     if (paddingBytes > 0) {
       Files.write(folder.resolve("padding"), new byte[paddingBytes]);
+    }
+    if (damaged) {
+      Files.write(folder.resolve("damage"), new byte[1]);
+    }
+  }
+
+  @Override
+  public void check(Path folder, long appliedIndex, Set<String> files) throws IOException {
+    if (files.contains("damage")) {
+      throw new DamageException(folder.resolve("damage"), "its checksum differs");
     }
   }
 

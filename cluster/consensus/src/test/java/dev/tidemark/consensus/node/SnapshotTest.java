@@ -43,18 +43,42 @@ class SnapshotTest {
     }
   }
 
+  private static void writeTooMuchToReplay(Group group, String leader) {
+    for (int round = 0; round < 25; round++) {
+      CompletableFuture.allOf(
+              IntStream.range(100 * round, 100 * round + 100)
+                  .mapToObj(i -> group.log(leader).submit(("key" + i).getBytes(UTF_8)))
+                  .toArray(CompletableFuture<?>[]::new))
+          .join();
+    }
+  }
+
+  @Test
+  void aDamagedLeaderStopsBeforeItRefillsAFollower() throws Exception {
+    try (Group group = new Group(root, 5).startFounders()) {
+      group.write("X");
+      String leader = group.leader();
+      writeTooMuchToReplay(group, leader);
+      group.state(leader).damaged = true;
+      String follower = leader.equals("a") ? "b" : "a";
+      group.stop(follower);
+      group.wipe(follower);
+      group.start(follower);
+
+      group.await("the leader's stop", () -> group.failures.containsKey(leader));
+      assertThat(group.failures.get(leader)).hasMessageContaining("is damaged");
+      group.stop(leader);
+      assertThat(group.agreedKeys()).contains("X", "key2499");
+      assertThat(group.failures).containsOnlyKeys(leader);
+    }
+  }
+
   @Test
   void aBlankFollowerGetsAFreshSnapshotThoughTheLogStillHoldsEverything() throws Exception {
     try (Group group = new Group(root, 3).startFounders()) {
       group.write("X");
       String leader = group.leader();
-      for (int round = 0; round < 25; round++) {
-        CompletableFuture.allOf(
-                IntStream.range(100 * round, 100 * round + 100)
-                    .mapToObj(i -> group.log(leader).submit(("key" + i).getBytes(UTF_8)))
-                    .toArray(CompletableFuture<?>[]::new))
-            .join();
-      }
+      writeTooMuchToReplay(group, leader);
       String follower = leader.equals("a") ? "b" : "a";
       group.stop(follower);
       group.wipe(follower);

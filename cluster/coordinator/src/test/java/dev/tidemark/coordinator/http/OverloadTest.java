@@ -55,6 +55,7 @@ class OverloadTest {
   private final Semaphore looksAtTheDisk = new Semaphore(0);
   private final List<IOException> diskFailures = new CopyOnWriteArrayList<>();
   private volatile boolean diskHasRoom = true;
+  private volatile int freeCores = 1;
   private CoordinatorConfig config;
   private Bodies bodies;
   private Doorway doorway;
@@ -91,7 +92,7 @@ class OverloadTest {
         new Doorway(
             server,
             connections,
-            () -> 1,
+            () -> freeCores,
             new SslConnectionFactory(tls, "http/1.1"),
             new HttpConnectionFactory(http));
     doorway.setHost(config.self().host());
@@ -108,12 +109,18 @@ class OverloadTest {
     server.stop();
   }
 
+  private Transport transport() {
+    return new Transport(Tls.context(null, List.of(config.authority())), null, url -> {});
+  }
+
+  private Answer send(Transport transport, Call call) throws IOException {
+    return transport.send(
+        new Member("", config.self().host(), doorway.getLocalPort(), 0).url(), call.within(60_000));
+  }
+
   private Answer send(Call call) {
-    try (Transport transport =
-        new Transport(Tls.context(null, List.of(config.authority())), null, url -> {})) {
-      return transport.send(
-          new Member("", config.self().host(), doorway.getLocalPort(), 0).url(),
-          call.within(60_000));
+    try (Transport transport = transport()) {
+      return send(transport, call);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -180,6 +187,21 @@ class OverloadTest {
 
     opened.pop().close();
     TestCluster.await(() -> Optional.of(send(Call.put("/echo", new byte[1]))).filter(Answer::ok));
+  }
+
+  @Test
+  void withNoCoreForAHandshakeANewcomerIsTurnedAwayAndThoseInsideAreServed() throws Exception {
+    start(100);
+    Call echo = Call.put("/echo", new byte[1]);
+    try (Transport inside = transport()) {
+      assertThat(send(inside, echo).ok()).isTrue();
+      freeCores = 0;
+
+      assertThat(send(echo).status()).isEqualTo(503);
+      assertThat(send(inside, echo).ok()).isTrue();
+    }
+    freeCores = 1;
+    assertThat(send(echo).ok()).isTrue();
   }
 
   @Test

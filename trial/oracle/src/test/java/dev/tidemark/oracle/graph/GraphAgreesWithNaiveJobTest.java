@@ -26,6 +26,9 @@ import net.jqwik.api.statistics.Statistics;
 
 @PropertyDefaults(tries = 600, shrinking = ShrinkingMode.OFF)
 class GraphAgreesWithNaiveJobTest {
+  private static final String MOVED_UPDATE = "An update went to another";
+  private static final String FILTERED_UPDATE = "A filter dropped an update";
+
   enum Doctor {
     DROP(item -> List.of()),
     REPEAT(item -> List.of(item, item)),
@@ -56,13 +59,12 @@ class GraphAgreesWithNaiveJobTest {
         .collect(found.isEmpty())
         .coverage(share -> share.check(true).percentage(right -> right > 80));
 
-    if (found.removeIf(message -> message.startsWith("An update went to another")) != countsTwice) {
+    if (found.removeIf(message -> message.startsWith(MOVED_UPDATE)) != countsTwice) {
       assertThat(countsTwice && job.doubt != null)
           .as("counts twice: %s%n%s", countsTwice, graph.yaml)
           .isTrue();
     }
-    found.removeIf(
-        message -> job.filteredAnUpdate && message.startsWith("A filter dropped an update"));
+    found.removeIf(message -> job.filteredAnUpdate && message.startsWith(FILTERED_UPDATE));
     assertThat(found).as(graph.yaml).isEmpty();
     Statistics.collect(job.doubt == null);
     Statistics.coverage(share -> share.check(true).percentage(passed -> passed > 97));
@@ -114,7 +116,7 @@ class GraphAgreesWithNaiveJobTest {
     RandomGraph graph = new RandomGraph(seed, "at-least-once");
 
     assertThat(doctored(graph, seed, RandomGraph.outputOf(graph.written.get(0)), Doctor.REPEAT))
-        .isEqualTo(new NaiveJob(graph(seed), seed).run());
+        .isEmpty();
   }
 
   @Property(tries = 2_000, seed = "5", maxDiscardRatio = 20)
@@ -130,7 +132,7 @@ class GraphAgreesWithNaiveJobTest {
     Objects.requireNonNull(window).mistake = mistake;
     NaiveJob job = new NaiveJob(graph, seed);
 
-    List<Finding> found = job.run();
+    List<Finding> found = butForTheGraphsOwn(job.run());
 
     Assume.that(window.erred && job.doubt == null);
     Statistics.collect(mistake);
@@ -157,6 +159,14 @@ class GraphAgreesWithNaiveJobTest {
     }
 
     assertThat(found).hasSize(1);
+  }
+
+  /** A mistake that the graph itself has must not stand in for the planted one. */
+  private static List<Finding> butForTheGraphsOwn(List<Finding> found) {
+    return found.stream()
+        .filter(each -> !each.message().startsWith(MOVED_UPDATE))
+        .filter(each -> !each.message().startsWith(FILTERED_UPDATE))
+        .toList();
   }
 
   /** Treats one item that a stage or an output makes, which a first run has counted. */
@@ -190,7 +200,7 @@ class GraphAgreesWithNaiveJobTest {
           }
           return doctor.treat.apply(item);
         };
-    List<Finding> found = job.run();
+    List<Finding> found = butForTheGraphsOwn(job.run());
     Assume.that(job.doubt == null || !found.isEmpty());
     return found;
   }
