@@ -17,7 +17,11 @@ public final class Likeness {
     return closest(records, row, 1);
   }
 
-  /** The same, but -1 unless it leads by as much as an id under its own name counts. */
+  /**
+   * The same, but -1 unless it leads by as much as an id under its own name counts. An id that
+   * equals another of the record's values, as 0 often does, counts half. That will do for the first
+   * record, which is the one that a queue releases.
+   */
   public static int clearlyClosest(List<? extends @Nullable Object> records, @Nullable Object row) {
     return closest(records, row, 2);
   }
@@ -41,6 +45,6 @@ public final class Likeness {
         second = Math.max(second, shared);
       }
     }
-    return most - second < lead ? -1 : closest;
+    return most - second < (closest == 0 ? 1 : lead) ? -1 : closest;
   }
 }
