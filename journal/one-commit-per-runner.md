@@ -13,9 +13,24 @@ So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, 
 
 **Taking turns.** A small run that overtakes a large one would cost the large one its compiled code. So a slot parks one runner while memory is free. Three commits that alternate on one slot start a JVM at each turn.
 
-**The exception.** `strength`, `bugs`, `soak` and the generator's sweep try hundreds of variants, for a few trials each, and save nothing. They share runners, through `Slot.forVariants`.
+**The exception.** `bugs` and `soak` run one job's jars under many settings, and save nothing. They and the generator's sweep share runners, through `Slot.forVariants`.
+`strength` [no longer does](bug-mutants-share-a-runner.md).
 
 **Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bug-flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
+
+**Does anything still carry over?** `checks/corpus/run --alone 200` ran 200 small seeds shuffled on four shared JVMs, and each alone in a new one. That mixes jobs in a JVM, which is harder than what a worker does.
+No byte of a verdict differed: 120 passed, 77 failed and 3 were inconclusive, SQL and JDBC among them. The corpus has no chain or recording, so 12 more seeds of a right and a wrong one of each ran the same way, with no difference.
+
+Only seed 1 of eight small jobs was replayed in shrinking heaps: 1,024, 64, 48, 40 and 32 MiB, which is the least allowed. No heap gave another conclusion or other digests.
+
+| A right and a wrong job | The same verdict down to | Below that |
+|---|---|---|
+| `reference`, 200,000 events | 32 MiB | |
+| `flink-jdbc` | 40 | Inconclusive |
+| SQL on a recording | 40 | "Could not be loaded", exit 3 |
+| A chain of two scripts | 48 if right, 40 if wrong | Inconclusive if right, exit 3 if wrong |
+
+So a heap too small to load the job is reported as bad input, and not as inconclusive.
 
 **Cost.** Four commits of `flink-json` in a row, scaled down to 8 trials of 5,000 events, on a worker with one runner and two cores. This was measured once, with both releases side by side on a busy machine, so it is rough.
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,15 +36,20 @@ class StrengthIT {
 
   @Test
   void aWrongFormulaSurvivesASpecThatIgnoresItsField() throws Exception {
+    Path jvms = Files.createDirectory(tidemark.folder.resolveSibling("jvms"));
+    String logEachJvm = "--runner-option=-Xlog:gc:file=" + jvms.resolve("%p");
     JsonNode weak =
         tidemark
-            .run("strength", PRICES, ROW_MAKER, WEAKENED, "--runners=1", "--json")
+            .run("strength", PRICES, ROW_MAKER, WEAKENED, "--runners=1", logEachJvm, "--json")
             .expect(0)
             .json();
     assertThat(weak.get("survivors")).hasSize(1);
     assertThat(weak.at("/survivors/0/source").asText())
         .isEqualTo("row.average = total.f0 / total.f1;");
     assertThat(weak.at("/survivors/0/cure").asText()).contains("a formula for average of averages");
+    assertThat(jvms.toFile().list())
+        .as("a JVM for each mutant, and for the job")
+        .hasSizeGreaterThan(weak.get("killed").asInt() + 1);
   }
 
   @Test

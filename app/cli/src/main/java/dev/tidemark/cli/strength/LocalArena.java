@@ -21,7 +21,7 @@ final class LocalArena implements Arena, AutoCloseable {
 
   LocalArena(RunnerOptions options, Path scratch, int runners) {
     Launcher launcher = options.launcher(scratch, 1, runners);
-    slots = Stream.generate(() -> Slot.forVariants(launcher)).limit(runners).toList();
+    slots = Stream.generate(() -> new Slot(launcher)).limit(runners).toList();
     free = new LinkedBlockingQueue<>(slots);
   }
 

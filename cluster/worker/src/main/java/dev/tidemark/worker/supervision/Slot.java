@@ -75,7 +75,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     memory = launcher.memory();
   }
 
-  /** For the many mutants of a job, whose verdicts are not saved. They share a runner. */
+  /** For the many settings of a job, whose verdicts are not saved. They share a runner. */
   public static Slot forVariants(Launcher launcher) {
     return new Slot(launcher, JarFiller.NONE, true);
   }
