@@ -12,9 +12,9 @@ topic or connector, a narrowed sink, or a key's format. Four finds passed with "
 
 ## What is harmless
 
-- Addresses and secrets. Of a JDBC address, the dialect and the database count, if the file has them.
-- Tuning: `scan.*`, `sink.*`, `lookup.*`, `properties.*` and a few more. These are the job's own behaviour. `scan.startup.*` counts for a source that a stand-in replaces.
-- A source's wider type, and a column that it leaves out, if records name their columns.
+- Addresses and secrets. Of a JDBC address, [all but those and tuning](bug-jdbc-schema-in-url-ignored.md) counts, if the file has one.
+- Tuning: Kafka's `scan.*`, `sink.*` and `properties.*`, which trials try, and [a list](bug-row-selecting-options-count-as-tuning.md) for other connectors.
+- A source's wider type, [if its format reads it rightly](bug-widened-avro-decimal-passes.md), and a column that it leaves out, if records name their columns.
 - A source's metadata columns, and computed columns but for the event time's. Those are logic, and a query must write them out.
 
 An option that the list does not know counts. `AgreedOptions` has the list, and `init` copies by the same one.

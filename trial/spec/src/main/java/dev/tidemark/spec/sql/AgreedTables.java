@@ -27,15 +27,18 @@ public final class AgreedTables {
           "connector|(key\\.|value\\.)?format|key\\.fields(-prefix)?|value\\.fields-include"
               + "|.*\\.(timestamp-format\\.standard|schema-include|field-delimiter)");
 
-  private final Map<String, Table> tables = new LinkedHashMap<>();
+  private final Definitions definitions;
 
   AgreedTables(Script ddl) {
+    definitions = new Definitions(ddl);
     for (Statement statement : ddl.statements()) {
-      Cursor cursor = statement.cursor();
-      if (cursor.creates("TABLE")) {
-        Table table = new Table(cursor, statement.line(), tables);
-        tables.putIfAbsent(table.name, table);
+      Token verb = statement.cursor().peek();
+      if (statement.kind() == Statement.Kind.OTHER
+          && !verb.isAny(List.of("CREATE", "ALTER", "DROP", "USE", "LOAD", "UNLOAD"))) {
+        throw ddl.error(
+            statement.line(), verb.text() + " is not read here. Put this in a CREATE TABLE");
       }
+      definitions.apply(statement);
     }
   }
 
@@ -123,12 +126,12 @@ public final class AgreedTables {
 
   /** The one of its name, or else of its topic. */
   private Optional<Table> counterpartOf(Table table) {
-    return Optional.ofNullable(tables.get(table.name)).or(() -> onTopicOf(table));
+    return definitions.table(table.fullName).or(() -> onTopicOf(table));
   }
 
   private Optional<Table> onTopicOf(Table table) {
     String topic = table.options.get("topic");
-    return tables.values().stream()
+    return definitions.tables().stream()
         .filter(each -> topic != null && topic.equals(each.options.get("topic")))
         .findFirst();
   }

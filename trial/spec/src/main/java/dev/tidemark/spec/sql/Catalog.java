@@ -2,9 +2,9 @@ package dev.tidemark.spec.sql;
 
 import dev.tidemark.verdict.BadInputException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,14 +22,17 @@ final class Catalog {
   /** The contract's queries. What they test for is drawn even if the script forgets it. */
   final List<Statement> required = new ArrayList<>();
 
-  private final Map<String, Table> tables = new LinkedHashMap<>();
-  private final Map<String, Statement> views = new HashMap<>();
+  /** Those that it uses, in the order of their declarations. */
+  private final List<Table> tables = new ArrayList<>();
+
+  private final Definitions definitions;
   private final Set<String> read = new HashSet<>();
   private final Set<String> written = new HashSet<>();
 
   Catalog(Script script, Map<String, String> clusterSettings, AgreedTables agreed) {
     this.script = script;
     settings = new HashMap<>(clusterSettings);
+    definitions = new Definitions(script);
     List<Statement> statements = script.statements();
     OneJob.require(script, statements);
     for (Statement statement : statements) {
@@ -43,7 +46,8 @@ final class Catalog {
     if (written.isEmpty()) {
       throw script.error(1, "the script has no INSERT, so it submits no job");
     }
-    tables.values().forEach(agreed::impose);
+    tables.sort(Comparator.comparing(definitions.tables()::indexOf));
+    tables.forEach(agreed::impose);
   }
 
   /** A setting that follows the job comes too late for it. */
@@ -61,69 +65,67 @@ final class Catalog {
   }
 
   private void define(Statement statement) {
-    Cursor cursor = statement.cursor();
-    Cursor view = statement.cursor();
-    if (cursor.creates("TABLE")) {
-      Table table = new Table(cursor, statement.line(), tables);
-      // A temporary table hides a lasting one of its name.
-      Cursor start = statement.cursor();
-      boolean hides = start.take("CREATE", "TEMPORARY", "TABLE") && !start.take("IF");
-      tables.merge(table.name, table, (first, later) -> hides && written.isEmpty() ? later : first);
-      if (table.filledAtOnce) {
-        write(table.name, statement);
-        read.remove(table.name);
-      }
-    } else if (statement.cursor().creates("CATALOG")
+    if (statement.cursor().creates("CATALOG")
         && !statement.text().contains("'generic_in_memory'")) {
       throw script.error(
           statement.line(),
           "a trial reaches no catalog. Declare the tables in the script, with CREATE TABLE");
-    } else if (view.creates("VIEW")) {
-      views.put(view.name(), statement);
-    } else if (cursor.take("ALTER", "TABLE")) {
-      Table table = tables.get(cursor.name());
-      if (table == null || !cursor.take("SET")) {
-        throw script.error(
-            statement.line(), "of ALTER TABLE, only SET is read. Put this in the CREATE TABLE");
-      }
-      table.set(cursor.items());
-    } else if (cursor.take("DROP", "TABLE") || cursor.take("DROP", "TEMPORARY", "TABLE")) {
-      cursor.take("IF", "EXISTS");
-      if (written.isEmpty()) {
-        tables.remove(cursor.name());
+    }
+    // What follows the job changes none of its tables.
+    if (written.isEmpty()) {
+      Table table = definitions.apply(statement).orElse(null);
+      if (table != null && table.filledAtOnce) {
+        write(table.name, statement);
+        read.remove(table.name);
       }
     }
   }
 
   private void write(String target, Statement statement) {
-    if (!tables.containsKey(target)) {
-      throw script.error(statement.line(), "no CREATE TABLE before this declares " + target);
-    }
+    use(
+        definitions.namesIn(statement, List.of(target)).stream()
+            .findFirst()
+            .flatMap(definitions::table)
+            .orElseThrow(
+                () ->
+                    script.error(
+                        statement.line(), "no CREATE TABLE before this declares " + target)));
     written.add(target);
-    follow(statement);
+    follow(statement, definitions.namesIn(statement, statement.sources()));
   }
 
-  private void follow(Statement query) {
+  private void follow(Statement query, List<List<String>> reads) {
     if (queries.add(query)) {
-      for (String name : query.sources()) {
-        read.add(name);
-        Statement view = views.get(name);
-        if (view != null) {
-          follow(view);
+      for (List<String> name : reads) {
+        Definitions.Definition found = definitions.find(name).orElse(null);
+        if (found instanceof Definitions.View view) {
+          follow(view.statement(), view.reads());
+        } else if (found instanceof Table table) {
+          use(table);
+          read.add(table.name);
         }
       }
     }
   }
 
+  private void use(Table table) {
+    tables.remove(table);
+    if (tables.stream().anyMatch(other -> other.name.equals(table.name))) {
+      throw refusal(
+          table, "the job uses two of this name, and a spec cannot tell them apart. Rename one");
+    }
+    tables.add(table);
+  }
+
   /** In the order of their declarations. */
   List<Table> sources() {
-    return tables.values().stream()
+    return tables.stream()
         .filter(table -> read.contains(table.name) && !isLookedUp(table))
         .toList();
   }
 
   List<Table> lookups() {
-    return tables.values().stream().filter(this::isLookedUp).toList();
+    return tables.stream().filter(this::isLookedUp).toList();
   }
 
   private boolean isLookedUp(Table table) {
@@ -134,7 +136,7 @@ final class Catalog {
   }
 
   List<Table> sinks() {
-    return tables.values().stream().filter(table -> written.contains(table.name)).toList();
+    return tables.stream().filter(table -> written.contains(table.name)).toList();
   }
 
   /** Its sources, lookups and sinks, after it has given them the options of their hints. */

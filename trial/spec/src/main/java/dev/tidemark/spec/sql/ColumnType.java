@@ -75,23 +75,6 @@ record ColumnType(
     };
   }
 
-  /** Whether it is of another type's kind, and has room for each of its values. */
-  boolean holds(ColumnType other) {
-    if (other.nullable && !nullable) {
-      return false;
-    }
-    if (name.endsWith("INT") && other.name.endsWith("INT")) {
-      return largest() >= other.largest();
-    }
-    return name.equals(other.name)
-        && switch (name) {
-          case "DECIMAL" -> scale() >= other.scale() && largest() >= other.largest();
-          case "STRING" -> size(Integer.MAX_VALUE) >= other.size(Integer.MAX_VALUE);
-          case "TIMESTAMP", "TIMESTAMP_LTZ" -> size(6) >= other.size(6);
-          default -> bare().equals(other.bare());
-        };
-  }
-
   int size(int otherwise) {
     return sizes.isEmpty() ? otherwise : sizes.get(0);
   }
@@ -171,7 +154,7 @@ record ColumnType(
   }
 
   /** The whole number up to which it holds them all. */
-  private double largest() {
+  double largest() {
     return switch (name) {
       case "TINYINT" -> Byte.MAX_VALUE;
       case "SMALLINT" -> Short.MAX_VALUE;

@@ -45,11 +45,16 @@ final class Cursor {
 
   /** A name with its qualifiers, as in {@code order.customer.id}. */
   String path() {
-    StringBuilder path = new StringBuilder(next().text());
-    while (take(".")) {
-      path.append('.').append(next().text());
-    }
-    return path.toString();
+    return String.join(".", parts());
+  }
+
+  /** The same, as a list. */
+  List<String> parts() {
+    List<String> parts = new ArrayList<>();
+    do {
+      parts.add(next().text());
+    } while (take("."));
+    return parts;
   }
 
   /** A name without its qualifiers. */

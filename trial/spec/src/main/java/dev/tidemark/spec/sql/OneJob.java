@@ -20,7 +20,7 @@ final class OneJob {
       } else if (kind == Kind.QUERY) {
         throw script.error(
             each.line(), "this query writes no table. Make it an INSERT, or remove it");
-      } else if (kind == Kind.INSERT || kind == Kind.BEGIN_SET) {
+      } else if (kind == Kind.INSERT || kind == Kind.BEGIN_SET || fillsATable(each)) {
         if (job != null) {
           throw script.error(
               each.line(),
@@ -34,5 +34,14 @@ final class OneJob {
     if (job != null && inSet) {
       throw script.error(job.line(), "this statement set has no END;");
     }
+  }
+
+  private static boolean fillsATable(Statement statement) {
+    Cursor cursor = statement.cursor();
+    boolean isTable = cursor.creates("TABLE");
+    while (isTable && cursor.hasMore() && !cursor.peek().is("AS")) {
+      cursor.skip();
+    }
+    return isTable && cursor.hasMore();
   }
 }

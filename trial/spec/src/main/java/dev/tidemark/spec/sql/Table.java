@@ -6,7 +6,10 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /** What a {@code CREATE TABLE} says. */
-final class Table {
+final class Table implements Definitions.Definition {
+  /** Its catalog, its database and its name. */
+  final List<String> fullName;
+
   final String name;
   final int line;
 
@@ -38,9 +41,10 @@ final class Table {
   /** Whether the statement goes on with {@code AS SELECT}. */
   boolean filledAtOnce;
 
-  /** Reads on from the table's name. It may be LIKE an earlier one. */
-  Table(Cursor cursor, int line, Map<String, Table> earlier) {
-    this.name = cursor.name();
+  /** Reads on after the table's name. It may be LIKE an earlier one. */
+  Table(List<String> fullName, Cursor cursor, int line, Definitions earlier) {
+    this.fullName = fullName;
+    this.name = fullName.get(fullName.size() - 1);
     this.line = line;
     List<Cursor> elements = cursor.items();
     while (cursor.hasMore() && !filledAtOnce) {
@@ -49,10 +53,7 @@ final class Table {
       } else if (cursor.take("PARTITIONED", "BY")) {
         partitionKey = cursor.items().stream().map(Cursor::name).toList();
       } else if (cursor.take("LIKE")) {
-        Table base = earlier.get(cursor.name());
-        if (base != null) {
-          inherit(base, cursor.rest());
-        }
+        earlier.table(cursor.parts()).ifPresent(base -> inherit(base, cursor.rest()));
       } else {
         filledAtOnce = cursor.peek().is("AS");
         cursor.skip();

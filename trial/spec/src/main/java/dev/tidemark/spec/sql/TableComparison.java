@@ -7,6 +7,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Finds where a script's table is not the agreed one. Computed columns are the script's logic,
@@ -42,10 +43,8 @@ final class TableComparison {
   private void options() {
     Map<String, String> own = AgreedOptions.comparable(scripted);
     Map<String, String> right = AgreedOptions.comparable(agreed);
-    if (!own.containsKey(AgreedOptions.URL) || !right.containsKey(AgreedOptions.URL)) {
-      own.remove(AgreedOptions.URL);
-      right.remove(AgreedOptions.URL);
-    }
+    // A file need not say where a database is.
+    own.keySet().removeIf(key -> AgreedOptions.isAddress(key) && !right.containsKey(key));
     for (String place : List.of("topic", "table-name")) {
       if (!right.containsKey(place)) {
         own.remove(place, agreed.name);
@@ -75,7 +74,8 @@ final class TableComparison {
       boolean readsEnough =
           type == null
               ? byName && !scripted.definitions.containsKey(column)
-              : rightType != null && type.holds(rightType);
+              : rightType != null
+                  && storagesOf(column).allMatch(each -> Widening.in(each).allows(type, rightType));
       if (isWritten || !readsEnough) {
         compare("column " + column, table -> typeOf(column, table));
       }
@@ -83,6 +83,15 @@ final class TableComparison {
     if (!byName && own.keySet().equals(right.keySet())) {
       compare("the order of columns", table -> String.join(", ", table.leaves().keySet()));
     }
+  }
+
+  /** The formats that hold a column, or else the connector. */
+  private Stream<String> storagesOf(String column) {
+    Map<String, String> options = AgreedOptions.comparable(agreed);
+    String value = options.getOrDefault("format", agreed.connector());
+    return Keys.declared(agreed).contains(column.replaceFirst("\\..*", ""))
+        ? Stream.of(value, options.getOrDefault("key.format", value))
+        : Stream.of(value);
   }
 
   private static String typeOf(String column, Table table) {

@@ -1,6 +1,8 @@
 package dev.tidemark.spec.sql;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.SpecFile;
@@ -9,6 +11,7 @@ import dev.tidemark.verdict.Scope.Gap;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes one thing at a time in a script's tables, after they were copied to contract.ddl. */
 @SuppressWarnings("NullAway.Init")
@@ -52,6 +56,8 @@ class AgreedTablesTest {
           "INT", List.of("SMALLINT", "FLOAT", "STRING", "INT NOT NULL"),
           "BIGINT", List.of("INT", "DOUBLE", "DECIMAL(9, 0)", "BIGINT NOT NULL"),
           "TIMESTAMP_LTZ", List.of("TIMESTAMP"));
+
+  private static final String ON_KAFKA = "'connector' = 'kafka', 'topic' = 't', 'format' = 'json'";
 
   @TempDir Path folder;
 
@@ -122,6 +128,156 @@ class AgreedTablesTest {
       throws IOException {
     assertThat(SCRIPT).contains(before);
     assertThat(mayPass(SCRIPT.replace(before, after))).isEqualTo(harmless);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          false | filesystem | source.monitor-interval
+          false | filesystem | source.path.regex-pattern
+          false | filesystem | json.ignore-parse-errors
+          false | filesystem | sink.partition-commit.policy.kind
+          false | jdbc | scan.partition.upper-bound
+          false | jdbc | scan.query
+          false | kinesis | scan.stream.initpos
+          false | kinesis | source.init.position
+          false | pulsar | source.stop.at-message-id
+          false | mysql-cdc | scan.incremental.snapshot.backfill.skip
+          false | mongodb-cdc | scan.startup.resume-token
+          false | starrocks | sink.properties.where
+          false | doris | sink.enable-delete
+          false | elasticsearch-7 | sink.delivery-guarantee
+          true  | filesystem | sink.rolling-policy.file-size
+          true  | filesystem | scan.watermark.idle-timeout
+          true  | jdbc | scan.fetch-size
+          true  | jdbc | sink.buffer-flush.max-rows
+          true  | jdbc | lookup.partial-cache.max-rows
+          true  | jdbc | connection.max-retry-timeout
+          true  | mysql-cdc | scan.incremental.snapshot.chunk.size
+          true  | elasticsearch-7 | sink.bulk-flush.interval
+          true  | kafka | properties.linger.ms
+          true  | kafka | json.ignore-parse-errors
+          """)
+  void anOptionThatNoTrialTriesMustBeKnownAsHarmless(
+      boolean harmless, String connector, String option) {
+    String options = "'connector' = '" + connector + "'";
+    assertThat(agrees(source("INT", options + ", '" + option + "' = '1'"), source("INT", options)))
+        .isEqualTo(harmless);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "postgresql://free:1/risk?user=free&currentSchema=prod&reWriteBatchedInserts=free",
+        "postgresql://free,free/risk?options=-c%20search_path=prod&sslmode=free",
+        "postgresql:prod",
+        "mysql:loadbalance://free:free@free/prod?connectTimeout=free",
+        "mysql://free/risk?serverTimezone=prod",
+        "sqlserver://free:1433;databaseName=prod;password={a;free};encrypt=free",
+        "db2://free:5/risk:password=free;currentSchema=prod;",
+        "oracle:thin:free/free@free:1521:prod",
+        "oracle:thin:@//free:1521/prod",
+        "oracle:thin:@(DESCRIPTION=(ADDRESS=(HOST=free)(PORT=free))(CONNECT_DATA=(SERVICE_NAME=prod)))"
+      })
+  void ofAJdbcAddressOnlyTheFreePartsMayChange(String address) {
+    String right = source("INT", "'connector' = 'jdbc', 'url' = 'jdbc:" + address + "'");
+    String copy = AgreedTables.copiedFrom(new Script("job.sql", right));
+    assertThat(copy).doesNotContain("free");
+    assertThat(agrees(right.replace("free", "other"), copy)).isTrue();
+    assertThat(agrees(right.replace("prod", "staging"), copy)).isFalse();
+    assertThat(agrees(right.replace("jdbc:" + address, "${URL}"), copy)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          INT | BIGINT | json csv avro avro-confluent
+          SMALLINT | INT | json csv avro avro-confluent
+          ARRAY<INT> | ARRAY<BIGINT> | json csv avro avro-confluent
+          FLOAT | DOUBLE | json csv avro-confluent
+          INT | DOUBLE | json csv avro-confluent
+          INT | DECIMAL(20, 0) | json csv
+          INT | DECIMAL(10, 2) | none
+          BIGINT | DOUBLE | none
+          DOUBLE | FLOAT | none
+          INT NOT NULL | INT | json csv avro-confluent parquet raw
+          DECIMAL(10, 2) | DECIMAL(12, 2) | json csv avro avro-confluent
+          DECIMAL(10, 2) | DECIMAL(12, 4) | json csv
+          TIMESTAMP(0) | TIMESTAMP(3) | json csv avro avro-confluent
+          TIMESTAMP(3) | TIMESTAMP(6) | json csv
+          VARCHAR(5) | STRING | json csv avro avro-confluent parquet raw
+          """)
+  void aWiderTypeAgreesInTheFormatsThatReadItRightly(String type, String wider, String formats) {
+    assertThat(List.of("json", "csv", "avro", "avro-confluent", "parquet", "raw"))
+        .allSatisfy(
+            format -> {
+              for (String place :
+                  List.of("'format'", "'format' = 'json', 'key.fields' = 'v', 'key.format'")) {
+                String options = "'connector' = 'kafka', " + place + " = '" + format + "'";
+                assertThat(agrees(source(wider, options), source(type, options)))
+                    .isEqualTo((" " + formats + " ").contains(" " + format + " "));
+              }
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          false | CREATE TABLE v2.t WRONG; INSERT INTO r SELECT v FROM v2.t
+          true  | CREATE TABLE v2.t WRONG; INSERT INTO r SELECT v FROM t
+          false | USE v2; CREATE TABLE t WRONG; INSERT INTO default_database.r SELECT v FROM t
+          true  | USE v2; CREATE TABLE t WRONG; INSERT INTO default_database.r SELECT v FROM default_database.t AS t
+          false | USE v2; CREATE TABLE t WRONG; CREATE VIEW w AS SELECT v FROM t; USE default_database; INSERT INTO r SELECT v FROM v2.w
+          false | CREATE TABLE c.default_database.t WRONG; USE CATALOG c; INSERT INTO r SELECT v FROM default_database.t
+          false | CREATE TEMPORARY TABLE IF NOT EXISTS t WRONG; INSERT INTO r SELECT v FROM t
+          true  | CREATE TABLE IF NOT EXISTS t WRONG; INSERT INTO r SELECT v FROM t
+          true  | CREATE TEMPORARY TABLE t WRONG; DROP TEMPORARY TABLE t; INSERT INTO r SELECT v FROM t
+          false | CREATE TABLE u WRONG; CREATE VIEW w AS SELECT v FROM t; ALTER VIEW w AS SELECT v FROM u; INSERT INTO r SELECT v FROM w
+          false | ALTER TABLE t SET ('topic' = 'u'); INSERT INTO r SELECT v FROM t; ALTER TABLE t SET ('topic' = 't')
+          """)
+  void theTableThatCountsIsTheOneThatFlinkFinds(boolean right, String statements) {
+    String tables = source("INT", ON_KAFKA).replaceFirst("INSERT.*", "");
+    String wrong = "(v SMALLINT) WITH (" + ON_KAFKA + ")";
+    assertThat(agrees(tables + statements.replace("WRONG", wrong), tables)).isEqualTo(right);
+  }
+
+  @Test
+  void twoUsedTablesOfOneNameAreRefused() {
+    String script = source("INT", ON_KAFKA);
+    String both = "CREATE TABLE v2.t (v INT); " + script + " UNION ALL SELECT v FROM v2.t";
+    assertThatThrownBy(() -> agrees(both, script)).hasMessageContaining("Rename one");
+  }
+
+  @Test
+  void eachStatementOfTheFileIsAppliedOrRefused() {
+    String script = source("INT", ON_KAFKA);
+    String wider = "CREATE TABLE t (v BIGINT) WITH (" + ON_KAFKA + ")";
+    assertThat(agrees(script, script + "; ALTER TABLE t SET ('topic' = 'v2')")).isFalse();
+    assertThat(agrees(script, script + "; DROP TABLE t; " + wider)).isFalse();
+    assertThat(agrees(source("BIGINT", ON_KAFKA), script + "; DROP TABLE t; " + wider)).isTrue();
+    for (String later : List.of("ALTER TABLE t MODIFY v BIGINT", wider, "RENAME TABLE t TO u")) {
+      assertThatThrownBy(() -> agrees(script, script + ";\n" + later))
+          .hasMessageContaining("tables.sql:2");
+    }
+  }
+
+  private static String source(String type, String options) {
+    return "CREATE TABLE t (v %s) WITH (%s); CREATE TABLE r (v STRING) WITH ('connector' = 'print'); INSERT INTO r SELECT v FROM t"
+        .formatted(type, options);
+  }
+
+  private static boolean agrees(String script, String ddl) {
+    Map<String, String> files = new HashMap<>();
+    new Script("job.sql", script).addTo(files);
+    files.put(AgreedTables.FILE, Base64.getEncoder().encodeToString(ddl.getBytes(UTF_8)));
+    return AgreedTables.gapsAmong(files, Map.of()).isEmpty();
   }
 
   @Test
