@@ -11,6 +11,8 @@ import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.sql.AgreedTables;
+import dev.tidemark.spec.sql.Script;
 import dev.tidemark.trial.CalledHazards;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.worker.runner.Subject;
@@ -217,10 +219,15 @@ public final class InitCommand implements Callable<Integer> {
     }
     String pipeline = job.pipeline();
     Spec implied = SpecFile.parse(pipeline, job.folder, List.of());
+    Script script = Script.among(implied.pipeline().files()).orElseThrow();
+    Map<String, String> planned =
+        AgreedTables.needPlanOf(script)
+            ? slot.sketch(Subject.of(new LoadedSpec(implied, job.jars)), List.of()).sinkColumns()
+            : Map.of();
     Path tables = ScriptSpec.tablesBeside(out);
     String yaml = pipeline + ScriptSpec.contract(implied, tables);
     write(StarterSpec.heading(schema()) + yaml);
-    Files.writeString(tables, ScriptSpec.tables(implied));
+    Files.writeString(tables, ScriptSpec.tables(script, planned));
     Console.OUT.println(hazards(slot, yaml, job.folder, job.jars));
     advise(false);
   }

@@ -12,6 +12,7 @@ import dev.tidemark.spec.sql.Script;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.StringJoiner;
 
 /**
@@ -31,10 +32,10 @@ final class ScriptSpec {
     return file;
   }
 
-  static String tables(Spec implied) {
+  static String tables(Script script, Map<String, String> planned) {
     return "-- The tables as their producers and consumers have them. Trials write and read records by these,\n"
         + "-- so change them when production changes, and not when the script does.\n\n"
-        + AgreedTables.copiedFrom(Script.among(implied.pipeline().files()).orElseThrow());
+        + AgreedTables.copiedFrom(script, planned);
   }
 
   /** Takes the spec that the script alone implies. */

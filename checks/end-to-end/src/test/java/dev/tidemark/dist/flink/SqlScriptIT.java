@@ -267,6 +267,48 @@ class SqlScriptIT {
   }
 
   @Test
+  void aSinkThatItsQueryDeclaresIsHeldToTheColumnsThatInitSaw()
+      throws IOException, InterruptedException {
+    String script =
+        SCRIPT.substring(0, SCRIPT.indexOf("CREATE TABLE tiers"))
+            + "CREATE TABLE tiers WITH ('connector' = 'filesystem', 'path' = 's3://lake/t', 'format' = 'json')"
+            + " AS SELECT card, ts, cents FROM payments";
+    Path job = Files.writeString(folder.resolve("job.sql"), script);
+    new Tidemark(folder).run("init", job, "--out", folder.resolve("draft.yaml")).expect(0);
+    String ddl = "contract.ddl=draft.tables.sql";
+    String query =
+        "contract.outputs.tiers.query=INSERT INTO tiers SELECT card, ts, cents FROM payments";
+    assertThat(verdicts(script, ddl, query))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS))
+        .asString()
+        .doesNotContain("contract.ddl");
+    assertThat(verdicts(script.replace("ts, cents", "ts, CAST(cents AS INT) AS cents"), ddl, query))
+        .asString()
+        .contains("for column cents the script has INT, and contract.ddl has BIGINT");
+  }
+
+  @Test
+  void aTablesOwnAvroSchemaIsUsedAndAvrosJsonIsRefused() throws IOException {
+    String stated =
+        """
+        , 'format' = 'avro-confluent', 'avro-confluent.url' = 'http://registry', 'avro-confluent.schema' = '
+        {"type": "record", "name": "Pay", "fields": [{"name": "card", "type": "string"}, {"name": "cents", "type": "long"},
+          {"name": "side", "type": ["null", {"type": "enum", "name": "Side", "symbols": ["BUY", "SELL"]}]}]}'
+        """;
+    String script =
+        SCRIPT
+            .replaceFirst(
+                "payments \\(.*",
+                "payments (card STRING NOT NULL, cents BIGINT NOT NULL, side STRING)")
+            .replace("FROM payments", "FROM payments WHERE side IN ('BUY', 'SELL')");
+    String json = ", 'format' = 'json'";
+    requireOnlyTheRightOneToPass(script.replace(json, stated), "workload.events=500");
+    assertThatThrownBy(
+            () -> verdicts(script.replace(json, ", 'format' = 'avro', 'avro.encoding' = 'json'")))
+        .hasMessageContainingAll("avro.encoding", "codec");
+  }
+
+  @Test
   void initKeepsWhatALaterCommitCouldChange() throws IOException, InterruptedException {
     String script =
         SCRIPT

@@ -20,6 +20,9 @@ import dev.tidemark.sim.spi.SimTask;
 import dev.tidemark.sim.spi.StartingTime;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.taps.OrderTap;
@@ -44,7 +47,7 @@ final class FlinkEngine implements Engine {
   private final Supplier<Versions> submission;
   private Versions versions;
   private final boolean clusterCopiesState;
-  private final boolean heapIsAssumed;
+  private final Spec spec;
   private final Set<String> noRowAdded = new HashSet<>();
   private @Nullable LongPredicate firings;
   private @Nullable OrderTap order;
@@ -52,12 +55,8 @@ final class FlinkEngine implements Engine {
   /**
    * @param submission runs the main method of every version
    */
-  FlinkEngine(
-      Trial trial,
-      Supplier<Versions> submission,
-      boolean clusterCopiesState,
-      boolean heapIsAssumed) {
-    this.heapIsAssumed = heapIsAssumed;
+  FlinkEngine(Trial trial, Supplier<Versions> submission, boolean clusterCopiesState, Spec spec) {
+    this.spec = spec;
     this.clusterCopiesState = clusterCopiesState;
     this.trial = trial;
     this.submission = submission;
@@ -126,7 +125,9 @@ final class FlinkEngine implements Engine {
   public void report(Hazards hazards) {
     versions().forEach(version -> version.own().report(hazards));
     trial.backends().report(versions(), hazards);
-    if (!clusterCopiesState && !heapIsAssumed && leavesBackendOpen()) {
+    if (!clusterCopiesState
+        && !spec.assume().has(Assumption.HEAP_STATE_BACKEND)
+        && leavesBackendOpen()) {
       hazards.untried(
           "state as RocksDB keeps it", "only one seed in four copies state, so run four in a row");
     }
@@ -140,6 +141,10 @@ final class FlinkEngine implements Engine {
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(versions.own().own().unknownToGuards(), hazards);
     trial.expiries().report(hazards);
+    PipelineSpec pipeline = spec.pipeline();
+    AgreedTables.gapsInPlan(
+            pipeline.files(), pipeline.environment(), versions.own().names().sinkColumns)
+        .forEach(gap -> hazards.owed(gap.what(), gap.why()));
     trial.renamedState().report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
     Sandbox.sharedStatics()
         .forEach(

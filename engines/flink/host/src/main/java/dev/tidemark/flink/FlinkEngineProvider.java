@@ -103,7 +103,7 @@ public final class FlinkEngineProvider implements EngineProvider {
         trial,
         () -> Versions.submit(spec, userCode, bindings, seed, keeping),
         keeping.copies(),
-        spec.assume().has(Assumption.HEAP_STATE_BACKEND));
+        spec);
   }
 
   @Override

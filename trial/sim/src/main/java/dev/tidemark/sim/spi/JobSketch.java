@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param leftOut a sentence for each place where the job may write that is not among the outputs
  * @param lookups the names of its asynchronous operators
  * @param readings what it made of each sample
+ * @param sinkColumns those of a script's tables, in SQL
  */
 public record JobSketch(
     List<Input> inputs,
@@ -22,7 +23,8 @@ public record JobSketch(
     List<String> leftOut,
     boolean takesCheckpoints,
     List<String> lookups,
-    List<Reading> readings) {
+    List<Reading> readings,
+    Map<String, String> sinkColumns) {
 
   /** The same job, where a registry has these schemas for the topics of its inputs. */
   public JobSketch withSchemas(Map<String, String> byTopic) {
@@ -31,7 +33,16 @@ public record JobSketch(
             .map(each -> each.withSchema(byTopic.get(String.valueOf(each.end.topic))))
             .toList();
     return new JobSketch(
-        known, outputs, windows, joins, stages, leftOut, takesCheckpoints, lookups, readings);
+        known,
+        outputs,
+        windows,
+        joins,
+        stages,
+        leftOut,
+        takesCheckpoints,
+        lookups,
+        readings,
+        sinkColumns);
   }
 
   /** The same job, with each window as a stage of which nothing is known. */
@@ -45,7 +56,16 @@ public record JobSketch(
                         : each)
             .toList();
     return new JobSketch(
-        inputs, outputs, windows, joins, unknown, leftOut, takesCheckpoints, lookups, readings);
+        inputs,
+        outputs,
+        windows,
+        joins,
+        unknown,
+        leftOut,
+        takesCheckpoints,
+        lookups,
+        readings,
+        sinkColumns);
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -48,10 +49,31 @@ public final class AgreedTables {
     return stored == null ? NONE : new AgreedTables(Script.decoded(FILE, stored).with(environment));
   }
 
-  /** The text of such a file, for the tables as a script has them today. */
-  public static String copiedFrom(Script script) {
-    return new Catalog(script, Map.of(), NONE)
-        .usedWithHints().stream().map(AgreedTables::declaration).collect(Collectors.joining("\n"));
+  /** Whether it has a {@code CREATE TABLE AS}, whose columns only the planner knows. */
+  public static boolean needPlanOf(Script script) {
+    return script.statements().stream().anyMatch(OneJob::fillsATable);
+  }
+
+  /**
+   * The text of such a file, for the tables as a script has them today.
+   *
+   * @param planned each sink's columns in SQL, if {@link #needPlanOf} the script
+   */
+  public static String copiedFrom(Script script, Map<String, String> planned) {
+    return used(new Catalog(script, Map.of(), NONE), planned).stream()
+        .map(AgreedTables::declaration)
+        .collect(Collectors.joining("\n"));
+  }
+
+  private static List<Table> used(Catalog catalog, Map<String, String> planned) {
+    List<Table> used = catalog.usedWithHints();
+    for (Table table : used) {
+      String columns = planned.get(table.name);
+      if (table.filledAtOnce && columns != null) {
+        table.derive(columns);
+      }
+    }
+    return used;
   }
 
   /** The sources of a job's script if it has no such file. They follow the script. */
@@ -67,6 +89,22 @@ public final class AgreedTables {
    * passing, since no data may happen to show the difference.
    */
   public static List<Gap> gapsAmong(Map<String, String> files, Map<String, String> environment) {
+    return gaps(files, environment, Map.of(), table -> !table.filledAtOnce);
+  }
+
+  /** The rest of those gaps, which the engine reports once it has each sink's columns. */
+  public static List<Gap> gapsInPlan(
+      Map<String, String> files, Map<String, String> environment, Map<String, String> planned) {
+    return Script.among(files).filter(AgreedTables::needPlanOf).isEmpty()
+        ? List.of()
+        : gaps(files, environment, planned, table -> table.filledAtOnce);
+  }
+
+  private static List<Gap> gaps(
+      Map<String, String> files,
+      Map<String, String> environment,
+      Map<String, String> planned,
+      Predicate<Table> compared) {
     Script script = Script.among(files).orElse(null);
     if (script == null || !files.containsKey(FILE)) {
       return List.of();
@@ -74,7 +112,7 @@ public final class AgreedTables {
     Catalog catalog = new Catalog(script, Map.of(), NONE);
     AgreedTables agreed = among(files, environment);
     List<Gap> gaps = new ArrayList<>();
-    for (Table table : catalog.usedWithHints()) {
+    for (Table table : used(catalog, planned).stream().filter(compared).toList()) {
       agreed
           .objectionTo(table, catalog.sinks().contains(table))
           .ifPresent(why -> gaps.add(new Gap("the table " + table.name, why, true)));

@@ -34,6 +34,12 @@ record Formats(Catalog catalog, Table table) {
 
   void fill(Draft end, boolean byHand) {
     if (isAvro() && !end.at("codec").given()) {
+      if (table.formatOption("encoding").equalsIgnoreCase("json")
+          && !end.at("holds").text().equals("unchecked")) {
+        throw catalog.refusal(
+            table,
+            "'avro.encoding' = 'json' is not built in. Give the table's records a 'codec' in the spec");
+      }
       end.at("format").fill(table.format().equals("avro") ? "avro" : "confluent-avro");
     }
     if (!byHand) {
@@ -42,7 +48,14 @@ record Formats(Catalog catalog, Table table) {
           Map<String, ColumnType> held = new LinkedHashMap<>(table.columns);
           held.keySet().removeAll(version.at("defaults").keys());
           held.keySet().removeAll(table.keyIsApart() ? Keys.declared(table) : List.of());
-          version.at("schema").fill(record("record", held, table.primaryKey).toString());
+          version
+              .at("schema")
+              .fill(
+                  StatedSchema.of(catalog, table)
+                      .filter(any -> !version.at("defaults").given())
+                      .map(StatedSchema::schema)
+                      .orElseGet(() -> record("record", held, table.primaryKey))
+                      .toString());
         }
       }
       end.at("format").fill("json");

@@ -33,6 +33,7 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
     }
     ImpliedKey.fill(catalog, table, input);
     if (!byHand) {
+      StatedSchema.of(catalog, table).ifPresent(own -> own.fillSymbols(input.at("fields"), table));
       fields(times, withKeys);
     }
     new Formats(catalog, table).fill(input, byHand);

@@ -30,6 +30,7 @@ final class ImpliedKey {
     String format = raw && first != null ? RAW_NUMBERS.get(first.name()) : FORMATS.get(stated);
     if (format == null
         || !table.options.getOrDefault("key.csv.field-delimiter", ",").equals(",")
+        || table.options.getOrDefault("key.avro.encoding", "").equalsIgnoreCase("json")
         || table.options.getOrDefault("key.raw.endianness", "").equalsIgnoreCase("little-endian")) {
       throw catalog.refusal(table, "such keys in the format '" + stated + "' cannot be generated");
     }
@@ -45,7 +46,10 @@ final class ImpliedKey {
       input.at("key-prefix").fill(prefix);
     }
     if (format.endsWith("avro")) {
-      input.at("key-schema").fill(new Formats(catalog, table).keySchema(declared, prefix));
+      String derived = new Formats(catalog, table).keySchema(declared, prefix);
+      input
+          .at("key-schema")
+          .fill(table.options.getOrDefault("key." + StatedSchema.OPTION, derived));
     }
   }
 }

@@ -36,7 +36,7 @@ final class OneJob {
     }
   }
 
-  private static boolean fillsATable(Statement statement) {
+  static boolean fillsATable(Statement statement) {
     Cursor cursor = statement.cursor();
     boolean isTable = cursor.creates("TABLE");
     while (isTable && cursor.hasMore() && !cursor.peek().is("AS")) {

@@ -62,6 +62,13 @@ final class Table implements Definitions.Definition {
     elements.forEach(this::add);
   }
 
+  /** Takes the columns that the planner has derived from its query. */
+  void derive(String planned) {
+    definitions.keySet().removeAll(columns.keySet());
+    columns.clear();
+    new Cursor(Token.in("(" + planned + ")")).items().forEach(this::add);
+  }
+
   void set(List<Cursor> assignments) {
     for (Cursor each : assignments) {
       String key = each.next().text();

@@ -49,7 +49,8 @@ class AgreedTablesTest {
       END;
       """;
 
-  private static final String COPY = AgreedTables.copiedFrom(new Script("job.sql", SCRIPT));
+  private static final String COPY =
+      AgreedTables.copiedFrom(new Script("job.sql", SCRIPT), Map.of());
   private static final Map<String, List<String>> WORSE_TYPES =
       Map.of(
           "STRING", List.of("VARCHAR(9)", "BIGINT"),
@@ -183,7 +184,7 @@ class AgreedTablesTest {
       })
   void ofAJdbcAddressOnlyTheFreePartsMayChange(String address) {
     String right = source("INT", "'connector' = 'jdbc', 'url' = 'jdbc:" + address + "'");
-    String copy = AgreedTables.copiedFrom(new Script("job.sql", right));
+    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of());
     assertThat(copy).doesNotContain("free");
     assertThat(agrees(right.replace("free", "other"), copy)).isTrue();
     assertThat(agrees(right.replace("prod", "staging"), copy)).isFalse();

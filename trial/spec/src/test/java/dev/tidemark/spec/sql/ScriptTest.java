@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -253,7 +254,8 @@ class ScriptTest {
 
   private Spec loadAgreed(String script) throws IOException {
     Files.writeString(
-        folder.resolve("tables.sql"), AgreedTables.copiedFrom(new Script("job.sql", SCRIPT)));
+        folder.resolve("tables.sql"),
+        AgreedTables.copiedFrom(new Script("job.sql", SCRIPT), Map.of()));
     return load(script, BARE + "contract: {ddl: tables.sql}");
   }
 

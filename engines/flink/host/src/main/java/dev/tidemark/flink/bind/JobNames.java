@@ -3,7 +3,9 @@ package dev.tidemark.flink.bind;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 
@@ -23,6 +25,9 @@ public final class JobNames {
 
   /** The files and servers that its main method looked for in vain. */
   public final Set<String> missedByMain = new TreeSet<>();
+
+  /** The columns of each of a script's sinks, in SQL, unless an earlier plan was reused. */
+  public final Map<String, String> sinkColumns = new TreeMap<>();
 
   private final List<Predicate<String>> subscriptions = new ArrayList<>();
   private boolean choosesWhereToWrite;

@@ -12,6 +12,7 @@ import dev.tidemark.flink.script.SqlClient;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.spec.sql.Lookup;
 import dev.tidemark.spec.sql.Script;
 import dev.tidemark.spec.sql.Statement;
@@ -73,7 +74,7 @@ final class Capture {
   StreamGraph run(PipelineSpec pipeline, PipelineSpec.Consumer consumer, ClassLoader userCode) {
     Optional<SavedSteps> plan =
         Script.among(pipeline.files())
-            .filter(Script::hasOnePlan)
+            .filter(script -> script.hasOnePlan() && !AgreedTables.needPlanOf(script))
             .flatMap(
                 any ->
                     ScriptPlans.of(pipeline, userCode, () -> save(pipeline, consumer, userCode)));
@@ -138,7 +139,11 @@ final class Capture {
       if (script.isPresent()) {
         return submit(
             script.get(),
-            new SqlClient(userCode, Lookup.among(pipeline.files()), connectors::bindFileTable));
+            new SqlClient(
+                userCode,
+                Lookup.among(pipeline.files()),
+                connectors::bindFileTable,
+                connectors.names().sinkColumns));
       }
       Class.forName(pipeline.entryPoint(), true, userCode)
           .getMethod("main", String[].class)

@@ -24,6 +24,7 @@ public final class UnboundGraph {
   private final Map<Integer, Transformation<?>> steps;
   private final Map<Integer, Connector> sources = new HashMap<>();
   private final StreamGraph graph;
+  private final Map<String, String> sinkColumns;
 
   /** By their placeholders. Flink would open a sink's file system as it expands it. */
   private final IdentityHashMap<Sink<?>, Sink<?>> sinks = new IdentityHashMap<>();
@@ -37,6 +38,11 @@ public final class UnboundGraph {
     graph =
         new Capture(unbound, new Blockers()).run(pipeline, pipeline.consumers().get(0), userCode);
     steps = unbound.steps();
+    sinkColumns = unbound.names().sinkColumns;
+  }
+
+  public Map<String, String> sinkColumns() {
+    return sinkColumns;
   }
 
   public StreamGraph graph() {

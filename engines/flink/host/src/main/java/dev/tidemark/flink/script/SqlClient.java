@@ -4,6 +4,7 @@ import dev.tidemark.flink.bind.FileTable;
 import dev.tidemark.spec.sql.Lookup;
 import dev.tidemark.spec.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.apache.flink.configuration.Configuration;
@@ -19,12 +20,15 @@ public final class SqlClient {
   private @Nullable StatementSet open;
 
   public SqlClient(
-      ClassLoader userCode, List<Lookup> lookups, Function<FileTable, Optional<String>> paths) {
+      ClassLoader userCode,
+      List<Lookup> lookups,
+      Function<FileTable, Optional<String>> paths,
+      Map<String, String> sinkColumns) {
     this.lookups = lookups;
     tables =
         TableEnvironment.create(
             EnvironmentSettings.newInstance().inStreamingMode().withClassLoader(userCode).build());
-    tables.loadModule("tidemark", new StandInTables(lookups, paths));
+    tables.loadModule("tidemark", new StandInTables(lookups, paths, sinkColumns));
   }
 
   public void execute(Statement statement) {

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.table.connector.sink.DynamicTableSink;
 import org.apache.flink.table.connector.source.DynamicTableSource;
@@ -24,8 +25,12 @@ import org.apache.flink.table.types.logical.RowType;
  * name, and any other sink is a {@link StandInTable}.
  *
  * @param paths as {@link dev.tidemark.flink.bind.Binding#bindFileTable}
+ * @param sinkColumns gets the columns of each sink's records, in SQL
  */
-record StandInTables(List<Lookup> lookups, Function<FileTable, Optional<String>> paths)
+record StandInTables(
+    List<Lookup> lookups,
+    Function<FileTable, Optional<String>> paths,
+    Map<String, String> sinkColumns)
     implements org.apache.flink.table.module.Module,
         DynamicTableSourceFactory,
         DynamicTableSinkFactory {
@@ -77,6 +82,12 @@ record StandInTables(List<Lookup> lookups, Function<FileTable, Optional<String>>
 
   @Override
   public DynamicTableSink createDynamicTableSink(Context table) {
+    sinkColumns.put(
+        table.getObjectIdentifier().getObjectName(),
+        ((RowType) table.getPhysicalRowDataType().getLogicalType())
+            .getFields().stream()
+                .map(field -> field.asSummaryString().replaceAll(" \\*(ROW|PROC)TIME\\*", ""))
+                .collect(Collectors.joining(", ")));
     Optional<String> path =
         TableFiles.canRun(table) ? paths.apply(new TableFiles(table)) : Optional.empty();
     if (path.isEmpty() && !Connector.runsAsSink(connector(table))) {

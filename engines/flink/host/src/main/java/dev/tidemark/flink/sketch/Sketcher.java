@@ -114,7 +114,8 @@ public final class Sketcher {
                   String topic = String.valueOf(inputs.get(sample.input()).end().topic());
                   return sampler.read(source.node, source.format, topic, sample);
                 })
-            .toList());
+            .toList(),
+        unbound.sinkColumns());
   }
 
   /** Returns its place. A topic is one input, however many sources read it. */
