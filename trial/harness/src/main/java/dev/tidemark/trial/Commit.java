@@ -23,7 +23,7 @@ record Commit(
     InputLogs logs) {
 
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
-    Queries queries = new Queries(written.contract(), sandbox);
+    Queries queries = new Queries(written, sandbox);
     Spec spec = queries.settle(written);
     Scenarios asWritten = Scenarios.of(spec, queries.copied(), queries.sketches(spec));
     Scenarios scenarios = asWritten;

@@ -10,6 +10,7 @@ import dev.tidemark.query.JobCode;
 import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.Query;
 import dev.tidemark.query.TrueEvents;
+import dev.tidemark.query.sql.Release;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.Edge;
@@ -31,7 +32,10 @@ import java.util.function.Supplier;
 final class Queries {
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
 
-  Queries(Contract contract, Sandbox sandbox) {
+  Queries(Spec spec, Sandbox sandbox) {
+    Contract contract = spec.contract();
+    Release release =
+        spec.pipeline().isScript() ? Release.of(spec.pipeline().flinkVersion()) : Release.NEWEST;
     JobCode job =
         work ->
             sandbox.runTrial(
@@ -41,7 +45,7 @@ final class Queries {
                   work.run();
                   return true;
                 });
-    contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name, job)));
+    contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name, job, release)));
   }
 
   /** The spec, with the opaque fields ignored of which no query says anything. */

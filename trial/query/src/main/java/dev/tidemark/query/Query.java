@@ -9,6 +9,7 @@ import dev.tidemark.query.sql.Changes;
 import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.query.sql.JobFunction;
 import dev.tidemark.query.sql.Program;
+import dev.tidemark.query.sql.Release;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
@@ -65,6 +66,7 @@ public final class Query {
   private final Contract contract;
   private final String name;
   private final JobCode job;
+  private final Release release;
   private final List<JobFunction> functions = new ArrayList<>();
   private final boolean byWindow;
   private final boolean neverDeletes;
@@ -83,15 +85,21 @@ public final class Query {
    * @throws BadInputException if the output's query cannot be run
    */
   public Query(Contract contract, String name) {
-    this(contract, name, JobCode.NONE);
+    this(contract, name, JobCode.NONE, Release.NEWEST);
   }
 
-  public Query(Contract contract, String name, JobCode job) {
-    this(contract, name, job, UnaryOperator.identity());
+  public Query(Contract contract, String name, JobCode job, Release release) {
+    this(contract, name, job, release, UnaryOperator.identity());
   }
 
-  private Query(Contract contract, String name, JobCode job, UnaryOperator<RelNode> narrowing) {
+  private Query(
+      Contract contract,
+      String name,
+      JobCode job,
+      Release release,
+      UnaryOperator<RelNode> narrowing) {
     this.job = job;
+    this.release = release;
     this.contract = contract;
     this.name = name;
     Contract.Output stated = Objects.requireNonNull(contract.outputs().get(name));
@@ -124,6 +132,7 @@ public final class Query {
               tables,
               Maps.transformValues(tables, InputTable::narrowest),
               isOfAScript(),
+              release,
               functions);
       freshPlan = () -> dialect.plan(sql);
       RelNode plan = freshPlan.get();
@@ -239,7 +248,8 @@ public final class Query {
   /** The rows that a watermark has made final. Empty unless each row is that of one window. */
   public Optional<Query> ofWindowsClosedBy(long watermark) {
     return byWindow
-        ? Optional.of(new Query(contract, name, job, plan -> ClosedWindows.only(plan, watermark)))
+        ? Optional.of(
+            new Query(contract, name, job, release, plan -> ClosedWindows.only(plan, watermark)))
         : Optional.empty();
   }
 
@@ -254,7 +264,7 @@ public final class Query {
 
   /** The rows that are the same however the ties of a top-N are broken. */
   public Query withoutTies() {
-    return new Query(contract, name, job, Ties::leftOutOf);
+    return new Query(contract, name, job, release, Ties::leftOutOf);
   }
 
   /**
@@ -336,7 +346,9 @@ public final class Query {
       return json || seconds ? inJson(column, time) : time.toInstant(ZoneOffset.UTC).toEpochMilli();
     }
     if (value instanceof LocalTime time) {
-      return json ? SQL_TIME.format(time) : time.getLong(ChronoField.MILLI_OF_DAY);
+      return json
+          ? SQL_TIME.format(release.knowsDigitsOfTime() ? time : time.withNano(0))
+          : time.getLong(ChronoField.MILLI_OF_DAY);
     }
     // JSON has no NaN, and no infinity.
     return json && value instanceof Number number && !Double.isFinite(number.doubleValue())

@@ -37,7 +37,8 @@ class DraftedLinesTest {
             List.of(),
             true,
             List.of(),
-            List.of(), Map.of());
+            List.of(),
+            Map.of());
     Survey survey = new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())));
 
     assertThat(new StarterSpec(survey, form, Map.of()).write("").lines())

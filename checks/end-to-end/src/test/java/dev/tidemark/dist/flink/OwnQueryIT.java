@@ -134,6 +134,19 @@ class OwnQueryIT {
     assertThat(verdicts(script, script, "2.3")).allSatisfy(each -> requirePass(each, script));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1.20", "2.1", "2.2", "2.3"})
+  void timesOfDayAndBackslashesMeanWhatTheScriptsReleaseMeans(String release) throws IOException {
+    String script =
+        scriptOf(
+            "d TIMESTAMP(3)",
+            "a TIME(3), b TIME, c TIME(3), s STRING, m BIGINT, n BIGINT, e BOOLEAN, f BOOLEAN",
+            "CAST(d AS TIME(3)), CAST(d AS TIME(3)), CAST(d AS TIME), CAST(CAST(d AS TIME(3)) AS STRING),"
+                + " EXTRACT(MILLISECOND FROM CAST(d AS TIME)), EXTRACT(MILLISECOND FROM CAST(d AS TIME(1))),"
+                + " k || '_' LIKE '%\\_', k || '%' NOT LIKE '%\\%'");
+    assertThat(verdicts(script, script, release)).allSatisfy(each -> requirePass(each, script));
+  }
+
   @Test
   void anEmptyTextInCsvFilesIsNoDifference() throws IOException {
     String script =

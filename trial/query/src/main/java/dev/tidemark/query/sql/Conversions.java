@@ -37,7 +37,7 @@ final class Conversions {
     calls = new Calls(context.getRexBuilder());
   }
 
-  static @Nullable SqlRexConvertlet of(SqlCall call) {
+  static @Nullable SqlRexConvertlet of(SqlCall call, Release release) {
     if (call.isA(SqlKind.AVG_AGG_FUNCTIONS)
         || Functions.methodOf(call.getOperator(), call.operandCount()).isPresent()) {
       return CALCITES::convertCall;
@@ -46,18 +46,31 @@ final class Conversions {
     return usual == null
         ? null
         : (context, same) -> {
-          RexNode own = new Conversions(context, call).own();
+          RexNode own = new Conversions(context, call).own(release);
           return own == null ? usual.convertCall(context, call) : own;
         };
   }
 
-  private @Nullable RexNode own() {
+  private @Nullable RexNode own(Release release) {
     RelDataType type = typeOf(call);
     if (Validator.comparesNumbers(call, this::typeOf)) {
       return comparison();
     }
     if (type == null) {
       return null;
+    }
+    if (call.getKind() == SqlKind.CAST
+        && SqlTypeUtil.isCharacter(type)
+        && !release.knowsDigitsOfTime()) {
+      RelDataType from = typeOf(call.operand(0));
+      if (from != null && from.getSqlTypeName() == SqlTypeName.TIME) {
+        RelDataType seconds =
+            context
+                .getTypeFactory()
+                .createTypeWithNullability(
+                    context.getTypeFactory().createSqlType(SqlTypeName.TIME, 0), from.isNullable());
+        return calls.cast(type, calls.cast(seconds, operand(0)));
+      }
     }
     return switch (call.getKind()) {
       case CAST ->

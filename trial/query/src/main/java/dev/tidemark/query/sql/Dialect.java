@@ -48,12 +48,13 @@ public final class Dialect {
 
   private final CalciteCatalogReader narrowest;
   private final boolean narrowestIsDeclared;
+  private final Release release;
 
   public Dialect(
       Map<String, ? extends Table> tables,
       Map<String, ? extends Table> narrowest,
       List<JobFunction> ofTheJob) {
-    this(tables, narrowest, false, ofTheJob);
+    this(tables, narrowest, false, Release.NEWEST, ofTheJob);
   }
 
   /**
@@ -64,7 +65,9 @@ public final class Dialect {
       Map<String, ? extends Table> tables,
       Map<String, ? extends Table> narrowest,
       boolean narrowestIsDeclared,
+      Release release,
       List<JobFunction> ofTheJob) {
+    this.release = release;
     this.narrowestIsDeclared = narrowestIsDeclared;
     functions = new Functions(ofTheJob);
     catalog = catalogOf(tables);
@@ -104,7 +107,7 @@ public final class Dialect {
 
   /** With what is only Flink's syntax put in Calcite's. */
   private SqlNode read(String sql) {
-    SqlNode query = TemporalJoins.marked(parse(sql));
+    SqlNode query = TemporalJoins.marked(release.translated(parse(sql)));
     query = Objects.requireNonNull(query.accept(new NestedNames(columns)));
     return Objects.requireNonNull(query.accept(new WindowSyntax(sql)));
   }
@@ -117,7 +120,7 @@ public final class Dialect {
    * @throws IllegalArgumentException if the query uses something that is not {@link Accepted}
    */
   public RelNode plan(String sql, UnaryOperator<SqlNode> edit) {
-    return plan(sql, edit, Conversions::of);
+    return plan(sql, edit, call -> Conversions.of(call, release));
   }
 
   /**
@@ -135,7 +138,7 @@ public final class Dialect {
                         || call.isA(SqlKind.COMPARISON)
                         || call.getKind() == SqlKind.BETWEEN
                     ? usual.get(call)
-                    : Conversions.of(call));
+                    : Conversions.of(call, release));
     return Program.decorrelated(Program.withoutSubqueries(plan));
   }
 

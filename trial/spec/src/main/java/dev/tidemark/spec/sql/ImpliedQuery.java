@@ -76,6 +76,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
               case "DOUBLE", "FLOAT" -> type.name();
               case "TIMESTAMP", "TIMESTAMP_LTZ" ->
                   type.size(6) < 3 ? "TIMESTAMP(" + type.size(6) + ")" : "";
+              case "TIME" -> type.bare();
               default -> "";
             };
     String name = quoted(List.of(column));
