@@ -19,3 +19,6 @@ The slot also forgot it when a second commit diverged.
 **Cost.** The leader holds up to 1,000 such texts in memory. If it is deposed between the two results, the alarm may have only its digests.
 
 **Test.** `AlarmsEventTest` forces the case, with a witness on another worker. It fails without the fix.
+
+**On the real system,** the leaking job of `WorkerIT` then ran 30 times, with one runner or two. All failed, and all 29 alarms named their event.
+One run had no alarm, since its recheck agreed. The job leaks its process id modulo 2,000, so two runners can agree by chance, but that was not shown. The 18 last runs had that run's seed, and it did not recur.
