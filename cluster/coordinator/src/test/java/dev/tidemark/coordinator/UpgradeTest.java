@@ -54,10 +54,11 @@ class UpgradeTest {
             "complete-harness-1[keep, partialSha256]",
             "version-1[version]",
             "deploy-1[request, nowMillis]");
+    // The leader leaves the JDK out until every member can read it.
     assertThat(String.join(" ", fields(Command.Execution.class)))
         .isEqualTo(
             "commit seed verdict coverage worker process wallMillis confirmed alone difference"
-                + " locating");
+                + " locating jdk");
   }
 
   private static List<String> fields(Class<?> type) {
