@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An upsert says whether a total is above a limit, so most updates leave its row as it is. */
@@ -63,8 +64,8 @@ class UnchangedRowsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void aCopiedListIsPartOfTheRow(boolean heedsTheList) {
+  @CsvSource({"true, true", "false, true", "false, false"})
+  void aCopiedListIsPartOfTheRow(boolean heedsTheList, boolean changesAlone) {
     ScriptedJob job =
         new ScriptedJob(
             """
@@ -75,13 +76,14 @@ class UnchangedRowsTest {
                   key: k
                   format: avro
                   schema: |
-                    {"type": "record", "name": "In", "fields": [{"name": "k", "type": "string"}, {"name": "x", "type": "boolean"},
+                    {"type": "record", "name": "In", "fields": [{"name": "k", "type": "string"}, %s
                      {"name": "tags", "type": {"type": "array", "items": "string"}}]}
               stages:
                 all: {from: in}
               outputs:
                 out: {format: json, guarantee: upsert, key: k, fields: {k: k, tags: tags}}
-            """,
+            """
+                .formatted(changesAlone ? "{\"name\": \"x\", \"type\": \"boolean\"}," : ""),
             1);
     Map<Long, Object> shown = new HashMap<>();
     job.forEach(

@@ -184,15 +184,21 @@ public final class StreamRows extends UnreadRows {
 
   /** The same for two records that call for the very same row. */
   public long exactHashOf(long[] record) {
+    long hash = hashOfFormulas(record);
+    return opaque.isEmpty()
+        ? hash
+        : Dice.mix(
+            hash + opaque.withExpected(new TreeMap<>(), eventsIn(record)).toString().hashCode());
+  }
+
+  /** The same, but for its copied lists, maps and bytes. */
+  public long hashOfFormulas(long[] record) {
     long[] expected = formulas.over(record);
     long hash = 1;
     for (int register : registers) {
       hash = Dice.mix(hash + expected[register]);
     }
-    return opaque.isEmpty()
-        ? hash
-        : Dice.mix(
-            hash + opaque.withExpected(new TreeMap<>(), eventsIn(record)).toString().hashCode());
+    return hash;
   }
 
   /** The same for two records whose rows replace each other in an upsert. */

@@ -19,6 +19,9 @@ final class UnchangedRows {
   private static final int WRITTEN = 2;
   private static final int RECORD_KEY = 3;
 
+  /** As {@link #OWED}, but for its lists. */
+  private static final int FORMULAS = 4;
+
   /** Whether only the end of the trial shows that a row was not needed. */
   final boolean waitsForTheEnd;
 
@@ -27,12 +30,16 @@ final class UnchangedRows {
   private final KeyedRows byPredictedKey;
   private boolean updatesShow;
 
+  /** Whether a copied list has changed alone, so that a job which overlooks that would show. */
+  private boolean listsShow;
+
   UnchangedRows(StreamRows fields, @Nullable StageSessions sessions, Spill spill) {
     this.fields = fields;
     this.sessions = sessions;
     updatesShow = fields.formula().opaque().keySet().containsAll(fields.formula().ignored());
-    waitsForTheEnd = sessions != null || !updatesShow;
-    byPredictedKey = new KeyedRows(1, (waitsForTheEnd ? RECORD_KEY : OWED) + 1, spill);
+    listsShow = fields.formula().opaque().isEmpty();
+    waitsForTheEnd = sessions != null || !updatesShow || !listsShow;
+    byPredictedKey = new KeyedRows(1, (waitsForTheEnd ? FORMULAS : OWED) + 1, spill);
   }
 
   /** Whether its key is already owed the very same row. */
@@ -58,6 +65,12 @@ final class UnchangedRows {
       int kept = byPredictedKey.findOrInsert(fields.keyOf(values));
       TrueRecord.Total total = record.total();
       updatesShow |= byPredictedKey.get(kept, OWED) != 0 && (total == null || total.isUpdate());
+      if (!listsShow) {
+        listsShow =
+            byPredictedKey.get(kept, OWED) != 0
+                && byPredictedKey.get(kept, FORMULAS) == fields.hashOfFormulas(values);
+        byPredictedKey.set(kept, FORMULAS, fields.hashOfFormulas(values));
+      }
       byPredictedKey.set(kept, OWED, need == Need.OWED ? fields.exactHashOf(values) : 0);
     }
   }
@@ -74,7 +87,8 @@ final class UnchangedRows {
 
   /** In the end: whether an earlier record's row stands for one that has none. */
   boolean standsFor(TrueRecord missing) {
-    int kept = waitsForTheEnd && updatesShow ? rowWith(WRITTEN, missing) : KeyedRows.NONE;
+    int kept =
+        waitsForTheEnd && updatesShow && listsShow ? rowWith(WRITTEN, missing) : KeyedRows.NONE;
     return kept != KeyedRows.NONE
         && (sessions == null
             || rowWith(WRITTEN, sessions.standingAt(byPredictedKey.get(kept, RECORD_KEY))) == kept);
