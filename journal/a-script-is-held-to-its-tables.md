@@ -27,4 +27,4 @@ says which, with both values. A missing `topic` or `table-name` means the table'
 
 ## What it does not do
 
-A spec without `contract.ddl` states nothing about production, and still passes with its sources listed as following the script.
+A spec without `contract.ddl` [holds only topics to their names](bug-script-without-agreed-tables-passes.md).

@@ -179,6 +179,10 @@ final class TrialScope {
     }
     AgreedTables.gapsAmong(spec.pipeline().files(), spec.pipeline().environment())
         .forEach(gap -> add(gap.what(), gap.why(), gap.required()));
+    AgreedTables.gapsWithoutFile(
+            spec.pipeline().files(),
+            name -> contract.inputs().containsKey(name) || contract.outputs().containsKey(name))
+        .forEach(gap -> add(gap.what(), gap.why(), gap.required()));
     contract.outputs().forEach(this::leftOutOf);
     if (contract.outputs().values().stream()
         .allMatch(

@@ -85,6 +85,31 @@ public final class AgreedTables {
   }
 
   /**
+   * With no such file, only names say where production's data is. As for a job in a jar, a topic
+   * that they do not vouch for keeps a run from passing.
+   *
+   * @param isEnd whether the contract has an input or output of a name
+   */
+  public static List<Gap> gapsWithoutFile(Map<String, String> files, Predicate<String> isEnd) {
+    Script script = Script.among(files).orElse(null);
+    if (script == null || files.containsKey(FILE)) {
+      return List.of();
+    }
+    List<Gap> gaps = new ArrayList<>();
+    for (Table table : new Catalog(script, Map.of(), NONE).usedWithHints()) {
+      String topic = table.options.getOrDefault("topic", table.name);
+      boolean invents = table.connector().equals("datagen");
+      if (invents || !(topic.equals(table.name) || isEnd.test(topic))) {
+        String why =
+            "nothing says that production has it on %s. Put production's CREATE TABLEs in a file, and name that under contract.ddl"
+                .formatted(invents ? "datagen" : "the topic " + topic);
+        gaps.add(new Gap("the table " + table.name, why, true));
+      }
+    }
+    return gaps;
+  }
+
+  /**
    * Where a job's script differs from its file, if it has one. Each of these keeps a run from
    * passing, since no data may happen to show the difference.
    */

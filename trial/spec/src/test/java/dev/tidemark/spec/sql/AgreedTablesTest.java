@@ -308,12 +308,29 @@ class AgreedTablesTest {
   }
 
   @Test
-  void withoutTheFileAnyTopicPasses() {
-    Map<String, String> files = new HashMap<>();
-    new Script("job.sql", SCRIPT.replace("risk.totals", "staging.totals")).addTo(files);
-    assertThat(AgreedTables.gapsAmong(files, Map.of()))
+  void withoutTheFileATopicNeedsTheNameOfItsTableOrOfAnEnd() {
+    assertThat(gapsWithoutFile(ON_KAFKA)).isEmpty();
+    assertThat(gapsWithoutFile(ON_KAFKA.replace("'t'", "'md.t'"))).isEmpty();
+    for (String wrong :
+        List.of(ON_KAFKA.replace("'t'", "'staging.t'"), "'connector' = 'datagen'")) {
+      assertThat(gapsWithoutFile(wrong))
+          .filteredOn(Gap::required)
+          .map(Gap::what)
+          .containsExactly("the table t");
+    }
+  }
+
+  @Test
+  void withoutTheFileAnyPathPasses() {
+    assertThat(gapsWithoutFile("'connector' = 'filesystem', 'path' = 's3://lake/staging'"))
         .as("expected to fail: script-without-agreed-tables-passes")
         .isEmpty();
+  }
+
+  private static List<Gap> gapsWithoutFile(String options) {
+    Map<String, String> files = new HashMap<>();
+    new Script("job.sql", source("INT", options)).addTo(files);
+    return AgreedTables.gapsWithoutFile(files, "md.t"::equals);
   }
 
   private boolean mayPass(String script) throws IOException {
