@@ -25,3 +25,9 @@ That command compares the newest meaning, so on an older release it fails, and l
 The two cases that keep the meaning of 2.3 each showed once among 400 drawn compounds, and were not traced. A right script with one may fail.
 
 A job that has its SQL in a jar gets the meaning of 2.3 on any release.
+
+## Scripts against their own text, in 0.8.0
+
+- All 300 scripts that `OwnQueryIT` draws with `-Dscripts=300` passed, 75 on each planner, in two trials of 600 events. They cover arithmetic and casts on drawn types, and no joins or windows.
+- Nexmark's q0 to q5, q7 to q11 and q15 to q22 passed on 0.7.0 and on 0.8.0, on the Kafka DDL, which was also their `contract.ddl`. That run was scaled down to four trials of 4,000 events, and trusted the replaced sink and lost watermarks.
+  q14 needs a function's jar, and was not run. Neither were the four that [never had a verdict](flink-sql-as-a-query.md) under a query.
