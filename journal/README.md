@@ -205,13 +205,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 ## Decisions and checks of 0.8.0
 
 - [A query knows its script's tables](a-query-knows-its-tables.md)
+- [A query on each Flink](a-query-on-each-flink.md)
 - [A script is held to its tables](a-script-is-held-to-its-tables.md)
+- [Checks that were loosened](checks-that-were-loosened.md)
 - [A finding is confirmed before it is saved](confirming-findings.md)
 - [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
+- [Generated jobs in other shapes](generated-shapes.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
 - [A query's conditions are drawn for, and then observed](met-conditions.md)
 - [Which notes beside a pass can hide a wrong job](notes-beside-a-pass.md)
+- [Old reproducers that no longer run, and their tests](old-repros-and-their-tests.md)
 - [A runner serves one commit](one-commit-per-runner.md)
 - [One rule decides what is green](one-rule-for-green.md)
 - [The promises that the manual had dropped](promises-that-the-manual-dropped.md)
@@ -227,12 +231,14 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
 - [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
 - [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
+- [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
 - [Some races are beyond what is sampled](bug-races-beyond-the-sample.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
 - [A recursion across a library's classes can pass warm and overflow cold](bug-recursion-across-library-classes.md)
 - [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
+- [An upsert with a list may fail for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -244,6 +250,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Asynchronous state never expired](bug-async-state-ttl-ignored.md)
 - [Commits with an "@" in their names were taken for sizes of one](bug-at-sign-merges-commits.md)
 - [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
+- [A table's own Avro schema and encoding were ignored](bug-avro-options-of-table-ignored.md)
 - [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
 - [A command that could not be parsed left green reports](bug-bad-flag-leaves-green-reports.md)
 - [No well-formed record had a bad value](bug-bad-time-in-sound-json-passes.md)
@@ -259,7 +266,9 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A catch that swallowed a chained `FileSink`'s errors passed](bug-catch-around-file-sink-passes.md)
 - [A chain hid the aborted rows of a transactional upsert topic](bug-chain-hides-aborted-upserts.md)
 - [A topic that was keyed by another field spread the reader's keys unseen](bug-chain-keyed-by-another-field-passes.md)
+- [A chain passed though its reader misread every row](bug-chain-misfit-passes.md)
 - [A right chain over lines of text failed](bug-chain-of-text-lines-fails.md)
+- [Two scripts that shared no topic passed as a chain](bug-chain-passes-on-another-topic.md)
 - [A chain passed although its writer had renamed the column that its reader sums](bug-chain-renamed-column-passes.md)
 - [State that was lost quietly went unseen if the contract changed too](bug-changed-contract-hides-lost-state.md)
 - [The deployed jar was held to the new commit's model](bug-changed-model-fails-the-deployed-jar.md)
@@ -274,6 +283,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`confirm` accepted a drafted tolerance with all the other lines](bug-confirm-accepts-a-tolerance.md)
 - [The shipped containers ran jobs with no isolation](bug-containers-run-jobs-unisolated.md)
 - [An empty text in CSV files failed a right script](bug-csv-empty-string-fails.md)
+- [A sink of CREATE TABLE AS was not held to contract.ddl](bug-ctas-sink-is-not-held-to-ddl.md)
 - [A leader that is cut off denies a commit](bug-cut-off-leader-denies-a-commit.md)
 - [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
 - [A daily log file shifted the job's random numbers](bug-daily-log-file-breaks-replay.md)
@@ -282,6 +292,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A damaged spill file failed a right job for good](bug-damaged-spill-fails-right-job.md)
 - [The dashboard's token read the default team's jars](bug-dashboard-token-reads-default-teams-jars.md)
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
+- [A migration in contract.ddl was ignored](bug-ddl-file-ignores-later-statements.md)
 - [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
 - [Deleting a draft's remark forgets a saved failure](bug-deleted-remark-forgets-saved-failure.md)
 - [A deployed revision loses its other sizes](bug-deployed-commit-loses-other-sizes.md)
@@ -290,6 +301,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
+- [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
 - [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
 - [An empty loop that waited for a send never ended](bug-empty-loop-on-a-send-hangs.md)
@@ -339,7 +351,9 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A guarded job lost events in a rescale from an unaligned checkpoint](bug-guarded-job-loses-events-in-unaligned-rescale.md)
 - [A right copy failed on a text that ends in half an emoji](bug-half-an-emoji-fails.md)
 - [A pipeline's mutants stayed with its old team](bug-handover-leaves-mutants-with-old-team.md)
+- [A header's name was misread beside binary bytes](bug-header-name-misread-beside-binary.md)
 - [A deduplication in a plain `HashSet` passed with hourly windows](bug-heap-dedup-passes-with-hourly-windows.md)
+- [A held record with the id 0 could not be followed](bug-held-record-with-id-zero.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
 - [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
 - [A changelog into Iceberg never passed](bug-iceberg-changelog-never-passes.md)
@@ -351,6 +365,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`init`'s draft sent no null](bug-init-drops-null.md)
 - [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
 - [An interval as long as the zone's offset was taken for a change of zone](bug-interval-taken-for-zone-offset.md)
+- [A JDBC address could name another schema](bug-jdbc-schema-in-url-ignored.md)
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
 - [An isolated job could read other teams' jars](bug-job-sees-other-teams-jars.md)
 - [A join that never matched counted as proved](bug-join-never-finds-partner.md)
@@ -395,6 +410,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Mini-batches beside a window fail as bad watermarks](bug-mini-batch-fails-as-bad-watermark.md)
 - [Rows that come 15 minutes before their model's timer pass](bug-model-early-timer-passes.md)
 - [A mirror that reorders its changelog passes under a model](bug-model-is-given-reordered-changelog.md)
+- [A job's mutants shared a runner](bug-mutants-share-a-runner.md)
 - [A closed MySQL statement still wrote](bug-mysql-closed-statement-still-writes.md)
 - [A duplicate's message named another key than MySQL does](bug-mysql-duplicate-names-another-key.md)
 - [MySQL's errors were not of the driver's classes](bug-mysql-exceptions-are-not-the-drivers.md)
@@ -402,9 +418,11 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
 - [A number in MySQL's `tinyint(1)` was read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
 - [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
+- [A namesake was compared in the place of the written table](bug-namesake-table-escapes-ddl.md)
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
 - [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
+- [One null parent hid that no record had a nested field](bug-null-parent-hides-renamed-field.md)
 - [A null amount and a time in seconds pass where an output lists no fields](bug-null-value-passes.md)
 - [A column that was always null passed, if an older version lacked it](bug-nulled-column-passes-if-a-version-lacks-it.md)
 - [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
@@ -429,12 +447,15 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Files of Protobuf were split where only the writer could](bug-protobuf-files-are-split-by-the-writer.md)
 - [A query did not know a script's types](bug-query-lacks-declared-types.md)
 - [A test for null made another table's column null](bug-query-null-test-spreads-by-name.md)
+- [Decimals in Base64 or with a comma were read as bytes](bug-quoted-decimals-taken-for-bytes.md)
 - [`'now()'` in quotes read the machine's clock](bug-quoted-now-reads-machines-clock.md)
 - [Some racy static fields were taken for safe](bug-racy-statics-taken-for-safe.md)
 - [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
 - [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
+- [A field that no recorded record had barred no pass under compare](bug-recording-lacks-field-under-compare.md)
+- [On a recording, a job that dropped every record passed](bug-recording-passes-job-that-writes-nothing.md)
 - [A deep recursion through streams passed](bug-recursion-through-streams-passes.md)
 - [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
 - [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
@@ -460,6 +481,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
 - [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A query's `ROW` became the address of an array](bug-row-column-in-query.md)
+- [Options that choose rows counted as tuning](bug-row-selecting-options-count-as-tuning.md)
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
 - [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
 - [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
@@ -489,6 +511,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
 - [A test of a text that never held was not even listed](bug-text-function-test-unlisted.md)
 - [No generated text was empty or had a separator](bug-text-is-never-empty-or-tabbed.md)
+- [A query meant Flink 2.3 for a script on an older release](bug-time-cast-fails-before-flink-2.3.md)
 - [A top-N whose limit cut no row counted as proved](bug-top-n-limit-never-reached.md)
 - [A transaction's flush threw for a job that ignored its records' errors](bug-transactional-flush-throws-for-the-job.md)
 - [Sinks on two Kafka clusters fenced each other](bug-two-clusters-share-transactional-ids.md)
@@ -496,9 +519,11 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Iceberg beside a Kafka connector was taken for a stale build](bug-two-copies-of-zstd-are-rival-builds.md)
 - [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
 - [Without `--commit`, one size of a build cancelled another](bug-unlabelled-sizes-supersede-each-other.md)
+- [A newer schema's records were played as damaged](bug-unlisted-schema-id-counts-as-unreadable.md)
 - [A transaction that was never prepared outlived its task](bug-unprepared-transaction-survives.md)
 - [Rows that no consumer can read pass](bug-unreadable-output-schema-passes.md)
 - [A job that was wrong exactly on a limit passed, if its model left the limit to a library](bug-unseen-limit-of-a-model-passes.md)
+- [A right chain failed once its writer dropped a column that nobody used](bug-unused-column-fails-chain.md)
 - [An upgrade that adds a shuffle fails under two stages](bug-upgrade-of-two-stages-fails.md)
 - [The deployed release ran at the new commit's parallelism](bug-upgrade-runs-deployed-at-new-parallelism.md)
 - [A build with another stamp was taken for the deployed one](bug-upgrade-skipped-for-stamp-that-job-reads.md)
@@ -506,9 +531,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An upgrade to another Kafka cluster passed](bug-upgrade-to-another-kafka-cluster-passes.md)
 - [With two consumers, the upgrade was a rollback](bug-upgrade-with-consumers-is-a-rollback.md)
 - [An upsert kept a row that had left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
-- [An upsert with a list could not skip an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 - [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
 - [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
+- [A wider Avro decimal misread each amount, and agreed](bug-widened-avro-decimal-passes.md)
+- [A source could not widen FLOAT to DOUBLE](bug-widened-source-is-barred.md)
 - [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)
 
 ## Bugs that were fixed in 0.7.0

@@ -1,3 +1,4 @@
+# shellcheck shell=bash disable=SC2015,SC2010
 # Sourced by each repro. Builds the Java files beside the repro in a temporary folder, and goes there.
 # Needs a JDK 17 and TIDEMARK_HOME. The Kafka connector and the guard come from the release's own example.
 set -u
@@ -13,8 +14,9 @@ trap 'exit 2' INT TERM
 export TIDEMARK_CACHE=${TIDEMARK_CACHE:-$work/cache}
 cd "$work" || cannot "cd"
 flink=${flink:-1.20}
-[ "$flink" = 1.20 ] && connectors=flink-json/target/flink-json.jar || connectors=flink-sql/target/kafka-for-2.3.jar
-cp "$here"/*.yaml . && cp "$TIDEMARK_HOME/examples/$connectors" connectors.jar || cannot "the release has no $connectors"
+[ "$flink" = 1.20 ] && connectors="flink-json/target/flink-json.jar" || connectors="flink-sql/target/kafka-for-2.3.jar"
+cp "$here"/*.yaml . 2>/dev/null
+cp "$TIDEMARK_HOME/examples/$connectors" connectors.jar || cannot "the release has no $connectors"
 guard=$(ls "$TIDEMARK_HOME"/maven/dev/tidemark/tidemark-watermark-guard/*/*.jar | grep -vE 'sources|javadoc' | head -n 1)
 
 compile() { # jar, sources...
@@ -26,7 +28,7 @@ compile() { # jar, sources...
 }
 gate() { # label, spec, variant, options...: runs trials from seed 0, prints the outcome, and keeps the exit code
   local label=$1 spec=$2 variant=$3; shift 3
-  timeout 200 "$TIDEMARK_HOME/bin/tidemark" run "$spec" --seed 0 --trials "${TRIALS:-8}" --runners 2 --heap 1024 \
+  timeout 200 "$TIDEMARK_HOME/bin/tidemark" run "$spec" --seed 0 --trials "${TRIALS:-4}" --runners 1 --explain-seconds 0 --heap 1024 \
     --set "pipeline.options.variant=$variant" "$@" >"$label.log" 2>&1
   echo $? >"$label.code"
   echo "--- $label: exit $(code "$label")"

@@ -8,6 +8,7 @@ import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.FindingKind;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -114,6 +115,10 @@ class WatermarkLagIT {
         "assigned=" + assigned,
         "shift=" + shift,
         "waits=" + waits,
+        // Rows with shifted times are stamped further ahead than Kafka 4 takes by default.
+        "assume.settings=["
+            + (Duration.parse(shift).toHours() > 0 ? "message.timestamp.after.max.ms" : "")
+            + "]",
         "contract.inputs.events.watermarks.per-partition=" + assigned.equals("in-source"),
         CALM,
         PLAIN);

@@ -1,0 +1,11 @@
+# During an upgrade, a leader of 0.7.0 gives a run its lost pass back
+
+Status: open.
+
+Found by a model, testing the cluster and the operator's tools. One run of a commit passes, and another has a determinism alarm. The first is inconclusive while a coordinator of 0.8.0 leads, and passes while one of 0.7.0 does.
+
+**Cause.** An outcome is worked out when it is read, and only 0.8.0 counts the alarms of other runs.
+
+**Why it is open.** The old leader cannot be changed. The new one could agree with it until the upgrade ends, but would then give a pass that it knows to be wrong. It ends with the last coordinator's restart.
+
+**Test.** `checks/open-bugs/run upgrade/outcome-flips-with-the-leader-mid-upgrade` shows it on the packaged product.
