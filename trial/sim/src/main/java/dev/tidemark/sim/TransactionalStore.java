@@ -152,6 +152,7 @@ final class TransactionalStore {
     if (transaction != null && transaction.takesRows()) {
       transaction.state = State.ABORTED;
       recorder.happened(Happening.Kind.ABORT, caller, 0, id);
+      transaction.rows.forEach(rows -> rows.markAborted(clock.nowMillis()));
       transaction.rows.forEach(witness::aborted);
       aborted.addAll(transaction.rows);
       transaction.rows.clear();

@@ -29,6 +29,7 @@ public final class Rows {
   private int size;
   private int byteCount;
   private long committedAtMillis;
+  private long abortedAtMillis;
   private long sequenceAtTheEnd = Long.MAX_VALUE;
   private boolean committed;
   private boolean afterRestart;
@@ -174,6 +175,15 @@ public final class Rows {
     committedAtMillis = atMillis;
     committed = true;
     afterRestart = stretch.fate() == Stretch.Fate.ROLLED_BACK;
+  }
+
+  public void markAborted(long atMillis) {
+    abortedAtMillis = atMillis;
+  }
+
+  /** When their transaction was committed or aborted. */
+  public long resolvedAtMillis() {
+    return committed ? committedAtMillis : abortedAtMillis;
   }
 
   /** Whether their history had been rolled back when they were committed, as a zombie's has. */

@@ -166,6 +166,9 @@ public final class Link {
     int partitions = 1 + Arrays.stream(layout.partitions()).max().orElse(0);
     LogWriter log = new LogWriter(rows, Math.max(leastPartitions, partitions));
     @Nullable String[] transactions = new String[partitions];
+    // A reader of committed rows gets none that lie behind an open transaction.
+    long[] heldUntilMillis = new long[partitions];
+    long lastMillis = topic.lastCommitMillis();
     for (int next = 0; next < layout.slots().length; next++) {
       int slot = layout.slots()[next];
       int partition = layout.partitions()[next];
@@ -176,14 +179,18 @@ public final class Link {
           log.mark(partition);
         }
         transactions[partition] = from.transaction(slot);
-        log.append(partition, rowIn(from, layout.rows()[next]), from.committedAtMillis(slot));
+        log.append(
+            partition,
+            rowIn(from, layout.rows()[next]),
+            Math.max(from.resolvedAtMillis(slot), heldUntilMillis[partition]));
       } else if (from.transaction(slot) != null) {
         // Without transactions, a batch that was given up never reached the broker.
         log.abort(partition, record);
+        heldUntilMillis[partition] =
+            Math.max(heldUntilMillis[partition], Math.min(from.resolvedAtMillis(slot), lastMillis));
       }
     }
-    long endMillis =
-        topic.lastCommitMillis() + (topic.lastCommitMillis() - topic.epochMillis) / TAIL_PART;
+    long endMillis = lastMillis + (lastMillis - topic.epochMillis) / TAIL_PART;
     IntStream.range(0, partitions)
         .filter(each -> !log.isEmpty(each) || input.watermarks().idlenessMillis() > 0)
         .forEach(each -> log.endAt(each, endMillis));

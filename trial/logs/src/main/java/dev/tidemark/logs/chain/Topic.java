@@ -89,7 +89,7 @@ final class Topic {
             transactional,
             rows.stretch(),
             rows.isCommitted(),
-            epochMillis + rows.committedAtMillis()));
+            epochMillis + rows.resolvedAtMillis()));
     for (int row = 0; row < rows.size(); row++) {
       Envelope envelope =
           Objects.requireNonNullElseGet(
@@ -153,7 +153,7 @@ final class Topic {
     return batchOf(row).stretch.fate() == Stretch.Fate.SURVIVED;
   }
 
-  long committedAtMillis(int row) {
+  long resolvedAtMillis(int row) {
     return batchOf(row).atMillis;
   }
 
@@ -163,7 +163,10 @@ final class Topic {
   }
 
   long lastCommitMillis() {
-    return batches.stream().mapToLong(Batch::atMillis).reduce(epochMillis, Math::max);
+    return batches.stream()
+        .filter(Batch::committed)
+        .mapToLong(Batch::atMillis)
+        .reduce(epochMillis, Math::max);
   }
 
   private Batch batchOf(int row) {
