@@ -12,6 +12,6 @@ Generated traffic keeps its span and its keys, is run over longer spans for its 
 **Dropped.** Always taking the longer of the two spans. A table that was dumped with a year of stamps then thins the generated events out until no window has two.
 So beyond four spans the trial starts later, and the older records are in their topic by then. Always keeping the default span fails too: rules that are generated beside ten minutes of recorded trades would mostly come after them.
 
-**Cost.** A spec with a recorded side input can now be inconclusive where its generated twin is. [Boundaries behind a log](bug-nothing-is-aimed-behind-a-log.md) are still only listed.
+**Cost.** A spec with a recorded side input can now be inconclusive where its generated twin is. [Boundaries behind a log](bug-nothing-is-aimed-behind-a-log.md) have their own page.
 
 **Test.** `ArrivalsTest.aRecordedTableLeavesGeneratedEventsTheirSpan` and `aGeneratedInputOwesItsBoundariesBesideALog`, and `UnreachedTest`.

@@ -251,4 +251,21 @@ class LogsIT {
         .isNotEmpty()
         .allMatch(rows -> rows < 400);
   }
+
+  /** No recorded trade has the one quantity that the query leaves out. */
+  @Test
+  void aThresholdThatTheRecordsMissIsTriedOnGeneratedOnes() throws Exception {
+    String wrong =
+        Files.readString(tidemark.folder.resolve("copy.yaml"))
+            .replace("1..100", "1..9_000_000")
+            .replace("FROM events", "FROM events WHERE quantity <> 7777777");
+    List<String> run = List.of("run", "copy.yaml", "--seed=1", "--trials=1");
+
+    write("copy.yaml", wrong.replace("name: copy,", "name: copy, options: {lose: ':7777777'},"));
+    assertThat(tidemark.run(run).expect(0).out()).contains("copies: values");
+
+    write("copy.yaml", wrong);
+    assertThat(tidemark.run(run).expect(2).out().replaceAll("\\s+", " "))
+        .contains("fails on generated ones");
+  }
 }

@@ -14,6 +14,7 @@ import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.UndecidedCells;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.InputLog;
@@ -76,7 +77,7 @@ final class ChainTrial implements AutoCloseable {
       Verdict own =
           spec.logs() == null
               ? job.runAlone(job.commit, seed, progress, recording)
-              : runOnLogs(job, inputs.logs, progress, recording);
+              : withWhatLogsMiss(job, inputs.logs, progress, recording);
       own = isUpstream ? ChainVerdicts.scoped(own, spec) : own;
       own = isUpstream || !inputs.upstream.isEmpty() ? ChainVerdicts.named(own, spec) : own;
       verdict = ChainVerdicts.after(inputs.upstream, own);
@@ -121,7 +122,13 @@ final class ChainTrial implements AutoCloseable {
     Map<String, InputLog> logs = new HashMap<>(inputs.logs.byInput());
     inputs.links.forEach((input, link) -> link.flawless().ifPresent(log -> logs.put(input, log)));
     return !logs.equals(inputs.logs.byInput())
-        && runOnLogs(job, new InputLogs(logs, List.of()), progress, Recording.NOTHING).outcome()
+        && runOnLogs(
+                    job,
+                    job.commit.reading(new InputLogs(logs, List.of())),
+                    progress,
+                    Recording.NOTHING)
+                .verdict()
+                .outcome()
             == Outcome.PASS;
   }
 
@@ -138,8 +145,19 @@ final class ChainTrial implements AutoCloseable {
     }
   }
 
-  private Verdict runOnLogs(Harness job, InputLogs logs, Progress progress, Recording recording) {
+  private Verdict withWhatLogsMiss(
+      Harness job, InputLogs logs, Progress progress, Recording recording) {
     Commit commit = job.commit.reading(logs);
+    Unreached played = runOnLogs(job, commit, progress, recording);
+    Set<Subject> missed = played.missedWith(commit.scenarios().boundariesBehindLogs());
+    return GeneratedTwin.isNeeded(job.spec(), played.verdict(), missed)
+        ? job.twin()
+            .complete(played.verdict(), missed, commit.spec().workload().spanMillis(), progress)
+        : played.verdict();
+  }
+
+  private Unreached runOnLogs(Harness job, Commit commit, Progress progress, Recording recording) {
+    InputLogs logs = commit.logs();
     Verdict verdict = job.runAlone(commit, seed, progress, recording);
     if (verdict.outcome() == Outcome.FAIL && verdict.ending().ranToEnd() && logs.haveFineTimes()) {
       verdict = unlessByFineTimes(verdict, job, logs, progress, recording);

@@ -53,6 +53,7 @@ public final class Harness implements AutoCloseable {
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
   private @Nullable Rehearsal rehearsal;
+  private @Nullable GeneratedTwin twin;
 
   /** Whether it was made for one question about a failed seed. */
   private boolean studies;
@@ -217,6 +218,13 @@ public final class Harness implements AutoCloseable {
     // A spec that is made from a failure already has the span that its seed drew.
     harness.rehearsal = harness.spec().equals(spec()) ? rehearsal : Rehearsal.NONE;
     return harness;
+  }
+
+  GeneratedTwin twin() {
+    if (twin == null) {
+      twin = new GeneratedTwin(this);
+    }
+    return twin;
   }
 
   private Optional<Harness> jobCalled(String name) {

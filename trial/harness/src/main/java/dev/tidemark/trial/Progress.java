@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.verdict.Verdict;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A running trial as a supervisor on another thread sees it. Nothing here affects its verdict. */
@@ -11,6 +12,7 @@ public final class Progress {
   volatile @Nullable Thread thread;
   private volatile Optional<Verdict> certainFailure = Optional.empty();
   private volatile boolean cancelled;
+  private volatile boolean aside;
 
   /** Rises for as long as the trial is alive. */
   public long steps() {
@@ -31,7 +33,17 @@ public final class Progress {
   }
 
   void show(Optional<Verdict> failure) {
-    certainFailure = failure;
+    certainFailure = aside ? Optional.empty() : failure;
+  }
+
+  /** Runs another trial within this one, whose failure is not this one's. */
+  Verdict aside(Supplier<Verdict> other) {
+    aside = true;
+    try {
+      return other.get();
+    } finally {
+      aside = false;
+    }
   }
 
   /** The thread that the trial runs on, once it has begun. */

@@ -15,28 +15,30 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * A generated input must reach every case that its contract has, or the run is inconclusive. A log
  * has the records that it has. So what they do not reach is listed, and keeps no run from passing.
  * That excuses nothing of an input that is generated beside it.
+ *
+ * @param verdict with those cases as gaps
+ * @param targets the subjects of all that it had as targets before
  */
-public final class Unreached {
+public record Unreached(Verdict verdict, Set<Subject> targets) {
   private static final String WHY = "the recorded or chained records do not reach it: ";
   private static final String NO_FIELD =
       "no record has that field (if it was renamed, rename it here too; if the job does not use it, leave it out; if its producers do not write it yet, describe theirs under 'versions')";
-
-  private Unreached() {}
 
   /**
    * @param copiesTimes whether some output must keep a time's digits below a millisecond
    * @param besideLogs the subjects of the targets on which no log has a bearing
    */
-  public static Verdict excused(
+  public static Unreached excused(
       Verdict verdict, Spec spec, InputLogs logs, boolean copiesTimes, Set<Subject> besideLogs) {
     if (verdict.coverage().isEmpty()) {
-      return verdict;
+      return new Unreached(verdict, Set.of());
     }
     Predicate<Target> owed =
         target ->
@@ -62,12 +64,26 @@ public final class Unreached {
               "where an input is recorded or chained, rows are compared without them",
               false));
     }
-    return verdict
-        .withCoverage(verdict.coverage().stream().filter(cell -> !Scope.isPartOfOne(cell)).toList())
-        .withCells(new Scope(scope.assumed(), gaps, scope.size()).cells())
-        .withTargets(
-            Stream.concat(verdict.targets().stream().filter(owed), fieldsOf(spec, logs).stream())
-                .toList());
+    Verdict excused =
+        verdict
+            .withCoverage(
+                verdict.coverage().stream().filter(cell -> !Scope.isPartOfOne(cell)).toList())
+            .withCells(new Scope(scope.assumed(), gaps, scope.size()).cells())
+            .withTargets(
+                Stream.concat(
+                        verdict.targets().stream().filter(owed), fieldsOf(spec, logs).stream())
+                    .toList());
+    return new Unreached(
+        excused, verdict.targets().stream().map(Target::subject).collect(Collectors.toSet()));
+  }
+
+  /** What was excused, and those of some boundaries that no record met. */
+  public Set<Subject> missedWith(Set<Subject> boundaries) {
+    return verdict.notChecked().stream()
+        .filter(gap -> !gap.required() && gap.subject().kind() != Subject.Kind.OUTPUT)
+        .map(Scope.Gap::subject)
+        .filter(subject -> targets.contains(subject) || boundaries.contains(subject))
+        .collect(Collectors.toSet());
   }
 
   /** A field that no record has is null or its default throughout, for the job and the oracle. */

@@ -42,7 +42,7 @@ class UnreachedTest {
     Verdict missed =
         Verdict.inconclusive(1, "unused").withTargets(List.of(new Target(what, "never", false)));
 
-    Verdict excused = Unreached.excused(missed, spec, InputLogs.NONE, false, Set.of());
+    Verdict excused = Unreached.excused(missed, spec, InputLogs.NONE, false, Set.of()).verdict();
 
     assertThat(excused.notChecked()).map(Scope.Gap::required).containsExactly(owed);
   }

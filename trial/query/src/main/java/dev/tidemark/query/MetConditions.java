@@ -32,7 +32,7 @@ public final class MetConditions {
     List<String> inputs = witness.owedBy();
     boolean met = hasARow.getAsBoolean();
     if (inputs != null
-        && inputs.stream().noneMatch(spec.logsOrNone()::has)
+        && (spec.followsALog() || inputs.stream().noneMatch(spec.logsOrNone()::has))
         && spec.workload().mayHave(Edge.MET_CONDITIONS)) {
       String quoted = condition.replace("\\", "\\\\").replace("\"", "\\\"");
       targets.add(

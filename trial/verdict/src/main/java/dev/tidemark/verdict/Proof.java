@@ -42,6 +42,11 @@ public record Proof(String output, Set<Aspect> aspects, List<String> uncheckedFi
     return cell.startsWith(GROUP);
   }
 
+  /** Any cell that is no proof stays as it is. */
+  public static String withoutValues(String cell) {
+    return cell.replaceFirst("^" + GROUP + Aspect.VALUES + ",?", GROUP);
+  }
+
   /** For each output, what any trial with one of these cells tested. */
   public static List<Proof> of(Scope scope, Collection<String> cells) {
     Map<String, Set<Aspect>> byOutput = new TreeMap<>();

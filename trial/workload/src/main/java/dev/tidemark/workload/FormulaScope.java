@@ -177,6 +177,13 @@ public final class FormulaScope {
         .collect(Collectors.toSet());
   }
 
+  static Set<Subject> behindLogs(Model model) {
+    return aimsOf(model).stream()
+        .filter(aim -> aim.reach() == Aim.Reach.EXPECTED && !model.canAim(aim))
+        .map(aim -> targetOf(aim, false).subject())
+        .collect(Collectors.toSet());
+  }
+
   static Target deletesIn(InputModel input, boolean met) {
     return new Target(
         "deletes in " + input.name(),

@@ -294,6 +294,11 @@ public final class Scenarios {
     return FormulaScope.besideLogs(model);
   }
 
+  /** The boundaries that would be targets if no log's records came to them. */
+  public Set<Subject> boundariesBehindLogs() {
+    return FormulaScope.behindLogs(model);
+  }
+
   /** Whether the user's code has a hand in the events. */
   public boolean hasOwnEvents() {
     return model.hasOwnEvents();

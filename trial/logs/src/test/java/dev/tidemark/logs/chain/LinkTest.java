@@ -134,6 +134,20 @@ class LinkTest {
     assertThat(link.flawless()).isEmpty();
   }
 
+  @ParameterizedTest
+  @CsvSource({"transaction, 900", "batch, 100"})
+  void rowsWaitBehindATransactionUntilItIsAborted(String kind, int atMillis) {
+    Spec spec = spec("exactly-once");
+    Topics topics = topics(spec);
+    Rows open = write(kind, Stretch.Fate.ROLLED_BACK, 0, 1);
+    commit(topics, write("t2", Stretch.Fate.SURVIVED, 0, 2), 100);
+    open.markAborted(900);
+    topics.aborted(open);
+    commit(topics, write("t3", Stretch.Fate.SURVIVED, 1, 1), 1_000);
+
+    assertThat(read(spec, link(spec, topics).log())).containsExactly("2 at " + atMillis);
+  }
+
   @Test
   void withoutItsFlawsATopicHasEachRowAsOftenAsItWasMadeAndInThatOrder() {
     Spec spec = spec("at-least-once");
@@ -229,11 +243,12 @@ class LinkTest {
     for (Spec spec : List.of(chained(reader), recorded)) {
       Verdict verdict =
           Unreached.excused(
-              Verdict.inconclusive(1, "unused").withCells(List.of("any")),
-              spec,
-              logs,
-              false,
-              Set.of());
+                  Verdict.inconclusive(1, "unused").withCells(List.of("any")),
+                  spec,
+                  logs,
+                  false,
+                  Set.of())
+              .verdict();
 
       assertThat(verdict.notChecked().stream().filter(Scope.Gap::required).map(Scope.Gap::what))
           .isEqualTo(owed ? List.of("'renamed' in in") : List.of());

@@ -183,7 +183,7 @@ class ArrivalsTest {
   }
 
   @Test
-  void aBoundaryBehindALogIsOwed() throws IOException {
+  void aBoundaryBehindALogIsKnown() throws IOException {
     Scenarios all =
         scenarios(
             """
@@ -192,8 +192,6 @@ class ArrivalsTest {
             """,
             stamps(1));
 
-    assertThat(all.create(1, getClass().getClassLoader()).formulas().targets())
-        .as("expected to fail: nothing-is-aimed-behind-a-log")
-        .isEmpty();
+    assertThat(all.boundariesBehindLogs()).singleElement().asString().startsWith("n > 777");
   }
 }

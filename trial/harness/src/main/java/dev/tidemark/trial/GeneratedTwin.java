@@ -1,0 +1,140 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.WorkloadSpec;
+import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Proof;
+import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.SpanCells;
+import dev.tidemark.verdict.Subject;
+import dev.tidemark.verdict.Target;
+import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.durations.Stated;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * A job that reads logs, on generated events in their place. Nothing aims a log's records, so this
+ * tries the thresholds, conditions and durations that they miss.
+ *
+ * <p>The job may rely on more than its contract says of those records. So a failure counts only if
+ * the aiming or a longer span than theirs brings it about. Even then the topic may never have such
+ * an event, so the trial is undecided.
+ */
+final class GeneratedTwin {
+  private static final long LEAST_EVENTS = 2_000;
+  private static final long MOST_EVENTS = 10_000;
+
+  private static final String BROKEN =
+      "the job passes on its recorded or chained records, and fails on generated ones at a threshold, condition or duration that those miss. Run it without 'recorded' and 'from' to see that. If production never gets there, narrow the input's fields, or assume unreached-boundaries or harmless-expiry. The finding: ";
+
+  private static final Map<String, Double> UNAIMED =
+      Map.of(Edge.BOUNDARY_VALUES.toString(), 0.0, Edge.MET_CONDITIONS.toString(), 0.0);
+
+  private final Harness job;
+  private final WorkloadSpec workload;
+  private final Optional<Harness> aimed;
+
+  GeneratedTwin(Harness job) {
+    this.job = job;
+    WorkloadSpec own = job.spec().workload();
+    workload = own.resized(Math.max(LEAST_EVENTS, Math.min(own.events(), MOST_EVENTS)), own.keys());
+    aimed = under(workload);
+  }
+
+  private Optional<Harness> under(WorkloadSpec events) {
+    // A log shows for itself whether its topic has transactions.
+    Spec generated =
+        job.spec()
+            .withLogs(null)
+            .withWorkload(events)
+            .assuming(Assumption.NO_UPSTREAM_TRANSACTIONS);
+    try {
+      return Optional.of(job.withSpec(generated));
+    } catch (BadInputException cannotBeGenerated) {
+      return Optional.empty();
+    }
+  }
+
+  /** Only the aiming knows a model's thresholds, so those always count as missed. */
+  static boolean isNeeded(Spec spec, Verdict own, Set<Subject> missed) {
+    return own.outcome() == Outcome.PASS
+        && !spec.isACase()
+        && !(missed.isEmpty() && Stated.models(spec.contract()).isEmpty());
+  }
+
+  /** The trial's verdict. It proves no values unless the twin has done what the logs missed. */
+  Verdict complete(Verdict own, Set<Subject> missed, long logsMillis, Progress progress) {
+    if (aimed.isEmpty()) {
+      return provingValuesIf(missed.isEmpty(), own);
+    }
+    Function<Harness, Verdict> trial = twin -> progress.aside(() -> twin.run(own.seed(), progress));
+    Verdict tried = trial.apply(aimed.get());
+    if (tried.outcome() == Outcome.PASS) {
+      return withWhatWasMet(own, missed, tried);
+    }
+    Verdict control = tried;
+    // A longer span is tried only once the spec's own has passed.
+    if (tried.outcome() == Outcome.FAIL && tried.ending().repeatable() && !tookLonger(tried)) {
+      long spanMillis = Math.min(logsMillis, workload.spanMillis());
+      control =
+          under(
+                  workload
+                      .withEdges(UNAIMED)
+                      .measured(workload.events(), workload.keys(), spanMillis))
+              .map(trial)
+              .orElse(tried);
+    }
+    if (!control.ending().repeatable()) {
+      return Verdict.inconclusive(
+          own.seed(), new Ending(control.ending(), "on generated events, " + control.reason()));
+    }
+    if (tried.outcome() == Outcome.FAIL
+        && (control.outcome() == Outcome.PASS || tookLonger(control))) {
+      Ending undecided =
+          new Ending(Ending.Kind.UNDECIDED, BROKEN + tried.findings().get(0).message());
+      return Answers.revised(own, List.of(), undecided, false, own.faults());
+    }
+    return provingValuesIf(missed.isEmpty(), own);
+  }
+
+  private static boolean tookLonger(Verdict verdict) {
+    return SpanCells.factorIn(verdict.coverage()) > 1;
+  }
+
+  private static Verdict withWhatWasMet(Verdict own, Set<Subject> missed, Verdict tried) {
+    Map<Boolean, Set<Subject>> byMet =
+        Target.together(tried.targets()).stream()
+            .filter(target -> missed.contains(target.subject()))
+            .collect(
+                Collectors.partitioningBy(
+                    Target::met, Collectors.mapping(Target::subject, Collectors.toSet())));
+    Set<Subject> unmet = byMet.getOrDefault(false, Set.of());
+    List<Scope.Gap> closed =
+        own.notChecked().stream()
+            .filter(
+                gap ->
+                    byMet.getOrDefault(true, Set.of()).contains(gap.subject())
+                        && !unmet.contains(gap.subject()))
+            .toList();
+    List<String> cells = new Scope(List.of(), closed, null).cells();
+    return provingValuesIf(
+        unmet.isEmpty(),
+        own.withCoverage(own.coverage().stream().filter(cell -> !cells.contains(cell)).toList()));
+  }
+
+  private static Verdict provingValuesIf(boolean allMet, Verdict own) {
+    return allMet
+        ? own
+        : own.withCoverage(List.of())
+            .withCells(own.coverage().stream().map(Proof::withoutValues).toList());
+  }
+}
