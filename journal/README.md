@@ -228,6 +228,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
 - [The guard drops a few events if a new decoder moves their times back](bug-guard-misses-shift-outside-the-assigner.md)
+- [On a small disk, a restart while the release is stored stops runs for ten minutes](bug-half-kept-release-blocks-all-runs.md)
 - [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
 - [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
 - [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
@@ -238,6 +239,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
+- [Commits of 0.7.0 with an "@" in their names are taken for sizes of one](bug-upgrade-merges-earlier-at-labels.md)
 - [An upsert with a list may fail for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 
 ## Bugs that were fixed in 0.8.0
@@ -378,6 +380,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A rerun in JUnit passed a spec that no trial had tested](bug-junit-rerun-passes-untested-spec.md)
 - [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
 - [A job whose rows Kafka 4 refuses passed](bug-kafka-4-refuses-future-timestamps.md)
+- [With `--known`, an unchanged job was called worse](bug-known-calls-unchanged-job-worse.md)
 - [Late rows with negated amounts pass](bug-late-output-values-not-compared.md)
 - [A late copy of `team set` undid a later one](bug-late-team-set-undoes-a-later-one.md)
 - [A join that releases several records at once never passes](bug-latest-join-that-waits-never-passes.md)
@@ -426,6 +429,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A null amount and a time in seconds pass where an output lists no fields](bug-null-value-passes.md)
 - [A column that was always null passed, if an older version lacked it](bug-nulled-column-passes-if-a-version-lacks-it.md)
 - [Older releases' seeds do not replay during a rotation](bug-old-seeds-stop-replaying-in-rotation.md)
+- [Without `--commit`, an older build's second size cancelled a newer build](bug-older-builds-second-size-cancels-newer.md)
 - [A commit of 0.6.0 that first failed after the upgrade passed under a new label](bug-older-commit-that-fails-later-is-not-shared.md)
 - [An older version's compatible rows fail](bug-older-output-schema-fails.md)
 - [One member's file cut a restored cluster's retention](bug-one-file-shortens-restored-retention.md)
@@ -476,6 +480,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A restored cluster serves while its jars are on one disk](bug-restored-jars-on-one-disk.md)
 - [`retire` keeps the leaked authority](bug-retire-keeps-leaked-authority.md)
 - [After an upgrade, a retry of an older commit cancelled a newer one's gate](bug-retry-after-upgrade-cancels-newer-commit.md)
+- [A retry cancelled a commit that came by a fast-forward merge](bug-retry-cancels-fast-forwarded-commit.md)
 - [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)

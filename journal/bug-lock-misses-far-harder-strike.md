@@ -6,7 +6,7 @@ Found by a model, testing the fixes to the gate. A listed bug spoiled one total 
 
 **Cause.** `Extent` only counted the trials that were worse than the worst known one, and asked that the count be beyond chance at 1 in 10,000. With seven struck trials or fewer in each run, no count is.
 
-**Fix.** The size counts too. A run is worse if its mean struck trial exceeds the worst known one by a factor that depends on how many were seen: 50 for one or two, 10 for four, and 4 from seven on. Between those bounds it is the factor that evenly spread sizes reach once in 10,000.
+**Fix.** The size counts too. A run is worse if its mean struck trial has twenty times as much as the worst known one. [A smaller factor was too eager](bug-known-calls-unchanged-job-worse.md).
 The median was tried first, and missed a hundredfold rise in the test's runs of few trials. The largest trial would trip on a long tail.
 
 **Test.** `KnownOptionTest.aRareProblemMayNotStrikeFarHarder`, with 350 synthetic sequences of runs.

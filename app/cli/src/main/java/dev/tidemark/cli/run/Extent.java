@@ -20,8 +20,8 @@ record Extent(int trials, int struck, long most) {
   /** A harmless change of timing moves a rate a little, which a long run would notice. */
   private static final double LEAST_RISE = 1.25;
 
-  private static final double SURE_RISE_OF_ONE = 50;
-  private static final double SURE_RISE_OF_MANY = 4;
+  /** Most counts are 1, but an unchanged problem's can reach 10. */
+  private static final double SURE_RISE = 20;
 
   /** So few seeds may have been picked by hand. */
   private static final int FEWEST_TRIALS = 3;
@@ -57,14 +57,9 @@ record Extent(int trials, int struck, long most) {
         : Optional.empty();
   }
 
-  /**
-   * Whether its mean trial has outgrown the worst one by far. Among few trials no count of them is
-   * beyond chance, but a size can be: the fewer were seen, the more it takes.
-   */
+  /** Among few trials no count of worse ones is beyond chance, but their mean size can be. */
   private boolean isFarHarder(Sample now) {
-    double times =
-        Math.max(SURE_RISE_OF_MANY, Math.min(SURE_RISE_OF_ONE, Math.pow(BY_CHANCE, -1.0 / struck)));
-    return now.counts.stream().mapToLong(count -> count).average().orElse(0) > times * most;
+    return now.counts.stream().mapToLong(count -> count).average().orElse(0) > SURE_RISE * most;
   }
 
   private static boolean rose(int was, int ofThen, int is, int ofNow) {

@@ -165,6 +165,13 @@ class KnownOptionTest {
     }
   }
 
+  @Test
+  void aLongTailIsNoRise() {
+    assertThat(
+            new Extent(48, 5, 1).growthIn(new Extent.Sample("any", 48, List.of(2L, 8L, 9L, 10L))))
+        .isEmpty();
+  }
+
   private static List<Verdict> rareLosses(long seed, int struck, int times) {
     SplittableRandom random = new SplittableRandom(seed);
     return LongStream.range(0, 200)

@@ -20,11 +20,14 @@ record CommitName(String id, String label, String content) {
     submission.jars().forEach(jar -> parts.add(jar.contentSha256()));
     String content = Digests.of(parts);
     String label =
-        submission.label() != null
-            ? submission.label()
-            : Digests.of(List.of(content, submission.harness())).substring(0, LABEL_CHARACTERS);
+        submission.label() != null ? submission.label() : digestOf(content, submission.harness());
     String id = Digests.of(List.of(submission.pipeline(), label, content));
     return new CommitName(id.substring(0, ID_CHARACTERS), label, content);
+  }
+
+  /** The label of a submission that has none. */
+  static String digestOf(String content, String harness) {
+    return Digests.of(List.of(content, harness)).substring(0, LABEL_CHARACTERS);
   }
 
   static long hashOf(String id) {

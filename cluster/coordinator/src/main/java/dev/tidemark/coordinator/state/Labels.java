@@ -48,6 +48,22 @@ final class Labels {
     return labels;
   }
 
+  /**
+   * The labels of all sizes of a run's commit. If those are digests, only their build joins them.
+   */
+  static List<String> ofSizes(Rows rows, Plan run) {
+    List<String> digests =
+        Stream.concat(Stream.of(run.commit()), Kin.of(rows, run.commit()).stream())
+            .map(commit -> rows.get(Key.book(commit), Book.class))
+            .filter(Objects::nonNull)
+            .map(book -> CommitName.digestOf(book.content(), book.harness()))
+            .distinct()
+            .toList();
+    return digests.contains(run.label())
+        ? digests
+        : ofRevision(rows, run.pipeline(), revisionOf(rows, run.pipeline(), run.label()));
+  }
+
   /** What the labels of one commit's sizes have in common. */
   static String revisionOf(Rows rows, String pipeline, String label) {
     return isUnsized(rows, pipeline, label) ? label : Commit.revisionOf(label);

@@ -282,9 +282,7 @@ public final class Queries {
   }
 
   private List<List<Run>> runsBySize(Plan plan) {
-    return Labels.ofRevision(
-            rows, plan.pipeline(), Labels.revisionOf(rows, plan.pipeline(), plan.label()))
-        .stream()
+    return Labels.ofSizes(rows, plan).stream()
         .flatMap(
             label ->
                 Labels.book(rows, plan.pipeline(), label)

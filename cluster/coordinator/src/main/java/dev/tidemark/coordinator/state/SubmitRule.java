@@ -313,9 +313,7 @@ final class SubmitRule {
     if (branch != null) {
       effects
           .runs()
-          .addAll(
-              new Superseding(change, newer, branch, submission.label() != null)
-                  .cancelOlder(command.nowMillis()));
+          .addAll(new Superseding(change, newer, branch).cancelOlder(command.nowMillis()));
     }
   }
 }

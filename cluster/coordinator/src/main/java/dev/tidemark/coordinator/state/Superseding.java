@@ -14,10 +14,8 @@ import java.util.function.Predicate;
 /**
  * Cancels the unfinished runs of a branch's earlier commits. The sizes of a revision are one
  * commit, and its place on the branch is that of its first submit, so a retry cancels no later one.
- *
- * @param labelled if not, each size has a digest for its label, and only its build tells its like
  */
-record Superseding(Change change, Plan newer, String branch, boolean labelled) {
+record Superseding(Change change, Plan newer, String branch) {
   /** Returns the runs that it has cancelled. */
   List<Run> cancelOlder(long nowMillis) {
     Predicate<Plan> isOlder = Labels.haveRevisions(change) ? takePlace() : this::hasAnotherLabel;
@@ -48,30 +46,37 @@ record Superseding(Change change, Plan newer, String branch, boolean labelled) {
 
   /** Returns the test of whether a run is of a commit before it. */
   private Predicate<Plan> takePlace() {
-    String revision = Labels.revisionOf(change, newer.pipeline(), newer.label());
-    long own = placeOf(revision).orElse(Counters.load(change).runs());
-    change.putJson(Key.push(newer.commitNumber(), revision, branch), own);
-    List<String> sizes = labelled ? List.of() : Kin.of(change, newer.commit());
-    return other -> {
-      String its = Labels.revisionOf(change, other.pipeline(), other.label());
-      return !its.equals(revision)
-          && !sizes.contains(other.commit())
-          && placeOf(its).orElse(0L) <= own;
-    };
+    List<String> sizes = Labels.ofSizes(change, newer);
+    // A submit that begins no run ties with the commit before it, so a retry spares its equals.
+    boolean retry = notedPlaceOf(sizes).isPresent();
+    long own = placeOf(sizes).orElse(Counters.load(change).runs());
+    change.putJson(placeKey(newer.commitNumber(), newer.label()), own);
+    return other ->
+        !sizes.contains(other.label())
+            && placeOf(Labels.ofSizes(change, other)).orElse(0L) <= (retry ? own - 1 : own);
   }
 
-  private Optional<Long> placeOf(String revision) {
-    return Labels.ofRevision(change, newer.pipeline(), revision).stream()
-        .flatMap(label -> Labels.booksEver(change, newer.pipeline(), label))
-        .map(book -> change.get(Key.push(book.number(), revision, branch), Long.class))
+  private byte[] placeKey(long commitNumber, String label) {
+    return Key.push(commitNumber, Labels.revisionOf(change, newer.pipeline(), label), branch);
+  }
+
+  private Optional<Long> placeOf(List<String> sizes) {
+    return notedPlaceOf(sizes).or(() -> firstRunOf(sizes));
+  }
+
+  private Optional<Long> notedPlaceOf(List<String> sizes) {
+    return sizes.stream()
+        .flatMap(
+            label ->
+                Labels.booksEver(change, newer.pipeline(), label)
+                    .map(book -> change.get(placeKey(book.number(), label), Long.class)))
         .filter(Objects::nonNull)
-        .findFirst()
-        .or(() -> firstRunOf(revision));
+        .findFirst();
   }
 
   /** Releases before 0.8.0 noted no places. */
-  private Optional<Long> firstRunOf(String revision) {
-    return Labels.ofRevision(change, newer.pipeline(), revision).stream()
+  private Optional<Long> firstRunOf(List<String> sizes) {
+    return sizes.stream()
         .flatMap(
             label ->
                 Labels.booksEver(change, newer.pipeline(), label)

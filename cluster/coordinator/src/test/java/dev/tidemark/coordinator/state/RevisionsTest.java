@@ -101,6 +101,28 @@ class RevisionsTest {
   }
 
   @Test
+  void aCommitThatComesWithAFinishedRunIsNewerThanTheOneBeforeIt() {
+    raise();
+    finish(state.submit("c2", RunOptions.of(1, 50L, 0)).run(), Stubs.pass(50));
+    gate("c1", "", "a");
+    seed = 49;
+    send(new Command.Share(request("c2", "c2", "{}", null)));
+    String longer = send(new Command.Share(request("c2", "c2", "{}", null)));
+    gate("c1", "", "a");
+    assertThat(state.status(longer).ended()).isFalse();
+  }
+
+  @Test
+  void anUnlabelledBuildsSecondSizeHasThePlaceOfItsFirst() {
+    raise();
+    gate(null, "@pr", "a");
+    String newer = gate(null, "@pr", "b");
+    gate(null, "@wide", "a");
+    assertThat(state.status(newer).ended()).isFalse();
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(newer);
+  }
+
+  @Test
   void anUnsharedCommitThatFailsAfterTheUpgradeFailsItsContent() {
     state.apply(new Command.Raise(ClusterVersion.of("0.6")));
     finish(send(request("c1", "a", "", null)), Stubs.pass(seed));
