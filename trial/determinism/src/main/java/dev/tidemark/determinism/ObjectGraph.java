@@ -72,6 +72,10 @@ final class ObjectGraph {
       List<Field> fields,
       List<@Nullable Object> slots) {
 
+    Node readAgain() {
+      return new Node(object, parent, via, fields, slotsOf(object, fields));
+    }
+
     /** The fields that lead here, from the static one on. */
     List<Field> path() {
       List<Field> path = new ArrayList<>();

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds an object that two tasks change, however deep it lies under a static field of the job's
  * own, and whenever it was put there. It reads those objects before and after some of the tasks'
- * turns. The more there is to read and the longer a process has run, the fewer turns it takes.
+ * turns. The more there is to read and the longer a process has run, the fewer turns it takes. Date
+ * formats that it has found are cheap to read, so it reads them in every turn.
  */
 final class SharedWrites {
   /** About how many values are read each time that a process grows 2.7 times older. */
@@ -29,6 +30,9 @@ final class SharedWrites {
   /** In one turn. Each reads the whole array. */
   private static final int MOST_ARRAY_LOOKS = 32;
 
+  /** Further date formats are read only in the sampled turns. */
+  private static final int MOST_FORMATS = 8;
+
   private static final int NOBODY = -1;
 
   private final OwnCode own;
@@ -39,7 +43,8 @@ final class SharedWrites {
   /** The objects that the watched turn was seen to have changed, each with one such field. */
   private final Map<ByIdentity, Integer> changedMeanwhile = new HashMap<>();
 
-  private @Nullable ObjectGraph before;
+  private @Nullable List<Node> before;
+  private List<Node> formats = List.of();
   private int watchedTask;
   private int arrayLooks;
   private long turns;
@@ -61,23 +66,34 @@ final class SharedWrites {
 
   void turnBegins(int task) {
     turnEnds();
+    watchedTask = task;
     if (++turns >= nextWatchedTurn && !roots.isEmpty()) {
       ObjectGraph graph = Sandbox.exempt(() -> new ObjectGraph(roots, own));
-      before = graph;
-      watchedTask = task;
+      before = graph.nodes();
+      formats = Sandbox.exempt(() -> unjudgedFormats(graph));
       arrayLooks = 0;
       FieldWrites.onObject(target -> beforeWrite(graph.nodeOf(target)));
       nextWatchedTurn =
           turns + 1 + turns * graph.cost() / (writers.isEmpty() ? EFFORT : EFFORT_IF_WRITTEN);
+    } else if (!formats.isEmpty()) {
+      before = Sandbox.exempt(() -> formats.stream().map(Node::readAgain).toList());
     }
   }
 
+  private List<Node> unjudgedFormats(ObjectGraph graph) {
+    return graph.nodes().stream()
+        .filter(node -> node.object() instanceof DateFormat)
+        .filter(node -> writers.getOrDefault(new ByIdentity(node.object()), watchedTask) != NOBODY)
+        .limit(MOST_FORMATS)
+        .toList();
+  }
+
   void turnEnds() {
-    ObjectGraph graph = before;
-    if (graph != null) {
+    List<Node> nodes = before;
+    if (nodes != null) {
       before = null;
       FieldWrites.onObject(null);
-      Sandbox.runExempt(() -> graph.nodes().forEach(this::compare));
+      Sandbox.runExempt(() -> nodes.forEach(this::compare));
       changedMeanwhile.clear();
     }
   }

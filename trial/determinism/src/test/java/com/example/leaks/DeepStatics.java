@@ -113,6 +113,15 @@ public final class DeepStatics {
     return FORMATS.computeIfAbsent("yyyy", SimpleDateFormat::new).format(new Date(turn));
   }
 
+  /** As after a window, which fires in few of a task's turns. */
+  public static String seldomUsedFormat(int task, int turn) {
+    return turn % 131 == 0 ? cachedFormat(task, turn) : "";
+  }
+
+  public static String oneFormatForEachTask(int task, int turn) {
+    return FORMATS.computeIfAbsent("yyyy " + task, SimpleDateFormat::new).format(new Date(turn));
+  }
+
   public static String cachedDecimalFormat(int task, int turn) {
     return DECIMALS.computeIfAbsent("0.00", DecimalFormat::new).format(turn);
   }
