@@ -7,7 +7,7 @@ jobs:
   window/recommit: {seeds: [0, 1], set: [pipeline.options.bug=recommit]}
   window/commit-on-snapshot: {seeds: [0, 1, 2], set: [pipeline.options.bug=commit-on-snapshot]}
   window/resend-on-lost-reply: {seeds: [0, 2], set: [pipeline.options.bug=resend-on-lost-reply]}
-  window/swallowed-commit-error: {seeds: [0, 1], set: [pipeline.options.bug=swallowed-commit-error]}
+  window/swallowed-commit-error: {seeds: [1, 20], set: [pipeline.options.bug=swallowed-commit-error]}
   window/side-output-unguarded: {seeds: [0, 1, 2], set: [pipeline.options.bug=side-output-unguarded]}
   window/no-alignment: {seeds: [0, 4, 5], set: [pipeline.options.bug=no-alignment]}
   window/join-state-not-saved: {seeds: [0, 1], set: [pipeline.options.bug=join-state-not-saved]}

@@ -2,14 +2,14 @@ spec: ${home}/examples/reference/tidemark.yaml
 set: [workload.events=6000, workload.keys=100]
 jobs:
   window/right: {seeds: [0, 1, 2, 3]}
-  window/gap-duplicate: {seeds: [0, 1, 4], set: [pipeline.options.bug=gap-duplicate]}
+  window/gap-duplicate: {seeds: [0, 1, 5], set: [pipeline.options.bug=gap-duplicate]}
   window/gap-loss: {seeds: [0, 1, 4], set: [pipeline.options.bug=gap-loss]}
   window/recommit: {seeds: [0, 1, 2], set: [pipeline.options.bug=recommit]}
   window/commit-on-snapshot: {seeds: [0, 1, 2, 16], set: [pipeline.options.bug=commit-on-snapshot]}
   window/exact-notice: {seeds: [0, 1, 2], set: [pipeline.options.bug=exact-notice]}
   window/abort-discards: {seeds: [0, 1, 16], set: [pipeline.options.bug=abort-discards]}
   window/resend-on-lost-reply: {seeds: [0, 1, 2], set: [pipeline.options.bug=resend-on-lost-reply]}
-  window/swallowed-commit-error: {seeds: [0, 1, 9], set: [pipeline.options.bug=swallowed-commit-error]}
+  window/swallowed-commit-error: {seeds: [0, 1, 20], set: [pipeline.options.bug=swallowed-commit-error]}
   window/transaction-id-reuse: {seeds: [0, 3, 16], set: [pipeline.options.bug=transaction-id-reuse]}
   window/rescale-drops-pending: {seeds: [0, 1, 33], set: [pipeline.options.bug=rescale-drops-pending]}
   window/no-final-commit: {seeds: [0, 1, 2], set: [pipeline.options.bug=no-final-commit]}
