@@ -17,7 +17,9 @@ A model compared the two builds on the same seeds, **scaled down**. No rate clea
 
 The reference's seeds moved with `crossed-partners`, a new edge case that reorders a join's partners in half of all trials. 101 of the 200 traces differ.
 With `--set workload.edges.crossed-partners=0`, seeds 4 and 9 fail again, with the very trace digests of 0.7.0. Our first guess, the rescale that each four seeds now get, was wrong.
-`flink-risk` has a join too, but we did not replay its seed in that way. Of the upsert's 24 traces 13 differ, and no seed turned that kept its trace.
+The same setting brings back the failure and the frozen digest of `flink-risk`'s seed 0.
+
+Of the upsert's 24 traces 13 differ, and no seed turned that kept its trace. Seed 1 still fails with all seven new edge cases off, so they are not the cause. We did not find the change that is.
 
 ## Planted bugs
 
@@ -75,9 +77,9 @@ Most of these are smaller than [the manual's](../docs/detection.md#rates), so th
 | `flink-changelog` | `resends-counted`, `tombstone-parsed`, `old-key-kept`, `added-column-null`, `rebalanced`, `ordered-by-time`, `delete-wins-tie` | 16 | 16 | 16 |
 | `flink-changelog` | `no-materializer` | 16 | 15 | 14 |
 | `flink-changelog` | `snapshot-skipped` | 16 | 6 | 6 |
-| `flink-jdbc` | `additive-upsert`, `first-row-wins`, `plain-insert`, `swapped-columns` | 20 | not run | 20 |
-| `flink-jdbc` | `unconditional-upsert` | 20 | not run | 2 |
-| `flink-json` | `total-not-saved` | 40 | not run | 40 |
+| `flink-jdbc` | `additive-upsert`, `first-row-wins`, `plain-insert`, `swapped-columns` | 20 | 20 | 20 |
+| `flink-jdbc` | `unconditional-upsert` | 20 | 1 | 2 |
+| `flink-json` | `total-not-saved` | 40 | 40 | 40 |
 
 ## Not run
 
