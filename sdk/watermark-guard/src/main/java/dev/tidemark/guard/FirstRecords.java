@@ -6,7 +6,9 @@ package dev.tidemark.guard;
  * ahead of the watermark is then behind it.
  */
 final class FirstRecords {
-  /** More than a few stragglers, and few enough to come before the first checkpoint. */
+  /**
+   * More than a few stragglers, and few enough that they mostly come before the first checkpoint.
+   */
   static final int MOST_BEHIND = 32;
 
   private final long restored;
@@ -18,6 +20,11 @@ final class FirstRecords {
     this.inDoubt = inDoubt;
     this.lateness = lateness;
     this.restored = restored;
+  }
+
+  /** Whether neither a record nor the sources' watermark has borne the restored one out. */
+  boolean leaveInDoubt(long received) {
+    return inDoubt && received < restored;
   }
 
   /**

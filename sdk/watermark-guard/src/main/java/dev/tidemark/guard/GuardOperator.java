@@ -118,7 +118,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
   }
 
-  private long trusted(List<SavedWatermark> saved, Set<String> savedInputs) {
+  private long trusted(List<SavedWatermark> saved, Set<String> savedInputs) throws IOException {
     long watermark =
         SavedWatermark.inherited(
             saved, task().getIndexOfThisSubtask(), task().getNumberOfParallelSubtasks());
@@ -168,7 +168,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
             recent.typical(),
             getProcessingTimeService().getCurrentProcessingTime(),
             options.isExactlyOnceMode(),
-            job()),
+            first.leaveInDoubt(received) ? SavedWatermark.EARLIER_JOB : job()),
         inputs.names);
     return super.snapshotState(checkpoint, time, options, streams);
   }

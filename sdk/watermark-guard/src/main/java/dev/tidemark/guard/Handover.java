@@ -10,33 +10,38 @@ import org.apache.flink.runtime.taskexecutor.GlobalAggregateManager;
  * master keeps both, so they outlive a failover and no deployment, whatever the job's id is.
  */
 final class Handover {
-  private static final int WATERMARK = 0;
-  private static final int REFUTATIONS = 1;
+  private static final String PREFIX = "tidemark.guard.";
+
+  /** One for all guards: one that follows a window sees too few records to find out by itself. */
+  private static final String REFUTED = PREFIX + "refuted";
 
   private final GlobalAggregateManager master;
-  private final String name;
   private final long saved;
-  private final long[] first;
+  private final long first;
 
   /** Call it at each start, with the highest watermark of the snapshot, or the minimum. */
   Handover(GlobalAggregateManager master, OperatorID guard, long saved) throws IOException {
     this.master = master;
-    this.name = "tidemark.guard." + guard;
     this.saved = saved;
-    first = master.updateGlobalAggregate(name, new long[] {saved, 0}, new KeepFirst());
+    first = keepFirst(PREFIX + guard, saved)[0];
   }
 
   /** Whether the saved watermark is still that of an earlier deployment. */
   boolean inDoubt() {
-    return first[WATERMARK] == saved;
+    return first == saved;
   }
 
-  boolean wasRefuted() {
-    return inDoubt() && first[REFUTATIONS] > 0;
+  boolean wasRefuted() throws IOException {
+    return inDoubt() && keepFirst(REFUTED).length > 0;
   }
 
   void refute() throws IOException {
-    master.updateGlobalAggregate(name, new long[] {saved, 1}, new KeepFirst());
+    keepFirst(REFUTED, saved);
+  }
+
+  /** The first watermark that the master was told under this name, if any. */
+  private long[] keepFirst(String name, long... told) throws IOException {
+    return master.updateGlobalAggregate(name, told, new KeepFirst());
   }
 
   private static final class KeepFirst implements AggregateFunction<long[], long[], long[]> {
@@ -49,12 +54,12 @@ final class Handover {
 
     @Override
     public long[] add(long[] told, long[] known) {
-      return known.length == 0 ? told : merge(known, told);
+      return merge(known, told);
     }
 
     @Override
     public long[] merge(long[] earlier, long[] later) {
-      return new long[] {earlier[WATERMARK], earlier[REFUTATIONS] + later[REFUTATIONS]};
+      return earlier.length == 0 ? later : earlier;
     }
 
     @Override

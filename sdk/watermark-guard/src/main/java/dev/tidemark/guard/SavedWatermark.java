@@ -9,8 +9,8 @@ final class SavedWatermark {
   /** Longer than a monthly window, whose results are all the records that a later guard sees. */
   private static final long MOST_LEAD = Duration.ofDays(32).toMillis();
 
-  /** The guards of 0.6.0 and 0.7.0 saved no id. */
-  private static final long EARLIER_JOB = -1;
+  /** The guards of 0.6.0 and 0.7.0 saved no id. A watermark that is still in doubt gets none. */
+  static final long EARLIER_JOB = -1;
 
   final int subtask;
   final long watermark;

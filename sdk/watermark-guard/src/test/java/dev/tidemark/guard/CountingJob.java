@@ -195,9 +195,13 @@ final class CountingJob {
             .get();
   }
 
-  void checkpointAndFail(Feed feed) throws Exception {
+  void checkpoint() throws Exception {
     awaitRead();
     cluster.triggerCheckpoint(running).get();
+  }
+
+  void checkpointAndFail(Feed feed) throws Exception {
+    checkpoint();
     feed.broken = true;
     await(() -> !feed.broken);
   }

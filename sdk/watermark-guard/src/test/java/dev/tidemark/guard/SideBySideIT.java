@@ -251,6 +251,70 @@ class SideBySideIT {
   }
 
   @Test
+  void aSecondGuardGivesUpTheWatermarkThatTheFirstFoundWrong() throws Exception {
+    // The second sees too few records to refute anything, and the filter's are counted as lost.
+    CountingJob.Guard both =
+        keyed ->
+            WatermarkGuard.of(
+                GUARDED
+                    .apply(keyed)
+                    .filter(event -> event.f1 >= START + 590_000)
+                    .keyBy(keyed.getKeySelector(), Types.LONG),
+                "second");
+    Story story =
+        job -> {
+          Feed feed = job.addFeed();
+          job.write(feed, 3_600, 3_900);
+          job.start();
+          job.stop(false);
+          job.write(feed, 300, 600);
+          job.start();
+          job.awaitRestart();
+        };
+    assertThat(lost(both, story)).isEqualTo(290);
+  }
+
+  @Test
+  void aCheckpointAndAFailoverEndNoDoubt() throws Exception {
+    Story story =
+        job -> {
+          job.parallelism = 1;
+          job.settings.setString("restart-strategy.fixed-delay.attempts", "1");
+          Feed feed = job.addFeed();
+          job.write(feed, 3_600, 3_900);
+          job.start();
+          job.stop(false);
+          job.start();
+          job.checkpointAndFail(feed);
+          job.write(feed, 300, 600);
+          // This savepoint's barrier follows the records, so it fails only if they end the job.
+          assertThat(catchThrowable(() -> job.stop(false))).isNotNull();
+          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(GuardOperator.RESET);
+        };
+    story.tell(new CountingJob(cluster, folder, GUARDED));
+  }
+
+  @Test
+  void oldEventsBeforeACheckpointAreTakenForStragglers() throws Exception {
+    Story story =
+        job -> {
+          job.parallelism = 1;
+          Feed feed = job.addFeed();
+          job.write(feed, 3_600, 3_900);
+          job.start();
+          job.stop(false);
+          job.write(feed, 300, 320);
+          job.start();
+          job.checkpoint();
+          job.write(feed, 320, 600);
+          job.awaitRestart();
+        };
+    assertThat(lost(GUARDED, story))
+        .as("expected to fail: checkpoint-defeats-guards-restart")
+        .isEqualTo(20);
+  }
+
+  @Test
   void oneThatMayNotRestartIsStoppedAndItsAdviceWorks() throws Exception {
     Story story =
         job -> {

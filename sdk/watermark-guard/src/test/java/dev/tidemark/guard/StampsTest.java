@@ -1,0 +1,149 @@
+package dev.tidemark.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
+import org.apache.flink.api.common.eventtime.TimestampAssigner;
+import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.metrics.Counter;
+import org.apache.flink.metrics.SimpleCounter;
+import org.apache.flink.streaming.api.functions.timestamps.BoundedOutOfOrdernessTimestampExtractor;
+import org.junit.jupiter.api.Test;
+
+@SuppressWarnings("serial")
+class StampsTest {
+  private interface Assigner extends SerializableTimestampAssigner<Long> {}
+
+  private static String digest(TimestampAssigner<Long> assigner) {
+    return Stamps.of(
+        WatermarkStrategy.<Long>forMonotonousTimestamps().withTimestampAssigner(any -> assigner));
+  }
+
+  private static class Minute {
+    static final long SHIFT = Duration.ofMinutes(1).toMillis();
+
+    long shift() {
+      return 60_000;
+    }
+  }
+
+  private static class Hour {
+    static final long SHIFT = Duration.ofHours(1).toMillis();
+
+    long shift() {
+      return 3_600_000;
+    }
+  }
+
+  private static final class MinutesHeir extends Minute {}
+
+  private static final class HoursHeir extends Hour {}
+
+  private abstract static class Template implements Assigner {
+    abstract long timeOf(long event);
+
+    @Override
+    public long extractTimestamp(Long event, long none) {
+      return timeOf(event);
+    }
+  }
+
+  private static final class Earlier extends Template {
+    @Override
+    long timeOf(long event) {
+      return event - 1;
+    }
+  }
+
+  private static final class Later extends Template {
+    @Override
+    long timeOf(long event) {
+      return event + 1;
+    }
+  }
+
+  private static Assigner through(Assigner other) {
+    return (event, none) -> other.extractTimestamp(event, none) + 2;
+  }
+
+  private static Assigner parsing(int hours) {
+    var format = DateTimeFormatter.ISO_LOCAL_DATE_TIME.withZone(ZoneOffset.ofHours(hours));
+    Counter seen = new SimpleCounter();
+    return (event, none) -> {
+      seen.inc();
+      return Instant.from(format.parse(event.toString())).toEpochMilli();
+    };
+  }
+
+  private static Assigner configured(Map<String, String> options) {
+    return (event, sent) -> options.containsKey("broker-time") ? sent : event;
+  }
+
+  private static void assertAllDiffer(Assigner... assigners) {
+    assertThat(Stream.of(assigners).map(StampsTest::digest))
+        .doesNotContainNull()
+        .doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aComputedConstantCounts() {
+    assertAllDiffer((event, none) -> event - Minute.SHIFT, (event, none) -> event - Hour.SHIFT);
+  }
+
+  @Test
+  void anInheritedMethodCounts() {
+    assertAllDiffer(
+        (event, none) -> event - new MinutesHeir().shift(),
+        (event, none) -> event - new HoursHeir().shift());
+  }
+
+  @Test
+  void anOverrideCounts() {
+    assertAllDiffer(new Earlier(), new Later(), through(new Earlier()), through(new Later()));
+  }
+
+  @Test
+  void aHeldLambdaCountsByItsCode() {
+    assertThat(digest(through((event, none) -> event - 1)))
+        .isEqualTo(digest(through((time, sent) -> time - 1)))
+        .isNotEqualTo(digest(through((event, none) -> event + 1)));
+  }
+
+  @Test
+  void theMethodThatFlinksBaseClassCallsCounts() {
+    var plain =
+        new BoundedOutOfOrdernessTimestampExtractor<Long>(Duration.ZERO) {
+          @Override
+          public long extractTimestamp(Long event) {
+            return event;
+          }
+        };
+    var shifted =
+        new BoundedOutOfOrdernessTimestampExtractor<Long>(Duration.ZERO) {
+          @Override
+          public long extractTimestamp(Long event) {
+            return event - 1;
+          }
+        };
+    assertThat(digest(plain)).isNotEqualTo(digest(shifted));
+  }
+
+  @Test
+  void aFormatterAndAMetricLeaveAnAssignerReadable() {
+    assertAllDiffer(parsing(0), parsing(1));
+    assertThat(Stream.of(parsing(1), parsing(1)).map(StampsTest::digest).distinct()).hasSize(1);
+  }
+
+  @Test
+  void anOptionThatIsHeldButNotReadCountsToo() {
+    assertThat(digest(configured(Map.of("batch", "100"))))
+        .as("expected to fail: unread-option-reopens-windows")
+        .isNotEqualTo(digest(configured(Map.of("batch", "200"))));
+  }
+}
