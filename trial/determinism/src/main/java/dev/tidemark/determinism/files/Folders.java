@@ -17,6 +17,7 @@ final class Folders {
 
   private static final String MARK = "(tmp|temp|temporary|in-?progress|pending|staging|staged)";
   private static final Pattern HIDDEN_FOLDER = Pattern.compile("^[._]|\\." + MARK + "$");
+  private static final Pattern STAGING_FOLDER = Pattern.compile("[._]" + MARK + "$");
   private static final Pattern HIDDEN_FILE =
       Pattern.compile("^[._]|\\." + MARK + "\\b|[-_]" + MARK + "$");
   private static final Pattern IN_A_HOME = Pattern.compile("/(root|(home|Users)/[^/]+)/[^/]+");
@@ -64,8 +65,19 @@ final class Folders {
   boolean isUnfinished(Path file) {
     return HIDDEN_FILE.matcher(nameOf(file)).find()
         || upFrom(file.normalize().getParent())
-            .takeWhile(folder -> !roots.contains(folder))
+            .takeWhile(folder -> !roots.contains(folder) || isStaged(folder))
             .anyMatch(Folders::hides);
+  }
+
+  /** Whether a hidden folder above this one says so by its name, or lies in another named one. */
+  private boolean isStaged(Path root) {
+    return upFrom(root)
+        .filter(Folders::hides)
+        .anyMatch(
+            hidden ->
+                STAGING_FOLDER.matcher(nameOf(hidden)).find()
+                    || upFrom(hidden)
+                        .anyMatch(above -> above.getNameCount() > 0 && roots.contains(above)));
   }
 
   private static boolean hides(Path folder) {

@@ -39,6 +39,22 @@ class FoldersTest {
     assertThat(folders.isUnfinished(Path.of("/volumes/_data/out/_work/7/part.json"))).isTrue();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "/data/copies/_temporary/0, false",
+    "/data/copies/_work/0, false",
+    "/data/.staging/copies, false",
+    "/data/_volume/copies, true",
+    "/data/copies/more, true"
+  })
+  void namingAStagingFolderShowsItToNoReader(String folder, boolean seen) {
+    folders.name(Path.of(folder));
+    folders.name(Path.of("/data/copies"));
+    folders.name(Path.of("/"));
+
+    assertThat(folders.isUnfinished(Path.of(folder, "part.json"))).isEqualTo(!seen);
+  }
+
   @Test
   void aFolderIsThereIfTheSinkNamesOrMakesIt() {
     folders.name(Path.of("/data/out"));
