@@ -100,12 +100,19 @@ final class SentRecord implements Future<RecordMetadata>, Receipt {
   @Override
   public RecordMetadata get(long timeout, TimeUnit unit)
       throws ExecutionException, java.util.concurrent.TimeoutException {
-    waitedMillis = Connection.after(waitedMillis, unit.toMillis(timeout));
-    if (!done && !origin.connection.answersWithin(waitedMillis)) {
+    if (!done && !isAnsweredAfter(unit.toMillis(timeout))) {
       throw new java.util.concurrent.TimeoutException(
           "Timeout after waiting for " + unit.toMillis(timeout) + " ms.");
     }
     return get();
+  }
+
+  private boolean isAnsweredAfter(long millis) {
+    boolean first = waitedMillis == 0;
+    waitedMillis = Connection.after(waitedMillis, millis);
+    return first
+        ? origin.connection.answersFirstWait(waitedMillis)
+        : origin.connection.answersWithin(waitedMillis);
   }
 
   @Override

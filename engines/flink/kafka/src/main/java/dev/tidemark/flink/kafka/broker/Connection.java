@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
 public final class Connection {
   private static final int MAX_ATTEMPTS = 10;
 
+  /** Far more than a sink gives up on in one call, unless it sends them again without end. */
+  private static final int MOST_AWAITED_AT_ONCE = 2_000;
+
   /**
    * @param lane a topic's partition. A connector's sink waits only for all at once, and has one
    */
@@ -49,6 +52,8 @@ public final class Connection {
   private String newestLane = "";
   private boolean acknowledged = true;
   private @Nullable Runnable transactionFlush;
+  private long awaitedAt;
+  private int awaitedAtOnce;
   private int cluster;
   private boolean ofSink;
   private boolean bothKnowVersion2;
@@ -183,6 +188,13 @@ public final class Connection {
   /** Whether a record is answered by the time that its sender has waited so long for it. */
   public boolean answersWithin(long waitedMillis) {
     return broker.answersWithin(waitedMillis, patience.deliveryMillis(), host.restarts());
+  }
+
+  /** The same for a record's first wait. Very many in one instant outwait any slow broker. */
+  public boolean answersFirstWait(long millis) {
+    awaitedAtOnce = awaitedAt == host.nowMillis() ? awaitedAtOnce + 1 : 1;
+    awaitedAt = host.nowMillis();
+    return answersWithin(awaitedAtOnce > MOST_AWAITED_AT_ONCE ? Long.MAX_VALUE : millis);
   }
 
   void answerAll() {

@@ -39,6 +39,17 @@ class ConnectionTest {
   }
 
   @Test
+  void aSinkThatSendsAgainAfterEachTimeOutOutwaitsASlowBroker() {
+    broker.beginSlowly();
+    int timeOuts = 0;
+    while (timeOuts < 10_000 && !first.answersFirstWait(1)) {
+      timeOuts++;
+    }
+
+    assertThat(timeOuts).isEqualTo(2_000);
+  }
+
+  @Test
   void aSuccessorCommitsOnlyWhatWasFlushed() {
     ProducerEpoch epoch = first.init("id", 1_000);
     first.send("id", epoch, FakeWorld.record("out", "a"));

@@ -40,6 +40,7 @@ public final class FakeWorld implements BackingStore {
                   case "jobId" -> jobId;
                   case "stageName" -> "sink";
                   case "attempt" -> attempt;
+                  case "restarts" -> 0;
                   case "schedule" -> timers.add((TaskHost.Action) arguments[1]);
                   case "remoteCall" -> call((Runnable) arguments[2]);
                   default -> throw new UnsupportedOperationException(method.getName());
