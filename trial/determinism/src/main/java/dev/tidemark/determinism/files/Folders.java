@@ -25,6 +25,7 @@ final class Folders {
   private final Set<Path> roots = new HashSet<>();
   private final Set<Path> made = new HashSet<>();
   private final Set<Path> known = new HashSet<>();
+  private final Set<Path> asked = new HashSet<>();
   private int granted;
 
   /** A name with a dot may be a file's, and a hidden one a marker's. */
@@ -44,6 +45,19 @@ final class Folders {
 
   boolean has(Path folder) {
     return known.contains(folder);
+  }
+
+  /** As {@link #has}, for the sink's own question. */
+  boolean answer(Path path) {
+    if (roots.contains(path)) {
+      asked.add(path);
+    }
+    return has(path);
+  }
+
+  /** Whether the sink was told that this exists only because it names it. It may mean a file. */
+  boolean wasGuessed(Path path) {
+    return asked.contains(path) && !made.contains(path);
   }
 
   /**

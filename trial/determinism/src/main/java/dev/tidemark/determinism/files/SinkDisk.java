@@ -95,6 +95,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
       throw new FileAlreadyExistsException(file.toString());
     }
     if (!isFile(file)
+        && !folders.wasGuessed(file)
         && !(options.isEmpty() || options.contains(CREATE) || options.contains(CREATE_NEW))) {
       throw new NoSuchFileException(file.toString());
     }
@@ -124,7 +125,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
   @Override
   public boolean isFolder(Path path) {
-    return folders.has(path) && !isFile(path);
+    return folders.answer(path) && !isFile(path);
   }
 
   @Override

@@ -56,6 +56,25 @@ class FoldersTest {
   }
 
   @Test
+  void aNamedPathThatWasSaidToExistMayBeAFile() {
+    Path path = Path.of("/data/copies");
+    folders.name(path);
+
+    assertThat(folders.wasGuessed(path)).isFalse();
+    assertThat(folders.answer(path)).isTrue();
+    assertThat(folders.wasGuessed(path)).isTrue();
+  }
+
+  @Test
+  void aNamedFolderWithADotIsTakenForAFile() {
+    folders.name(Path.of("/data/shop.copies"));
+
+    assertThat(folders.answer(Path.of("/data/shop.copies")))
+        .as("expected to fail: named-folder-is-taken-for-a-file")
+        .isFalse();
+  }
+
+  @Test
   void aFolderIsThereIfTheSinkNamesOrMakesIt() {
     folders.name(Path.of("/data/out"));
     folders.make(Path.of("/data/out"));
