@@ -210,6 +210,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Checks that were loosened](checks-that-were-loosened.md)
 - [A finding is confirmed before it is saved](confirming-findings.md)
 - [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
+- [Gating a team's job, with and without a known problem](gating-a-teams-job.md)
 - [Generated jobs in other shapes](generated-shapes.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
@@ -219,6 +220,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A runner serves one commit](one-commit-per-runner.md)
 - [One rule decides what is green](one-rule-for-green.md)
 - [The promises that the manual had dropped](promises-that-the-manual-dropped.md)
+- [The planted bugs' rates in 0.8.0](rates-of-0.8.0.md)
 - [When recorded records come, and where the faults fall](recorded-arrivals.md)
 - [Rougher inputs, which leave saved cases alone](rough-inputs.md)
 - [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
@@ -226,12 +228,13 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
+- [A wrong threshold passes behind a log if ordinary generated events meet it](bug-common-threshold-passes-behind-a-log.md)
+- [With two of five dead, a `replace` that was cut short cannot be repeated](bug-cut-replace-of-five-cannot-be-repeated.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
 - [The guard drops a few events if a new decoder moves their times back](bug-guard-misses-shift-outside-the-assigner.md)
 - [On a small disk, a restart while the release is stored stops runs for ten minutes](bug-half-kept-release-blocks-all-runs.md)
 - [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
 - [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
-- [A wrong threshold passes if a log's records come to it](bug-nothing-is-aimed-behind-a-log.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
 - [Some races are beyond what is sampled](bug-races-beyond-the-sample.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
@@ -244,6 +247,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that were fixed in 0.8.0
 
+- [In a chain, a transaction that later aborted held back no rows](bug-aborted-transaction-holds-back-no-rows.md)
 - [A guarded job that added a topic was told to add its guard](bug-added-topic-is-told-to-add-its-guard.md)
 - [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
 - [An alarm now and then names no event](bug-alarm-loses-its-event.md)
@@ -253,6 +257,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Commits with an "@" in their names were taken for sizes of one](bug-at-sign-merges-commits.md)
 - [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
 - [A table's own Avro schema and encoding were ignored](bug-avro-options-of-table-ignored.md)
+- [The guard gave a sound job's watermark up before sessions](bug-backlog-refutes-a-sessions-watermark.md)
 - [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
 - [A command that could not be parsed left green reports](bug-bad-flag-leaves-green-reports.md)
 - [No well-formed record had a bad value](bug-bad-time-in-sound-json-passes.md)
@@ -284,6 +289,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A query's `CONCAT_WS` left a separator before a last null](bug-concat-ws-trailing-null.md)
 - [`confirm` accepted a drafted tolerance with all the other lines](bug-confirm-accepts-a-tolerance.md)
 - [The shipped containers ran jobs with no isolation](bug-containers-run-jobs-unisolated.md)
+- [A crash loop was blamed on a fault's exception](bug-crash-loop-blames-a-faults-exception.md)
 - [An empty text in CSV files failed a right script](bug-csv-empty-string-fails.md)
 - [A sink of CREATE TABLE AS was not held to contract.ddl](bug-ctas-sink-is-not-held-to-ddl.md)
 - [A leader that is cut off denies a commit](bug-cut-off-leader-denies-a-commit.md)
@@ -425,6 +431,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
 - [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
+- [A wrong threshold passed if a log's records came to it](bug-nothing-is-aimed-behind-a-log.md)
 - [One null parent hid that no record had a nested field](bug-null-parent-hides-renamed-field.md)
 - [A null amount and a time in seconds pass where an output lists no fields](bug-null-value-passes.md)
 - [A column that was always null passed, if an older version lacked it](bug-nulled-column-passes-if-a-version-lacks-it.md)
@@ -490,6 +497,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
 - [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
 - [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
+- [A shared date format that few turns use passed most trials](bug-seldom-used-format-passes.md)
 - [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
 - [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
 - [A short run could have no rescale](bug-short-run-has-no-rescale.md)

@@ -6,6 +6,7 @@ Status: fixed.
 
 **Cause.** The checker was wrong. A real worker's failure [waits for a second witness](bug-sick-machine-is-believed-alone.md). The simulation's rule had been changed for that, and the suite's had not. Stub workers' findings do not wait, so only a run in which a real trial fails shows it.
 
-**Fix.** As in the simulation, a conclusive result may be unconfirmed only if a failure of that seed had been sent by then. Any other pass must still be saved at once.
+**Fix.** A conclusive result may be unconfirmed only if it is an exception, or a provisional finding of that seed had been sent by then.
+The first rule let any failure wait. A model that had not written it found that too loose. It also noted that a second worker's equal result may still stay unconfirmed, which only the simulation checks.
 
 **Test.** `CheckerTest` still catches a withheld pass. The recorded history was checked again, and not played anew.

@@ -8,4 +8,4 @@ Found by a model, testing the fixes to the cluster. A lone coordinator with 800 
 
 **Why it is open.** Packing the release takes that room again. No fix has been tried yet; deleting those chunks first should do.
 
-**Test.** `checks/open-bugs/run cluster-fixes/half-kept-release-blocks-all-runs` shows it on the packaged product.
+**Test.** `checks/open-bugs/run operator/half-kept-release-blocks-all-runs` shows it on the packaged product.

@@ -8,4 +8,4 @@ Found by a model, testing the cluster and the operator's tools. One run of a com
 
 **Why it is open.** The old leader cannot be changed. The new one could agree with it until the upgrade ends, but would then give a pass that it knows to be wrong. It ends with the last coordinator's restart.
 
-**Test.** `checks/open-bugs/run upgrade/outcome-flips-with-the-leader-mid-upgrade` shows it on the packaged product.
+**Test.** `checks/open-bugs/run operator/outcome-flips-with-the-leader-mid-upgrade` shows it on the packaged product.

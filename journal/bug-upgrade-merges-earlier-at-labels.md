@@ -8,4 +8,4 @@ Found by a model, testing the fixes to the cluster. After the upgrade, `/pipelin
 
 **Why it is open.** Taking all such labels whole would part the real sizes of what is deployed. Comparing their jars could tell most of them apart, and has not been tried.
 
-**Test.** `checks/open-bugs/run cluster-fixes/upgrade-merges-earlier-at-labels` shows it on the packaged product.
+**Test.** `checks/open-bugs/run operator/upgrade-merges-earlier-at-labels` shows it on the packaged product.

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
+import org.apache.flink.streaming.api.windowing.assigners.MergingWindowAssigner;
 import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 
 /** When the operators behind a guard take a record for too late. Its windows decide, if any. */
@@ -15,6 +16,8 @@ final class Lateness implements Serializable {
   static final Lateness NONE = new Lateness();
 
   private static final long serialVersionUID = 2;
+
+  private static final long SESSIONS_SLACK_MILLIS = 900_000;
 
   private final ArrayList<Windows> readers = new ArrayList<>();
 
@@ -45,7 +48,10 @@ final class Lateness implements Serializable {
     }
     return readers.stream()
         .anyMatch(
-            reader -> reader.drop(value, time, restored) && !reader.drop(value, time, received));
+            reader ->
+                reader.isFarBehind(time, restored)
+                    && reader.drop(value, time, restored)
+                    && !reader.drop(value, time, received));
   }
 
   /** The windows of one operator. */
@@ -60,7 +66,12 @@ final class Lateness implements Serializable {
       this.allowedMillis = allowedMillis;
     }
 
-    /** A session may yet take the record, if it merges into one that is open. */
+    /** An open session may yet take a record, and a short gap makes any backlog look too late. */
+    boolean isFarBehind(long time, long watermark) {
+      return !(assigner instanceof MergingWindowAssigner)
+          || (double) time + SESSIONS_SLACK_MILLIS <= watermark;
+    }
+
     boolean drop(Object value, long time, long watermark) {
       return assigner.isEventTime()
           && assigner.assignWindows(value, time, new Clock()).stream()

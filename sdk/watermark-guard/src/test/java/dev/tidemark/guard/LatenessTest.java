@@ -28,6 +28,10 @@ class LatenessTest {
 
   /** Whether a record that is ten minutes behind the restored watermark counts against it. */
   private static boolean counts(Reader... readers) {
+    return counts(10, readers);
+  }
+
+  private static boolean counts(int minutesBehind, Reader... readers) {
     var flink = new StreamExecutionEnvironment();
     var guarded = WatermarkGuard.of(flink.fromSequence(0, 9).keyBy(number -> number, Types.LONG));
     for (Reader reader : readers) {
@@ -36,15 +40,16 @@ class LatenessTest {
     flink.getStreamGraph();
     var guard = (OneInputTransformation<?, ?>) guarded.getTransformation().getInputs().get(0);
     var lateness = (Lateness) requireNonNull(Fields.field(guard.getOperator(), "lateness"));
-    return lateness.isTooLateOnlyBy(10 * MINUTE.toMillis(), Long.MIN_VALUE, 1L, 0);
+    return lateness.isTooLateOnlyBy(minutesBehind * MINUTE.toMillis(), Long.MIN_VALUE, 1L, 0);
   }
 
   @Test
-  void aRecordThatASessionMayDropCounts() {
+  void aRecordThatASessionMayDropCountsOnlyFromFarBehind() {
     Reader sessions =
         guarded -> guarded.window(EventTimeSessionWindows.withGap(MINUTE)).reduce(Long::sum);
 
-    assertThat(counts(sessions)).isTrue();
+    assertThat(counts(10, sessions)).isFalse();
+    assertThat(counts(15, sessions)).isTrue();
   }
 
   @Test

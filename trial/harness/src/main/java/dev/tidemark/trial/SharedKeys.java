@@ -42,12 +42,15 @@ record SharedKeys(Contract contract, Set<String> outputs) {
             .collect(Collectors.toUnmodifiableSet()));
   }
 
-  /** Whether all that is against the job may be that these tables lack rows. */
+  /** Whether the leading findings may only be that these tables lack rows. */
   boolean wouldExplain(Verdict verdict) {
     return !outputs.isEmpty()
         && verdict.ending().ranToEnd()
         && (verdict.outcome() == Outcome.FAIL || verdict.ending() == Ending.Kind.UNDECIDED)
         && verdict.findings().stream()
+            .collect(Collectors.toMap(Finding::kind, each -> each, (first, later) -> first))
+            .values()
+            .stream()
             .allMatch(
                 finding ->
                     OF_MISSING_ROWS.contains(finding.kind())

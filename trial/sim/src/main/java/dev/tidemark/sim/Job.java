@@ -60,6 +60,7 @@ final class Job {
 
   private int restarts;
   private int throwsInARow;
+  private final UsualThrow usualThrow = new UsualThrow();
   private int throwsInAll;
   private int completedAtLastThrow;
 
@@ -242,12 +243,11 @@ final class Job {
     world.recorder.threw(task.placement, thrown);
     throwsInARow = world.checkpoints.completed() == completedAtLastThrow ? throwsInARow + 1 : 1;
     completedAtLastThrow = world.checkpoints.completed();
+    usualThrow.add(task.placement.name(), thrown, throwsInARow == 1);
     int throwsInAllLimit = 4 * (THROWS_IN_A_ROW_LIMIT + world.spec.faults().checkpoints());
     if (throwsInARow > THROWS_IN_A_ROW_LIMIT + world.faults.planned()
         || ++throwsInAll > throwsInAllLimit + 4 * world.faults.planned()) {
-      String reason =
-          task.placement.name() + " throws on every restart: " + Throwables.stack(thrown);
-      world.end(new Ending(Ending.Kind.CRASH_LOOP, reason));
+      world.end(new Ending(Ending.Kind.CRASH_LOOP, usualThrow.inWords()));
     }
     fail(world.pace.controlMillis());
   }

@@ -29,7 +29,11 @@ class BindingsIT {
   private static final String TABLE = " pipeline.bindings.table=averages";
   private static final String ONCE = " contract.outputs.averages.guarantee=exactly-once";
   private static final String TRUSTED = " assume.sink-guarantee=[averages]";
-  private static final String REWINDS = " assume.source-rewinds=[trades]";
+
+  /** Neither a trial nor the guard can see into a source function. */
+  private static final String REWINDS =
+      " assume.source-rewinds=[trades] pipeline.configuration.tidemark.guard.unchanged-sources=feed";
+
   private static final String PER_TASK = " contract.inputs.trades.watermarks.per-partition=false";
   private static final String STAMPED = " contract.inputs.trades.timestamp=event-time";
   private static final String SPARE_READERS =

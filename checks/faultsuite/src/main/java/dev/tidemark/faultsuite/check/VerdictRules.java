@@ -48,13 +48,19 @@ record VerdictRules(Trial trial, boolean sendsKnown, Violations violations) {
     }
   }
 
-  /** A failure waits for a second witness, and so does a pass of that seed that disputes it. */
+  /**
+   * An exception or a provisional finding waits for a witness, as does a pass that disputes the
+   * latter.
+   */
   private boolean bearsOnAFailure(Attempt attempt) {
-    return trial.attempts.stream()
-        .anyMatch(
-            other ->
-                other.execution().outcome() == Outcome.FAIL
-                    && !attempt.span().precedes(other.span()));
+    return attempt.sent().thrown()
+        || trial.attempts.stream()
+            .anyMatch(
+                other ->
+                    other.execution().outcome() == Outcome.FAIL
+                        && other.sent().provisional()
+                        && !other.sent().thrown()
+                        && !attempt.span().precedes(other.span()));
   }
 
   private void checkSighting(Sighting sighting, Event.Row last) {

@@ -27,7 +27,12 @@ public sealed interface Event {
   record Observed(Span span, Progress progress, boolean settled) implements Event {}
 
   /** One result in a report. Its fate is null if no receipt came. */
-  record Sent(Execution execution, int process, Receipt.@Nullable Fate fate) {
+  record Sent(
+      Execution execution,
+      int process,
+      Receipt.@Nullable Fate fate,
+      boolean provisional,
+      boolean thrown) {
     /** Whether the receipt says that the seed has a saved verdict. */
     public boolean acknowledged() {
       return fate == Receipt.Fate.SAVED

@@ -14,6 +14,7 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.verdict.Ending;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -170,7 +171,10 @@ final class Calls {
               new Event.Sent(
                   Execution.of(result.verdict()),
                   result.process(),
-                  receipt == null ? null : receipt.fates().get(i)));
+                  receipt == null ? null : receipt.fates().get(i),
+                  result.provisional(),
+                  List.of(Ending.Kind.CRASH_LOOP, Ending.Kind.NOT_RESTARTED)
+                      .contains(result.verdict().ending())));
     }
     byCommit.forEach(
         (commit, sent) ->

@@ -315,7 +315,10 @@ class CheckerTest {
 
   private static Event report(int second, String worker, Execution execution, Receipt.Fate fate) {
     return new Event.Reported(
-        at(second), worker, "c", List.of(new Event.Sent(execution, worker.hashCode(), fate)));
+        at(second),
+        worker,
+        "c",
+        List.of(new Event.Sent(execution, worker.hashCode(), fate, false, false)));
   }
 
   private static Row row(Execution saved, Execution... beside) {

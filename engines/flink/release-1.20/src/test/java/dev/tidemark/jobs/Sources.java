@@ -88,6 +88,7 @@ final class Sources {
       case "text-then-stamp" ->
           flink
               .addSource(new Queue<>(null), Types.STRING)
+              .uid("feed")
               .name("feed")
               .map(text -> JSON.readValue(text, Trade.class), TRADE)
               .assignTimestampsAndWatermarks(byField);

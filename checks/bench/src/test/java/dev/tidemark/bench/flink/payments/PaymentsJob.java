@@ -99,6 +99,9 @@ public final class PaymentsJob {
       } catch (IOException unreadable) {
         return;
       }
+      if (value.path("time").isTextual()) {
+        return;
+      }
       Payment payment = new Payment();
       payment.card = new String(record.key(), UTF_8);
       payment.id = value.path("id").asLong();
