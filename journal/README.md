@@ -224,10 +224,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [When recorded records come, and where the faults fall](recorded-arrivals.md)
 - [Rougher inputs, which leave saved cases alone](rough-inputs.md)
 - [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
+- [What the fixes of 0.8.0 cost](what-0.8.0-costs.md)
 - [Where the host alters a job](what-the-host-alters.md)
 
 ## Bugs that are open
 
+- [The guard's restart does not bring back old events that came before a checkpoint](bug-checkpoint-defeats-guards-restart.md)
 - [A wrong threshold passes behind a log if ordinary generated events meet it](bug-common-threshold-passes-behind-a-log.md)
 - [With two of five dead, a `replace` that was cut short cannot be repeated](bug-cut-replace-of-five-cannot-be-repeated.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
@@ -235,6 +237,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [On a small disk, a restart while the release is stored stops runs for ten minutes](bug-half-kept-release-blocks-all-runs.md)
 - [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
 - [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
+- [A sink that checks its volume fails if the folder's name has a dot](bug-named-folder-is-taken-for-a-file.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
 - [Some races are beyond what is sampled](bug-races-beyond-the-sample.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
@@ -242,8 +245,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
+- [A script that skips empty keys is inconclusive](bug-test-for-an-empty-key-is-never-met.md)
+- [Two tasks on one machine can see its clock go back by a millisecond](bug-tick-turns-a-machines-clock-back.md)
+- [The guard gives up its watermark when an option changes that the assigner does not read](bug-unread-option-reopens-windows.md)
 - [Commits of 0.7.0 with an "@" in their names are taken for sizes of one](bug-upgrade-merges-earlier-at-labels.md)
 - [An upsert with a list may fail for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
+- [An unlocked static passes if its use lies between two locked blocks](bug-use-between-two-locked-blocks-passes.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -349,6 +356,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A short run missed that the guard forgets its watermark behind a topic pattern](bug-guard-behind-pattern-passes-unwarned.md)
 - [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
 - [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
+- [The guard missed ordinary changes of a timestamp assigner](bug-guard-misses-changed-assigner.md)
 - [The guard missed a shift back in time that left some records ahead](bug-guard-misses-small-shift-of-time.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
 - [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
@@ -427,6 +435,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
 - [A number in MySQL's `tinyint(1)` was read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
 - [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
+- [A file with no extension existed before the sink made it, and could not be appended to](bug-named-file-is-taken-for-a-folder.md)
+- [Files in a staging folder that the sink names counted as committed](bug-named-staging-folder-counts-as-committed.md)
 - [A namesake was compared in the place of the written table](bug-namesake-table-escapes-ddl.md)
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
@@ -480,6 +490,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
 - [A report overwrote a spec, whose job then never ran](bug-report-overwrites-a-spec.md)
 - [Rescales were counted that changed nothing](bug-rescale-counted-but-not-made.md)
+- [A sink that sends again after a time-out never ended a trial with a slow broker](bug-resend-after-time-out-never-ends.md)
 - [A job fails for keeping the resend that came first](bug-resend-overtakes-original-fails.md)
 - [A contract in another spelling turned the upgrade off](bug-respelled-contract-skips-upgrade.md)
 - [A job that gives up at its eleventh failure passed](bug-restart-limit-never-reached-passes.md)
@@ -497,6 +508,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
 - [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
 - [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
+- [A second guard kept the watermark that the first had refuted](bug-second-guard-keeps-refuted-watermark.md)
 - [A shared date format that few turns use passed most trials](bug-seldom-used-format-passes.md)
 - [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
 - [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
@@ -530,6 +542,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Sinks on two Kafka clusters fenced each other](bug-two-clusters-share-transactional-ids.md)
 - [Two consumers passed though no trial moved from one to the other](bug-two-consumers-pass-without-an-upgrade.md)
 - [Iceberg beside a Kafka connector was taken for a stale build](bug-two-copies-of-zstd-are-rival-builds.md)
+- [A formatter or a metric in an assigner turned the guard off](bug-unchanged-assigner-reopens-windows.md)
 - [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
 - [Without `--commit`, one size of a build cancelled another](bug-unlabelled-sizes-supersede-each-other.md)
 - [A newer schema's records were played as damaged](bug-unlisted-schema-id-counts-as-unreadable.md)

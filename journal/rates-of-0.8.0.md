@@ -84,3 +84,15 @@ Most of these are smaller than [the manual's](../docs/detection.md#rates), so th
 ## Not run
 
 Random faults, standard trials, and the ten bugs of `flink-desks`, which `tidemark bugs` does not list. The manual's figures were not measured again.
+
+## Right pipelines on 0.5.0
+
+The longer runs, from seed 1, are of 0.5.0:
+
+| Example | `run`: passed of 20,000 | `soak`: shapes × trials | `soak`: did not pass |
+|---|---|---|---|
+| `reference`, `sliding`, `sessions` | 20,000 each | 60 × 100 | 0 |
+| `flink-risk` | 20,000 | 40 × 50 | 0 |
+| `flink-json`, `flink-visits` | 20,000 each | 30 × 25 | 0 |
+| `flink-jdbc` | 20,000 | 30 × 25 | 0 |
+| `flink-desks`, `flink-sql`, at their specs' own sizes | 20,000 each | | |

@@ -1,0 +1,29 @@
+# What the fixes of 0.8.0 cost
+
+Cold local runs of `flink-risk`, `flink-sql` and `flink-desks`, each of 24 trials with 20,000 events, on 32 idle cores. The releases took turns three times.
+
+| When | 0.8.0 | 0.7.0 |
+|---|---|---|
+| After the first fixes | 51 to 52 s | 55 to 63 s |
+
+That does not show the cost of [one commit for each runner](one-commit-per-runner.md). A small run on a warm worker took about 10 s where it took 4, by one rough try on a busy machine.
+
+## 0.7.0 beside 0.6.0
+
+These are the figures that the manual gave for 0.7.0, by [its method](../docs/performance.md#per-trial). The two releases took turns.
+
+| Job | 0.7.0 | 0.6.0 | Times as fast, by the medians | Target |
+|---|---|---|---|---|
+| `exposure`: Avro, deduplication, as-of joins, a window | **24.5, 25.9, 28.5** | 43.9, 44.4, 42.5 | 1.70 | 3.2 |
+| `breach-alerts` | **9.8, 10.0, 13.2** | 22.6, 20.6, 20.8 | 2.08 | 3.5 |
+| `desk-pnl`, in SQL, under `compare` | **26.7, 27.5, 27.6** | 40.6, 42.1, 40.2 | 1.47 | 2 |
+| `flink-visits` | **9.7, 10.2, 12.9** | 19.2, 16.6, 17.2 | 1.68 | 3.5 |
+| `flink-desks` | **30.6, 31.8, 34.0** | 43.8, 44.3, 42.7 | 1.38 | 2.6 |
+| `flink-sql` with a query | **17.1, 17.7, 20.9** | 40.2, 40.9, 39.5 | 2.28 | 2.8 |
+| `flink-sql` | **7.2, 7.2, 9.5** | 11.8, 12.1, 11.5 | 1.63 | 1.75 |
+| `flink-json` under `compare` | **10.0, 9.9, 11.9** | 13.0, 12.9, 12.2 | 1.30 | 1.45 |
+| `flink-json` | **5.1, 5.5, 7.2** | 6.5, 5.5, 5.8 | 1.05 | 1.35 |
+| `flink-risk` | **4.4, 4.9, 6.6** | 5.9, 4.7, 4.9 | 1.01 | 1.4 |
+
+Every target is missed, and the last two gains are within the noise. A seed is executed once, or twice under `compare`.
+[Small trials](around-the-job.md) are 0.94 to 1.24 times as fast as they were, but those of `flink-desks` only 0.74.
