@@ -380,6 +380,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [State that Flink refuses to restore is restored](bug-incompatible-avro-state-restores.md)
 - [`init`'s draft sent no null](bug-init-drops-null.md)
 - [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
+- [A test of an inquest's alarm rested on the order of trials](bug-inquest-test-rests-on-order.md)
 - [An interval as long as the zone's offset was taken for a change of zone](bug-interval-taken-for-zone-offset.md)
 - [A JDBC address could name another schema](bug-jdbc-schema-in-url-ignored.md)
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)

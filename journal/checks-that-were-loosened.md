@@ -10,7 +10,7 @@ One old form failed, that of `RunawayIT`, and no row showed a new wrong verdict.
 | `MemoryIT` | Excluded upgrades | **Run; made stricter.** The trial fitted its heap, and the run was inconclusive only for lack of an upgrade. It now pins one, and passes in the same heap |
 | `GraphAgreesWithNaiveJobTest` | Some random graphs count as wrong | **Run; made stricter.** A graph's own finding could stand in for a planted mistake that was missed. It no longer counts, and all are still caught. A moved update is checked both ways. A filtered one is only allowed, and rests on `RollUpTest` |
 | `AuthenticatorTest` | Asserts a predicate, and no answer | Weaker alone, and that [hid a bug](bug-follower-redirects-a-wrong-password.md). `AccessTest` now has the 503 and the 401 |
-| `RunawayIT` | Two trials, for three | **Run; left.** With three, all fail and the run does, but seed 3 gets no alarm. The likely reason is that it runs in the runner of its inquest, so the two agree; that was not traced. The test still needs an alarm that no recheck raised |
+| `RunawayIT` | Two trials, for three | **Run; strict again.** It has three, with [a leak that differs in every execution](bug-inquest-test-rests-on-order.md) |
 | `PlantedMistakesTest` | Three mistakes follow moved code | As strict, with two more. The hidden alarm is planted where the gate reads it |
 | `WarmJvmTest` | Five trials in the interpreter, for 40 | Harmless. Nothing is compiled there, and the compiled mode keeps 40 |
 | `JarIntakeTest`, `ReleasedDataTest` | An argument; more cases | Stricter |

@@ -30,5 +30,5 @@ Each needs reproducing, and then its own page.
 - All workers share one key. A node that is cut off shows its metrics and status to a revoked token.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. With one worker and frequent elections, a finding can wait minutes for its witness.
 - `cluster add` beside a dead member of three can stall if the newcomer restarts.
-- One run in 30 of a job that leaks its process id had no alarm, and `RunawayIT`'s third seed has none. Neither was traced.
+- One run in 30 of a job that leaks its process id had no alarm. That was not traced.
 - `bugs` and `soak` share runners between variants, and `explain` often marks no operator.

@@ -5,6 +5,7 @@ Cold local runs of `flink-risk`, `flink-sql` and `flink-desks`, each of 24 trial
 | When | 0.8.0 | 0.7.0 |
 |---|---|---|
 | After the first fixes | 51 to 52 s | 55 to 63 s |
+| With rougher inputs, at `bb9411ca` | 57.5, 57.7, 62.3 s | 57.8, 58.2, 63.8 s |
 
 That does not show the cost of [one commit for each runner](one-commit-per-runner.md). A small run on a warm worker took about 10 s where it took 4, by one rough try on a busy machine.
 

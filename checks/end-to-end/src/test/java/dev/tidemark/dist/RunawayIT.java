@@ -66,21 +66,23 @@ class RunawayIT {
     assertThat(run.at("/alarms/0/message").asText()).containsPattern("(?i)event [\\d,]+");
   }
 
-  /** The one runner is replaced for the recheck, so every inquest meets another process id. */
+  /**
+   * The run rechecks at most its first failure and one sample, so only an inquest meets the third.
+   */
   @Test
   void aRerunThatLooksForACauseAndDisagreesRaisesAnAlarmToo() throws Exception {
     JsonNode run =
         tidemark
             .run(
                 "run",
-                Unruly.arguments(tidemark.folder, "leak"),
-                List.of("--runners=1", "--seed=1", "--trials=2", "--explain", "--json"))
+                Unruly.arguments(tidemark.folder, "drift"),
+                List.of("--runners=1", "--seed=1", "--trials=3", "--explain", "--json"))
             .expect(1)
             .json();
 
-    assertThat(run.get("failed").asInt()).isEqualTo(2);
-    assertThat(run.get("rechecksDone").asInt()).isLessThan(2);
-    assertThat(run.get("alarms").findValuesAsText("seed")).containsOnly("1", "2");
+    assertThat(run.get("failed").asInt()).isEqualTo(3);
+    assertThat(run.get("rechecksDone").asInt()).isLessThan(3);
+    assertThat(run.get("alarms").findValuesAsText("seed")).containsOnly("1", "2", "3");
   }
 
   private Tidemark.Result run(String vice, String trials) throws Exception {

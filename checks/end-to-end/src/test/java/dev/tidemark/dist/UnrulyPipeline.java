@@ -114,6 +114,9 @@ public final class UnrulyPipeline implements Pipeline {
       case "leak" -> {
         return records != VICE_AT_RECORD + processId() % 2000;
       }
+      case "drift" -> {
+        return records != VICE_AT_RECORD + usedTicks() % 2000;
+      }
       default -> throw new IllegalArgumentException(vice);
     }
     return true;
@@ -167,6 +170,19 @@ public final class UnrulyPipeline implements Pipeline {
   private long processId() throws ReflectiveOperationException {
     if (spins == 0) {
       spins = outsideTheSandbox(() -> ProcessHandle.current().pid());
+    }
+    return spins;
+  }
+
+  /** The same, for a leak that differs between two trials of one process too. */
+  private long usedTicks() throws ReflectiveOperationException {
+    if (spins == 0) {
+      spins =
+          outsideTheSandbox(
+              () ->
+                  ProcessHandle.current().pid()
+                      + ProcessHandle.current().info().totalCpuDuration().orElseThrow().toMillis()
+                          / 10);
     }
     return spins;
   }
