@@ -6,11 +6,11 @@ Status: fixed.
 
 **Cause.** The leader held its release twice, as an archive and as chunks. Without room for both it [put that off](bug-keeping-release-fills-leaders-disks.md), and only its log said so.
 
-**Fix.** The archive's entries now lie in the order of its chunks. They are stored from the last to the first, and the archive is cut short after each, so the release needs its size only once.
+**Fix.** The chunks are [made without an archive](bug-half-kept-release-blocks-all-runs.md), so the release needs its size only once.
 
 If even that is lacking, the node is not ready, says how much to free, hands the lead to one that is ready, and begins no run of that harness. The leader asks for room on a majority. Asking it of every member would now let one full follower stop all gates.
 
-**Options that lost.** Packing in the temporary folder only moves the need, and that folder is often memory. Chunks made straight from the jars would share nothing with the releases that are kept already.
+**Options that lost.** Packing in the temporary folder only moves the need, and that folder is often memory. Cutting the archive short after each chunk needed the whole room again after a restart.
 
 **Cost.** A node with less room than one release is not ready after an upgrade, until some is freed. A run that begins in the seconds before the release is in is not held back.
 

@@ -160,6 +160,11 @@ final class LogMember implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Void> fillVacancy(Member member) {
+    throw notModelled();
+  }
+
+  @Override
   public CompletableFuture<Void> removeMember(String id) {
     throw notModelled();
   }

@@ -50,6 +50,9 @@ public interface ReplicatedLog extends AutoCloseable {
   /** On the leader: catches up a running node that was started to join, and makes it a voter. */
   CompletableFuture<Void> addMember(Member member);
 
+  /** The same, without a check of landmarks. The last change must have been a removal. */
+  CompletableFuture<Void> fillVacancy(Member member);
+
   /** On the leader: removes a voter, alive or not. */
   CompletableFuture<Void> removeMember(String id);
 

@@ -50,6 +50,7 @@ import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.DiskRoom;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.Tls;
@@ -257,12 +258,12 @@ public final class Coordinator implements AutoCloseable {
       harnesses.keepOwn(
           release.harness(),
           release.home(),
-          DataFolder.scratch(data, "harness"),
           bytes ->
               room.takesJars(room.freeBytes() - bytes)
                   && (!log.isLeader() || majorityHasRoom(node, room, bytes)));
     }
-    StopService stops = own(new StopService(proposer, queries, node, versions, permits));
+    StopService stops =
+        own(new StopService(config.cluster(), proposer, queries, node, versions, permits));
     stops.start();
     Ownership ownership = new Ownership(database, queries);
     Api api =
@@ -291,10 +292,12 @@ public final class Coordinator implements AutoCloseable {
                 log, peers, () -> room.takesJars(room.freeBytes() - harnesses.awaitedBytes()))));
   }
 
+  /** A member of this release is ready only with room for the part that it lacks. */
   private static boolean majorityHasRoom(NodeService node, DiskRoom room, long bytes) {
     long full =
         node.statuses().values().stream()
             .filter(each -> !room.takesJars(each.freeDiskBytes() - bytes))
+            .filter(each -> !each.ready() || !each.knows(ClusterVersion.CURRENT))
             .count();
     return 2 * full < node.memberUrls().size();
   }

@@ -3,13 +3,16 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.coordinator.artifact.Replicator;
 import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.ReleaseArchive;
+import dev.tidemark.protocol.jar.ReleaseChunks;
 import dev.tidemark.protocol.jar.ReleaseContents;
+import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.KeptHarness;
@@ -25,8 +28,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -82,7 +87,7 @@ class KeptReleaseTest {
       admin.administration().keepHarness("1", listless);
       KeptHarness first = admin.harness("1");
 
-      node.part(HarnessService.class).keepOwn("1", home, folder.resolve("scratch"), bytes -> true);
+      node.part(HarnessService.class).keepOwn("1", home, bytes -> true);
 
       KeptHarness whole =
           TestCluster.await(
@@ -167,14 +172,12 @@ class KeptReleaseTest {
       harnesses.keepOwn(
           "large",
           release("large", "a.jar"),
-          folder.resolve("scratch"),
           bytes -> {
             asked.complete(bytes);
             return false;
           });
       assertThat(asked.get()).isGreaterThan(1_000_000);
-      harnesses.keepOwn(
-          "small", release("small", "a.jar"), folder.resolve("scratch"), bytes -> true);
+      harnesses.keepOwn("small", release("small", "a.jar"), bytes -> true);
       ClusterClient client = cluster.client();
       assertThat(
               TestCluster.await(
@@ -195,7 +198,6 @@ class KeptReleaseTest {
           .keepOwn(
               "own",
               release("own", "a.jar"),
-              folder.resolve("scratch"),
               bytes -> {
                 looks.countDown();
                 return room.get();
@@ -221,19 +223,36 @@ class KeptReleaseTest {
     for (int i = 0; i < 30; i++) {
       Stubs.jar(home.resolve("flink/" + i + ".jar"), i, 20_000, i, 0, 0);
     }
-    Path archive = ReleaseArchive.pack(home, folder.resolve("packed"));
-    long size = Files.size(archive);
-    Map<String, Integer> stored = new HashMap<>();
+    Stubs.jar(home.resolve("flink/large.jar"), 50, 100_000, 1, 0, 0);
+    Map<String, byte[]> stored = new HashMap<>();
+    Jar jar = ReleaseChunks.cut(home, stored::put);
 
-    Jar jar =
-        ReleaseArchive.consume(
-            archive,
-            (sha256, bytes) -> {
-              long storedBytes = stored.values().stream().mapToLong(each -> each).sum();
-              assertThat(archive.toFile().length() + storedBytes).isLessThanOrEqualTo(size);
-              stored.put(Digests.of(bytes), bytes.length);
-            });
+    try (SplitJar packed = SplitJar.open(ReleaseArchive.pack(home, folder.resolve("packed")))) {
+      assertThat(jar).isEqualTo(packed.jar());
+      assertThat(stored).hasSizeGreaterThan(5).containsOnlyKeys(Jar.digests(List.of(jar)));
+      stored.forEach((sha256, bytes) -> assertThat(Digests.of(bytes)).isEqualTo(sha256));
+    }
+  }
 
-    assertThat(stored).hasSizeGreaterThan(5).containsOnlyKeys(Jar.digests(List.of(jar)));
+  @Test
+  void theChunksOfAnAttemptThatWasCutShortNeedNoRoomAgain() throws Exception {
+    Path home = release("own", "a.jar", "b.jar", "c.jar", "d.jar");
+    try (TestCluster cluster = new TestCluster(folder.resolve("cluster"), 1).startAll();
+        SplitJar whole = SplitJar.open(ReleaseArchive.pack(home, folder.resolve("packed")))) {
+      Coordinator node = cluster.node(cluster.leader());
+      List<Jar.Chunk> chunks = whole.jar().chunks();
+      for (Jar.Chunk chunk : chunks.subList(1, chunks.size())) {
+        node.part(Replicator.class).upload(chunk.sha256(), whole.chunk(chunk.sha256()), 0);
+      }
+      BlockingQueue<Long> asked = new LinkedBlockingQueue<>();
+      long room = chunks.get(0).bytes();
+      node.part(HarnessService.class)
+          .keepOwn("own", home, bytes -> asked.add(bytes) && bytes <= room);
+
+      assertThat(List.of(asked.take(), asked.take())).contains(room);
+      ClusterClient client = cluster.client();
+      TestCluster.await(() -> client.harnesses().kept().stream().findAny());
+      assertThat(client.harness("own").archive()).isEqualTo(whole.jar());
+    }
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.service.StopService;
 import dev.tidemark.coordinator.setup.ClusterSetup;
@@ -11,11 +12,11 @@ import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.Member;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -29,9 +30,8 @@ class ReplacementTest {
   private Member newcomer;
   private String old;
 
-  @BeforeEach
-  void start() throws IOException {
-    cluster = new TestCluster(folder, 3).startAll();
+  private void start(int size) throws IOException {
+    cluster = new TestCluster(folder, size).startAll();
     StoredRun.in(cluster, 1, 1);
     cluster.members.forEach(member -> cluster.awaitReady(member.id()));
     admin = cluster.client(ClusterSetup.ADMIN).administration();
@@ -64,6 +64,7 @@ class ReplacementTest {
 
   @Test
   void oneThatWasGivenUpRemovesNobodyWhenThatNameIsAddedLater() throws IOException {
+    start(3);
     try (ClusterClient operator = cluster.client(ClusterSetup.ADMIN)) {
       var unused = replaceUntilTheVote(operator);
     }
@@ -89,7 +90,8 @@ class ReplacementTest {
   }
 
   @Test
-  void thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart() {
+  void thatOfADeadMemberOfThreeOutlastsTheNewcomersRestart() throws IOException {
+    start(3);
     cluster.stop(old);
     var replacing = replaceUntilTheVote(cluster.client(ClusterSetup.ADMIN));
 
@@ -100,5 +102,37 @@ class ReplacementTest {
 
     replacing.join();
     assertThat(admin.members()).map(Member::id).hasSize(3).contains("fresh").doesNotContain(old);
+  }
+
+  @Test
+  void noVoteGoesToANewcomerThatAMajorityWouldNeed() throws IOException {
+    start(3);
+    cluster.freeBytes.clear();
+    cluster.stop(old);
+
+    assertThatThrownBy(() -> admin.add(newcomer)).hasMessageContaining("replace or remove " + old);
+    assertThatThrownBy(() -> admin.replace(cluster.leader(), newcomer))
+        .hasMessageContaining("replace or remove " + old);
+    assertThat(admin.members()).containsExactlyInAnyOrderElementsOf(cluster.members);
+  }
+
+  /** The removal stands for the first half of a replacement. No file has a landmark. */
+  @Test
+  void withTwoOfFiveDeadOneThatWasCutShortCanBeRepeated() throws IOException {
+    start(5);
+    cluster.freeBytes.clear();
+    List<String> spared = List.of(old, cluster.leader());
+    cluster.stop(old);
+    cluster.stop(
+        cluster.members.stream()
+            .map(Member::id)
+            .filter(id -> !spared.contains(id))
+            .findAny()
+            .orElseThrow());
+    admin.remove(old);
+
+    assertThatThrownBy(() -> admin.replace("nobody", newcomer)).hasMessageContaining("landmark");
+    admin.replace(old, newcomer);
+    assertThat(admin.members()).hasSize(5).contains(newcomer);
   }
 }

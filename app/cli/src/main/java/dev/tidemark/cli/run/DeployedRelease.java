@@ -28,8 +28,9 @@ import org.jspecify.annotations.Nullable;
  * Gives a spec its pipeline's deployed commit as the previous release.
  *
  * @param folder takes that commit's jars
+ * @param spec the file that names the sizes
  */
-record DeployedRelease(ClusterClient client, Path folder) {
+record DeployedRelease(ClusterClient client, Path folder, Path spec) {
   private static final int RUNS_PER_PAGE = 100;
 
   LoadedSpec before(LoadedSpec current, @Nullable String revision, SpecOptions changes)
@@ -58,7 +59,9 @@ record DeployedRelease(ClusterClient client, Path folder) {
 
   /** A size may change any setting, and a step between sizes is no upgrade that anyone makes. */
   private Commit atTheSameSize(Deployment mark, SpecOptions changes) {
-    String wanted = Objects.requireNonNull(changes.sized(mark.withoutSize()));
+    String wanted =
+        Objects.requireNonNull(
+            changes.sized(mark.withoutSize(name -> changes.hasSize(spec, name))));
     Optional<RunPage.Summary> run =
         wanted.equals(mark.commit()) ? Optional.empty() : newestRun(mark.pipeline(), wanted);
     try {

@@ -256,7 +256,8 @@ public final class RunCommand implements Callable<Integer> {
     LoadedSpec loaded =
         scratch == null
             ? own
-            : new DeployedRelease(client, Files.createTempDirectory(scratch.resolve(""), "jars"))
+            : new DeployedRelease(
+                    client, Files.createTempDirectory(scratch.resolve(""), "jars"), spec)
                 .before(own, label, changes);
     Subject subject = Subject.of(loaded);
     if (detach) {

@@ -34,6 +34,16 @@ public final class SpecOptions {
     return label == null || size == null ? label : label + Commit.BEFORE_SIZE + size;
   }
 
+  /** For a spec that has been loaded. */
+  public boolean hasSize(Path spec, String name) {
+    try {
+      SpecFile.size(spec, sets, name);
+      return true;
+    } catch (BadInputException none) {
+      return false;
+    }
+  }
+
   public LoadedSpec load(Path spec) {
     try {
       List<String> all =

@@ -235,6 +235,11 @@ final class LogNode implements ReplicatedLog {
   }
 
   @Override
+  public CompletableFuture<Void> fillVacancy(Member member) {
+    return asLeader(() -> membership.add(member, false));
+  }
+
+  @Override
   public CompletableFuture<Void> removeMember(String id) {
     return asLeader(() -> membership.remove(id));
   }

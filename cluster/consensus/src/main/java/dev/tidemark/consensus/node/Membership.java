@@ -51,7 +51,7 @@ final class Membership {
   }
 
   /** A group that only gets back to its size needs no landmarks. */
-  private void add(Member member, boolean grows) throws IOException {
+  void add(Member member, boolean grows) throws IOException {
     List<Member> members = settled();
     if (members.contains(member)) {
       return;

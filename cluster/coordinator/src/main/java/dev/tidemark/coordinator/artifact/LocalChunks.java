@@ -76,6 +76,11 @@ public final class LocalChunks {
     soundAtNanos.put(sha256, System.nanoTime());
   }
 
+  /** Sound or not. */
+  public boolean has(String sha256) {
+    return store.has(sha256);
+  }
+
   public boolean hasRoom() {
     return room.takesJars();
   }

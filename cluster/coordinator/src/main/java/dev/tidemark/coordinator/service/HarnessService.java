@@ -6,9 +6,9 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Harnesses;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.http.Threads;
-import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.ReleaseArchive;
+import dev.tidemark.protocol.jar.ReleaseChunks;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -54,6 +55,9 @@ public final class HarnessService implements AutoCloseable {
 
   /** This node's release, while it is not kept for lack of room. */
   private volatile @Nullable PutOff putOff;
+
+  /** Those of its release, once the whole has been found not to fit. */
+  private Set<Jar.Chunk> ownChunks = Set.of();
 
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(Threads.named("harness-keeper"));
@@ -132,12 +136,12 @@ public final class HarnessService implements AutoCloseable {
    * @param fits whether there is room for a release of so many bytes: here, and if this node leads,
    *     on a majority
    */
-  public void keepOwn(String version, Path release, Path scratch, LongPredicate fits) {
-    thread.execute(() -> look(version, release, scratch, fits));
+  public void keepOwn(String version, Path release, LongPredicate fits) {
+    thread.execute(() -> look(version, release, fits));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored") // The task logs its own failures.
-  private void look(String version, Path release, Path scratch, LongPredicate fits) {
+  private void look(String version, Path release, LongPredicate fits) {
     long againMillis = LOOK_MILLIS;
     try {
       Optional<KeptHarness> kept = harnesses.find(version);
@@ -145,15 +149,11 @@ public final class HarnessService implements AutoCloseable {
         putOff = null;
         return;
       }
-      if (findsRoom(version, ReleaseArchive.bytes(release), fits)
+      if (findsRoom(version, release, fits)
           && proposer.leads()
           && proposer.allows(ClusterVersion.PREVIOUS)) {
         ReleaseArchive.requireWhole(release, version);
-        try {
-          store(version, ReleaseArchive.pack(release, scratch));
-        } finally {
-          Folders.delete(scratch);
-        }
+        store(version, release);
         LOG.info("Harness {} is kept, so its verdicts will replay after an upgrade", version);
         return;
       }
@@ -161,13 +161,33 @@ public final class HarnessService implements AutoCloseable {
       LOG.warn("Harness {} is not kept yet; this will be tried again: {}", version, e.toString());
       againMillis = RETRY_MILLIS;
     }
-    thread.schedule(
-        () -> look(version, release, scratch, fits), againMillis, TimeUnit.MILLISECONDS);
+    thread.schedule(() -> look(version, release, fits), againMillis, TimeUnit.MILLISECONDS);
   }
 
-  private boolean findsRoom(String version, long bytes, LongPredicate fits) {
-    PutOff now = fits.test(bytes) ? null : new PutOff(version, bytes);
-    if (now != null && putOff == null) {
+  /** An attempt that was cut short has left chunks, here and on the followers. */
+  private long lackingBytes(Path release) throws IOException {
+    if (ownChunks.isEmpty()) {
+      ownChunks = Set.copyOf(ReleaseChunks.cut(release, (sha256, bytes) -> {}).chunks());
+    }
+    return ownChunks.stream()
+        .filter(chunk -> !chunks.has(chunk.sha256()))
+        .mapToLong(Jar.Chunk::bytes)
+        .sum();
+  }
+
+  private boolean findsRoom(String version, Path release, LongPredicate fits) throws IOException {
+    PutOff before = putOff;
+    PutOff now = null;
+    long whole = ReleaseArchive.bytes(release);
+    if (!fits.test(whole)) {
+      if (ownChunks.isEmpty()) {
+        // No run may begin in the seconds that the first count takes.
+        putOff = new PutOff(version, whole);
+      }
+      long lacking = lackingBytes(release);
+      now = fits.test(lacking) ? null : new PutOff(version, lacking);
+    }
+    if (now != null && before == null) {
       LOG.warn(now.reason());
     }
     putOff = now;
@@ -191,10 +211,10 @@ public final class HarnessService implements AutoCloseable {
     return Optional.ofNullable(putOff).map(PutOff::bytes).orElse(0L);
   }
 
-  private void store(String version, Path file) throws IOException {
+  private void store(String version, Path release) throws IOException {
     Jar archive =
-        ReleaseArchive.consume(
-            file,
+        ReleaseChunks.cut(
+            release,
             (sha256, bytes) -> {
               long epoch = queries.counters().epoch();
               if (!chunks.pinIfSound(sha256, epoch)) {

@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -149,12 +150,21 @@ public final class NodeService {
 
   /** Blocks until the new member votes and holds every jar. */
   public NodeStatus add(Member member) {
+    return add(member, false);
+  }
+
+  /**
+   * @param vacant whether it only takes the place of the member that left last
+   */
+  NodeStatus add(Member member, boolean vacant) {
     ClusterSetup.check(member);
     int removedBefore = removals.getOrDefault(member.id(), 0);
     long term = log.status().term();
     if (!settledMembers().contains(member)) {
       requireFitToJoin(member);
-      Threads.await(log.addMember(Members.toLog(member)));
+      requireMajorityWithout(member);
+      Threads.await(
+          vacant ? log.fillVacancy(Members.toLog(member)) : log.addMember(Members.toLog(member)));
     }
     long giveUpMillis = Leadership.monotonicMillis() + HEAL_MILLIS;
     while (true) {
@@ -176,6 +186,19 @@ public final class NodeService {
       }
       Threads.await(
           new CompletableFuture<Boolean>().completeOnTimeout(true, 200, TimeUnit.MILLISECONDS));
+    }
+  }
+
+  /** A newcomer that restarts can rejoin only under a leader, or once every member answers. */
+  private void requireMajorityWithout(Member newcomer) {
+    List<String> members = Members.of(log).stream().map(Member::id).toList();
+    Set<String> up = statuses().keySet();
+    List<String> silent = members.stream().filter(id -> !up.contains(id)).toList();
+    if (!silent.isEmpty() && 2 * (members.size() - silent.size()) <= members.size() + 1) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "A majority would need %s, and its restart would end service. First start, replace or remove %s."
+              .formatted(newcomer.id(), String.join(" or ", silent)));
     }
   }
 

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.StopPermits;
 import dev.tidemark.coordinator.state.StopPermits.Permit;
+import dev.tidemark.coordinator.state.StopPermits.Removal;
 import dev.tidemark.protocol.client.StopRule;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiError;
@@ -45,6 +46,7 @@ public final class StopService implements AutoCloseable {
     void check(Map<String, NodeStatus> statuses, Set<String> leaving);
   }
 
+  private final String cluster;
   private final Proposer proposer;
   private final Queries queries;
   private final NodeService node;
@@ -55,11 +57,13 @@ public final class StopService implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(Threads.named("stop-permits"));
 
   public StopService(
+      String cluster,
       Proposer proposer,
       Queries queries,
       NodeService node,
       VersionService versions,
       PermitAges ages) {
+    this.cluster = cluster;
     this.ages = ages;
     this.proposer = proposer;
     this.queries = queries;
@@ -78,7 +82,7 @@ public final class StopService implements AutoCloseable {
 
   /** Blocks. Throws, with the reason, unless the member may stop. */
   public NodeStatus permit(String id) {
-    grant(id, (statuses, leaving) -> StopRule.check(id, statuses.values(), leaving));
+    grant(id, null, (statuses, leaving) -> StopRule.check(id, statuses.values(), leaving));
     return node.status();
   }
 
@@ -91,10 +95,16 @@ public final class StopService implements AutoCloseable {
     return node.status();
   }
 
+  private Removal removalOf(String id, List<String> members) {
+    return new Removal(
+        cluster, id, members.stream().filter(member -> !member.equals(id)).sorted().toList());
+  }
+
   private void dismiss(String id, List<String> members, Runnable removal) {
-    List<String> rest = members.stream().filter(member -> !member.equals(id)).toList();
+    Removal begun = removalOf(id, members);
     // As a permit, so that an operator who asks meanwhile does not count on this member.
-    Runnable withdraw = grant(id, (statuses, leaving) -> checkRest(id, rest, statuses, leaving));
+    Runnable withdraw =
+        grant(id, begun, (statuses, leaving) -> checkRest(id, begun.rest(), statuses, leaving));
     try {
       removal.run();
     } catch (RefusedException e) {
@@ -118,7 +128,10 @@ public final class StopService implements AutoCloseable {
       node.requireFitToJoin(member);
       dismiss(id, members, () -> node.swap(id, member));
     }
-    node.add(member);
+    // An earlier attempt may have been cut short after the removal.
+    boolean vacant =
+        !members.contains(id) && removalOf(id, members).equals(queries.stopPermits().removal());
+    node.add(member, vacant);
     return remove(id);
   }
 
@@ -154,7 +167,7 @@ public final class StopService implements AutoCloseable {
   }
 
   /** Returns a way to take the permit back. */
-  private Runnable grant(String id, Rule rule) {
+  private Runnable grant(String id, @Nullable Removal removal, Rule rule) {
     versions.round();
     StopPermits before = Threads.await(proposer.read(queries::stopPermits));
     long ageMillis = queries.counters().ageMillis();
@@ -172,13 +185,17 @@ public final class StopService implements AutoCloseable {
     NodeStatus own = statuses.get(id);
     Permit granted =
         new Permit(id, own == null ? UNKNOWN_START : own.start(), ageMillis + PERMIT_MILLIS);
-    store(before.version() + 1, Stream.concat(standing.stream(), Stream.of(granted)).toList());
+    store(
+        before.version() + 1,
+        Stream.concat(standing.stream(), Stream.of(granted)).toList(),
+        removal != null && proposer.allows(StopPermits.WITH_REMOVAL) ? removal : before.removal());
 
-    return () -> store(before.version() + 2, before.permits());
+    return () -> store(before.version() + 2, before.permits(), before.removal());
   }
 
-  private void store(long version, List<Permit> permits) {
-    Threads.await(proposer.propose(new Command.PermitStop(new StopPermits(version, permits))));
+  private void store(long version, List<Permit> permits, @Nullable Removal removal) {
+    Threads.await(
+        proposer.propose(new Command.PermitStop(new StopPermits(version, permits, removal))));
   }
 
   /** Before all the nodes that have timed a permit are restarted too. */
@@ -189,7 +206,7 @@ public final class StopService implements AutoCloseable {
       if (proposer.leads() && isAnyTimed(before)) {
         List<Permit> standing = standing(before, ages.longestMillis(), node.statuses()).toList();
         if (standing.size() < before.permits().size()) {
-          store(before.version() + 1, standing);
+          store(before.version() + 1, standing, before.removal());
         }
       }
     } catch (RuntimeException e) {

@@ -45,7 +45,9 @@ final class Deployments {
     Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
     if (RetentionRule.followsUse(rows)) {
       commits.addAll(Kin.of(rows, deployment.commitId()));
-      for (String label : Labels.ofRevision(rows, pipeline, deployment.withoutSize())) {
+      for (String label :
+          Labels.ofRevision(
+              rows, pipeline, Labels.revisionOf(rows, pipeline, deployment.commit()))) {
         if (Labels.book(rows, pipeline, label).isPresent()) {
           commits.add(requireNonNull(Labels.holder(rows, pipeline, label)));
         }
@@ -94,7 +96,7 @@ final class Deployments {
             label,
             commit,
             command.nowMillis(),
-            Labels.isUnsized(change, request.pipeline(), label) ? true : null));
+            Labels.statedRevision(change, request.pipeline(), label).orElse(null)));
   }
 
   /** Its label may since have come to stand for another size, or for mended content. */

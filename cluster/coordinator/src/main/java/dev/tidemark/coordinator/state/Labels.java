@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import java.util.ArrayList;
@@ -61,26 +62,55 @@ final class Labels {
             .toList();
     return digests.contains(run.label())
         ? digests
-        : ofRevision(rows, run.pipeline(), revisionOf(rows, run.pipeline(), run.label()));
+        : ofRevision(rows, run.pipeline(), revisionOf(rows, run.pipeline(), run.label())).stream()
+            .filter(label -> label.equals(run.label()) || mayBeOneCommit(rows, run, label))
+            .toList();
+  }
+
+  /**
+   * A guess at a size must fit the jars. A rebuild's stamps change their digests, but seldom their
+   * lengths.
+   */
+  private static boolean mayBeOneCommit(Rows rows, Plan run, String label) {
+    if (!isGuessed(rows, run.pipeline(), run.label()) && !isGuessed(rows, run.pipeline(), label)) {
+      return true;
+    }
+    // Later jars may be the previous release's.
+    return Stream.concat(
+                Stream.of(run.commit()), Stream.ofNullable(holder(rows, run.pipeline(), label)))
+            .map(id -> rows.get(Key.commit(id), Commit.class))
+            .filter(Objects::nonNull)
+            .map(commit -> commit.jars().stream().findFirst().map(Jar::unpackedBytes))
+            .distinct()
+            .count()
+        < 2;
+  }
+
+  /** Whether it is taken to have a size, though its submitter did not say so. */
+  static boolean isGuessed(Rows rows, String pipeline, String label) {
+    return !Commit.revisionOf(label).equals(label)
+        && statedRevision(rows, pipeline, label).isEmpty();
   }
 
   /** What the labels of one commit's sizes have in common. */
   static String revisionOf(Rows rows, String pipeline, String label) {
-    return isUnsized(rows, pipeline, label) ? label : Commit.revisionOf(label);
+    return statedRevision(rows, pipeline, label).orElseGet(() -> Commit.revisionOf(label));
   }
 
-  static boolean isUnsized(Rows rows, String pipeline, String label) {
-    return rows.get(Key.unsized(pipeline, label)) != null;
+  static Optional<String> statedRevision(Rows rows, String pipeline, String label) {
+    return Optional.ofNullable(rows.get(Key.revision(pipeline, label)))
+        .map(text -> new String(text, UTF_8));
   }
 
   static void noteRevision(Change change, Submission submission) {
     String label = submission.label();
     Submission.Build build = submission.build();
-    if (label != null
-        && build != null
-        && label.equals(build.revision())
-        && label.contains(Commit.BEFORE_SIZE)) {
-      change.put(Key.unsized(submission.pipeline(), label), new byte[0]);
+    if (label == null || build == null || !label.contains(Commit.BEFORE_SIZE)) {
+      return;
+    }
+    String revision = Objects.requireNonNullElse(build.revision(), Commit.revisionOf(label));
+    if (label.equals(revision) || label.startsWith(revision + Commit.BEFORE_SIZE)) {
+      change.put(Key.revision(submission.pipeline(), label), revision.getBytes(UTF_8));
     }
   }
 

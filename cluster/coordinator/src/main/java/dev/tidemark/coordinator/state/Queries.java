@@ -29,6 +29,8 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -251,7 +253,12 @@ public final class Queries {
         Key.pipelines(),
         Key.pipelines(),
         (key, value) -> {
-          latest.addAll(newestCommitsRun(Key.textOf(key)));
+          // A label that may be a size or a name is read both ways, so that neither hides a
+          // failure.
+          worstOf(
+                  Stream.of(true, false)
+                      .flatMap(guess -> newestCommitsRun(Key.textOf(key), guess).stream()))
+              .ifPresent(latest::add);
           return true;
         });
     return new Pipelines(latest, Deployments.all(rows));
@@ -261,19 +268,19 @@ public final class Queries {
    * The worst of the last runs of its sizes. Running an old commit again, at any size, does not
    * make it the newest. Empty if all have expired.
    */
-  private List<RunPage.Summary> newestCommitsRun(String pipeline) {
+  private List<RunPage.Summary> newestCommitsRun(String pipeline, boolean guessSizes) {
     List<RunPage.Summary> found = new ArrayList<>();
     rows.scanBack(
         Key.runsOf(pipeline),
         Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
-          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan);
+          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan, guessSizes);
           if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= Key.lastNumber(key))) {
-            sizes.stream()
-                .map(runs -> runs.get(runs.size() - 1).plan.id())
-                .flatMap(last -> runsFrom(pipeline, last, 1).runs().stream())
-                .min(Comparator.comparingInt(last -> WORST_FIRST.indexOf(last.outcome())))
+            worstOf(
+                    sizes.stream()
+                        .map(runs -> runs.get(runs.size() - 1).plan.id())
+                        .flatMap(last -> runsFrom(pipeline, last, 1).runs().stream()))
                 .ifPresent(found::add);
           }
           return found.isEmpty();
@@ -281,8 +288,16 @@ public final class Queries {
     return found;
   }
 
-  private List<List<Run>> runsBySize(Plan plan) {
+  private static Optional<RunPage.Summary> worstOf(Stream<RunPage.Summary> runs) {
+    return runs.min(Comparator.comparingInt(run -> WORST_FIRST.indexOf(run.outcome())));
+  }
+
+  private List<List<Run>> runsBySize(Plan plan, boolean guessSizes) {
+    Predicate<String> joins =
+        label -> guessSizes || !Labels.isGuessed(rows, plan.pipeline(), label);
     return Labels.ofSizes(rows, plan).stream()
+        .filter(
+            label -> label.equals(plan.label()) || (joins.test(label) && joins.test(plan.label())))
         .flatMap(
             label ->
                 Labels.book(rows, plan.pipeline(), label)

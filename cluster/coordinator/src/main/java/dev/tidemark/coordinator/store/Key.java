@@ -144,8 +144,8 @@ public final class Key {
     return text('J', commit);
   }
 
-  /** Is there if a label's "@" is its own, and begins no size. Never deleted. */
-  public static byte[] unsized(String pipeline, String label) {
+  /** To a label that has an "@", without its size, if its submitter said. Never deleted. */
+  public static byte[] revision(String pipeline, String label) {
     return text('@', pipeline + '\0' + label);
   }
 

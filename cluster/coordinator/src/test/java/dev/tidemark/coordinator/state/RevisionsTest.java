@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
@@ -77,7 +78,7 @@ class RevisionsTest {
         .map(run -> state.status(run).ended())
         .containsExactly(true, false, false);
     state.apply(new Command.Deploy(new Deployment.Request("risk", "risk@1.5", null), 0));
-    assertThat(state.queries.deployment("risk").withoutSize()).isEqualTo("risk@1.5");
+    assertThat(state.queries.deployment("risk").withoutSize(any -> true)).isEqualTo("risk@1.5");
   }
 
   @Test
@@ -152,5 +153,70 @@ class RevisionsTest {
     state.apply(new Command.SetTeam(new Team.Request("risk", 1, List.of("risk-mutants"))));
     state.apply(new Command.SetTeam(new Team.Request("heir", 1, List.of("risk"))));
     assertThat(state.queries.teams().ownerOf("risk-mutants")).isEqualTo("heir");
+  }
+
+  /**
+   * As an earlier release sends it. Jars with one first letter are equally long, as rebuilds are.
+   */
+  private String unsaid(String label, String jar) {
+    Command.Submit submit = request(label, jar, label, null).submit();
+    Jar own = submit.submission().jars().get(0);
+    Submission sized =
+        submit
+            .submission()
+            .withJars(
+                List.of(
+                    new Jar(
+                        own.name(), own.contentSha256(), jar.charAt(0) - 'a' + 1, own.chunks())),
+                0);
+    return send(
+        new Command.Share(
+            new Command.Accept(new Command.Submit(sized, submit.epoch(), 0), Command.SLICE_BYTES)));
+  }
+
+  @Test
+  void anEarlierReleasesLabelsAreSizesOnlyIfTheyLookSoAndHaveOneJar() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    String otherJar = unsaid("main@one", "a");
+    raise();
+    unsaid("main@two", "b");
+    assertThat(state.status(otherJar).ended()).isTrue();
+
+    String version = unsaid("risk@1.4.0", "b");
+    unsaid("risk@1.5.0", "b");
+    assertThat(state.status(version).ended()).isTrue();
+
+    String size = unsaid("c1@nightly", "a");
+    unsaid("c1@pr", "a, rebuilt");
+    gate("c1", "@1.5", "a");
+    assertThat(state.status(size).ended()).isFalse();
+  }
+
+  @Test
+  void aLabelThatMayBeANameOrASizeHidesNoFailure() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    finish(unsaid("main@a", "a"), Stubs.pass(seed));
+    finish(unsaid("topic@b", "a"), Stubs.pass(seed));
+    String failed = finish(unsaid("main@c", "a"), Stubs.fail(seed, FindingKind.LOST));
+    raise();
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(failed);
+
+    failed = finish(unsaid("c1@nightly", "b"), Stubs.fail(seed, FindingKind.LOST));
+    finish(unsaid("c1@pr", "b"), Stubs.pass(seed));
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(failed);
+  }
+
+  @Test
+  void anEarlierReleasesMarkHasOnlyASizeThatTheSpecHas() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    unsaid("v1@hotfix", "a");
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "v1@hotfix", null), 0));
+    raise();
+    assertThat(state.queries.deployment("risk").withoutSize("pr"::equals)).isEqualTo("v1@hotfix");
+    assertThat(state.queries.deployment("risk").withoutSize("hotfix"::equals)).isEqualTo("v1");
+
+    gate("v2", "@dropped", "b");
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "v2", null), 0));
+    assertThat(state.queries.deployment("risk").withoutSize("pr"::equals)).isEqualTo("v2");
   }
 }

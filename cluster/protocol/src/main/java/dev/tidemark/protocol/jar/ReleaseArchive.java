@@ -6,20 +6,15 @@ import dev.tidemark.verdict.UnreadableJar;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -32,6 +27,7 @@ import java.util.zip.ZipOutputStream;
  * are not compressed again, and two releases share the chunks of the libraries that they share.
  */
 public final class ReleaseArchive {
+  static final String NAME = "harness.zip";
   private static final String LAUNCHER = "bin/tidemark";
 
   /** These releases have no list of their jars. */
@@ -89,46 +85,28 @@ public final class ReleaseArchive {
     return archive.unpackedBytes() == bytes(release) + Files.size(launcher(release));
   }
 
-  /**
-   * Returns the archive, which it makes in the folder. Its entries lie in the order of its chunks.
-   */
+  /** Returns the archive, which it makes in the folder. */
   public static Path pack(Path release, Path folder) throws IOException {
-    Path archive = Files.createDirectories(folder).resolve("harness.zip");
+    Path archive = Files.createDirectories(folder).resolve(NAME);
     try (ZipOutputStream zip =
         new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(archive), 1 << 16))) {
       zip.setLevel(Deflater.NO_COMPRESSION);
-      List<Path> files = new ArrayList<>(ReleaseContents.jars(release));
-      files.add(launcher(release));
-      if (Files.exists(release.resolve(ReleaseContents.LIST))) {
-        files.add(release.resolve(ReleaseContents.LIST));
-      }
-      files.sort(Comparator.comparing(Path::toString));
-      for (Path file : files) {
+      for (Path file : files(release)) {
         add(zip, release, file);
       }
     }
     return archive;
   }
 
-  /**
-   * Passes on the chunks of what {@link #pack} made, the last first, and cuts the archive short as
-   * it goes. So a disk need not hold the release twice.
-   */
-  public static Jar consume(Path archive, BiConsumer<String, byte[]> chunks) throws IOException {
-    try (SplitJar split = SplitJar.open(archive);
-        FileChannel file = FileChannel.open(archive, StandardOpenOption.WRITE)) {
-      Jar whole = split.jar();
-      Set<String> passed = new HashSet<>();
-      for (int i = whole.chunks().size() - 1; i >= 0; i--) {
-        Jar.Chunk chunk = whole.chunks().get(i);
-        if (passed.add(chunk.sha256())) {
-          chunks.accept(chunk.sha256(), split.chunk(chunk.sha256()));
-        }
-        // A zip's headers are longer than a chunk's, so this cuts nothing that is still to come.
-        file.truncate(file.size() - chunk.bytes());
-      }
-      return whole;
+  /** In the order of the archive's chunks. */
+  static List<Path> files(Path release) throws IOException {
+    List<Path> files = new ArrayList<>(ReleaseContents.jars(release));
+    files.add(launcher(release));
+    if (Files.exists(release.resolve(ReleaseContents.LIST))) {
+      files.add(release.resolve(ReleaseContents.LIST));
     }
+    files.sort(Comparator.comparing(Path::toString));
+    return files;
   }
 
   private static void add(ZipOutputStream zip, Path release, Path file) throws IOException {

@@ -132,6 +132,13 @@ public final class SplitJar implements AutoCloseable {
     return chunks;
   }
 
+  /** The length of each chunk of a jar with these entries, which are in order. */
+  static List<Integer> chunkLengths(List<EntryHeader> entries) {
+    return cut(entries.stream().map(header -> new Entry(header, 0)).toList()).stream()
+        .map(SplitJar::length)
+        .toList();
+  }
+
   private Jar.Chunk describe(List<Slice> slices) {
     byte[] bytes = join(slices);
     String sha256 = Digests.of(bytes);
@@ -139,12 +146,16 @@ public final class SplitJar implements AutoCloseable {
     return new Jar.Chunk(sha256, bytes.length);
   }
 
-  private byte[] join(List<Slice> slices) {
+  private static int length(List<Slice> slices) {
     int size = 0;
     for (Slice slice : slices) {
       size += slice.bytes + (slice.from == 0 ? slice.entry.encoded.length : 0);
     }
-    byte[] chunk = new byte[size];
+    return size;
+  }
+
+  private byte[] join(List<Slice> slices) {
+    byte[] chunk = new byte[length(slices)];
     int at = 0;
     for (Slice slice : slices) {
       if (slice.from == 0) {

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.message;
 
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,12 +8,19 @@ import org.jspecify.annotations.Nullable;
  *
  * @param commit its label
  * @param atMillis when it was marked, in epoch millis by the leader's clock
- * @param unsized true if the label has an "@" of its own, and no size; else null
+ * @param revision the label without its size, if it has an "@" and its submitter said; else null
  */
 public record Deployment(
-    String pipeline, String commit, String commitId, long atMillis, @Nullable Boolean unsized) {
-  public String withoutSize() {
-    return unsized == null ? Commit.revisionOf(commit) : commit;
+    String pipeline, String commit, String commitId, long atMillis, @Nullable String revision) {
+  /**
+   * @param isSize whether the pipeline has a size of that name
+   */
+  public String withoutSize(Predicate<String> isSize) {
+    if (revision != null) {
+      return revision;
+    }
+    int at = commit.lastIndexOf(Commit.BEFORE_SIZE);
+    return at >= 0 && isSize.test(commit.substring(at + 1)) ? commit.substring(0, at) : commit;
   }
 
   /**

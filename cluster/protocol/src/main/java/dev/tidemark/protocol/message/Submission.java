@@ -37,7 +37,7 @@ public record Submission(
    * @param specSha256 of its spec without those two
    * @param jars how many of the submission's jars are its own. The previous release's come last
    * @param previousSha256 of the previous release's settings; null if it has none
-   * @param revision the label without its size. If null, a size is what follows its last "@"
+   * @param revision the label without its size. If null, {@link Commit#revisionOf} guesses
    */
   public record Build(
       String specSha256, int jars, @Nullable String previousSha256, @Nullable String revision) {
