@@ -21,6 +21,6 @@ interface demands, with and without the salt. If the hash is one of the two, the
 
 Every call of `hashCode` in a pipeline now counts as the pipeline's asking. Before, a call on one of its own types did not, so a subclass of `HashSet` had one hash as itself and another as a `Set`.
 
-**Left.** A collection of over 10,000 elements is not walked. Nor are the collections in Flink's own jars, or a hand-written annotation that equals the JDK's proxy.
+**Left** [until 0.8.0](bug-large-collections-hash-apart.md). A collection of over 10,000 elements is not walked. Nor are the collections in Flink's own jars, or a hand-written annotation that equals the JDK's proxy.
 
 **Test.** `EqualHashLeaks` draws nested values twice, with other classes each time, and looks each up by its twin, also from inside another hash.

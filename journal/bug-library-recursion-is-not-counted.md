@@ -11,6 +11,6 @@ That goes for the job's jars, and for Flink's Kryo, Commons, Guava and Jackson. 
 
 I dropped counting every method. Each class would be parsed as it loads, and the stack would be walked every few records.
 
-**Cost.** One more scan of each library class, and a counter in those methods. [Some cycles across classes are missed](bug-recursion-across-library-classes.md).
+**Cost.** One more scan of each library class, and a counter in those methods. [Other cycles across classes came later](bug-recursion-across-library-classes.md).
 
 **Test.** `WarmJvmTest.aLibrarysOwnRecursionIsCounted`.

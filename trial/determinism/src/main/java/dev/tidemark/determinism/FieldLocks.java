@@ -24,6 +24,10 @@ final class FieldLocks {
   private static final Pattern DETACHING =
       Pattern.compile("(clone|copy|duplicate|new|poll|pop|remove|take|to).*");
 
+  private static final Pattern CHANGING =
+      Pattern.compile(
+          "(add|append|clear|compute|digest|format|merge|offer|parse|poll|pop|push|put|remove|replace|set|update)([A-Z].*)?");
+
   private final FieldUses uses;
   private final Set<String> guardedTypes = new HashSet<>();
   private final boolean liesDeeper;
@@ -78,7 +82,7 @@ final class FieldLocks {
       boolean makesIt = FieldUses.code(method.code).anyMatch(uses::writes);
       FieldUses.code(method.code)
           .filter(step -> step instanceof MethodInsnNode call && takesIt(method, call))
-          .map(method::heldAt)
+          .map(step -> method.heldAt(step, changesIt(method, (MethodInsnNode) step)))
           .filter(locks -> locks.isEmpty() || !(makesIt || locks.contains(LockedMethod.UNKNOWN)))
           .forEach(held::add);
     }
@@ -120,6 +124,14 @@ final class FieldLocks {
             i ->
                 guardedTypes.contains(types.get(i).getDescriptor())
                     && mayBeIt(method, operands.get(i)));
+  }
+
+  private boolean changesIt(LockedMethod method, MethodInsnNode call) {
+    return call.getOpcode() != Opcodes.INVOKESTATIC
+        && call.owner.startsWith("java/")
+        && CHANGING.matcher(call.name).matches()
+        && guardedTypes.contains("L" + call.owner + ";")
+        && mayBeIt(method, method.flow.operandsOf(call).get(0));
   }
 
   private boolean mayBeIt(LockedMethod method, Set<AbstractInsnNode> makers) {

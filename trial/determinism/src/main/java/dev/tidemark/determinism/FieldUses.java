@@ -178,14 +178,60 @@ record FieldUses(Field field, List<ClassNode> classes, List<MethodNode> methods)
         .anyMatch(step -> step instanceof MethodInsnNode call && SUBTASK.contains(call.name));
   }
 
-  /** Whether every method that reads or writes an entry fills in what it lacks. */
+  /**
+   * Whether every method that reads or writes an entry fills in what it lacks, or serves only
+   * callers that do.
+   */
   boolean fillsOnDemand() {
     return all(
         methods,
         method ->
-            calls(method, "Map", OVERWRITE)
-                ? calls(method, "Map", LOOK_UP)
-                : calls(method, "Map", FILL) || !calls(method, "Map", LOOK_UP));
+            fillOnDemand(List.of(method)) || all(callersOf(method), this::fillsThroughHelpers));
+  }
+
+  private static boolean fillOnDemand(List<MethodNode> together) {
+    Predicate<Set<String>> call =
+        names -> together.stream().anyMatch(method -> calls(method, "Map", names));
+    return call.test(OVERWRITE) ? call.test(LOOK_UP) : call.test(FILL) || !call.test(LOOK_UP);
+  }
+
+  private List<MethodNode> callersOf(MethodNode method) {
+    return classes.stream()
+        .flatMap(type -> type.methods.stream())
+        .filter(caller -> code(caller).anyMatch(step -> isCallOf(step, method)))
+        .toList();
+  }
+
+  /** A caller that stores what it has made of an entry keeps a running total, and no cache. */
+  private boolean fillsThroughHelpers(MethodNode caller) {
+    ValueFlow flow = new ValueFlow(ownerOf(caller).name, caller);
+    List<AbstractInsnNode> uses =
+        code(caller)
+            .filter(step -> methods.stream().anyMatch(helper -> isCallOf(step, helper)))
+            .toList();
+    boolean feedsBack =
+        uses.stream()
+            .anyMatch(
+                use ->
+                    flow.ancestry(use, any -> true, Integer.MAX_VALUE).stream()
+                            .filter(uses::contains)
+                            .count()
+                        > 1);
+    return !feedsBack
+        && code(caller).anyMatch(JumpInsnNode.class::isInstance)
+        && fillOnDemand(
+            methods.stream()
+                .filter(
+                    each ->
+                        each.equals(caller) || uses.stream().anyMatch(use -> isCallOf(use, each)))
+                .toList());
+  }
+
+  private boolean isCallOf(AbstractInsnNode step, MethodNode method) {
+    return step instanceof MethodInsnNode call
+        && call.name.equals(method.name)
+        && call.desc.equals(method.desc)
+        && call.owner.equals(ownerOf(method).name);
   }
 
   private static boolean all(List<MethodNode> methods, Predicate<MethodNode> test) {

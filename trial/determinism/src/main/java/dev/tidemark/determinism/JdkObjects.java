@@ -21,9 +21,6 @@ import org.jspecify.annotations.Nullable;
  * What the JDK's objects hold. Only the JDK's classes are asked, so none of the job's code runs.
  */
 final class JdkObjects {
-  /** Of a collection, so many elements stand for all. */
-  static final int MOST_ELEMENTS = 64;
-
   /** The private fields that move when an element is added, even if it is then removed. */
   private static final Set<String> MODIFICATION_COUNTS = Set.of("modCount", "tail");
 
@@ -93,15 +90,15 @@ final class JdkObjects {
    * The first elements of a container, or a map's values. A concurrent queue shows none: it hands
    * each to one taker at a time, as a pool does.
    */
-  static List<@Nullable Object> elements(Object value) {
+  static List<@Nullable Object> elements(Object value, int most) {
     List<@Nullable Object> elements = new ArrayList<>();
     if (isView(value) || (value instanceof Queue<?> && isOfConcurrencyPackage(value.getClass()))) {
       return elements;
     }
     if (value instanceof Map<?, ?> map) {
-      map.values().stream().limit(MOST_ELEMENTS).forEach(elements::add);
+      map.values().stream().limit(most).forEach(elements::add);
     } else if (value instanceof Collection<?> all) {
-      all.stream().limit(MOST_ELEMENTS).forEach(elements::add);
+      all.stream().limit(most).forEach(elements::add);
     } else if (value instanceof AtomicReference<?> reference) {
       elements.add(reference.get());
     } else if (value instanceof Optional<?> optional) {

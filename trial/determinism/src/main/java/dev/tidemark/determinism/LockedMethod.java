@@ -2,10 +2,12 @@ package dev.tidemark.determinism;
 
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -23,8 +25,14 @@ final class LockedMethod {
 
   private static final Set<String> TAKE = Set.of("lock", "lockInterruptibly", "tryLock");
 
-  /** From where it is taken to its last release, by the instructions' positions. */
-  private record Hold(String lock, int from, int to) {}
+  private static final Set<String> TO_READ =
+      Set.of("readLock", "readLockInterruptibly", "tryReadLock", "asReadLock", "unlockRead");
+
+  /**
+   * @param steps the positions of the instructions that it covers
+   * @param admitsReaders whether other tasks may hold it too
+   */
+  private record Hold(String lock, BitSet steps, boolean admitsReaders) {}
 
   final ClassNode owner;
   final MethodNode code;
@@ -42,31 +50,67 @@ final class LockedMethod {
     flow = new ValueFlow(owner.name, code);
     boolean isStatic = Modifier.isStatic(code.access);
     if (Modifier.isSynchronized(code.access) && (isStatic || thisIsShared)) {
-      holds.add(new Hold(isStatic ? owner.name : UNKNOWN, 0, Integer.MAX_VALUE));
+      holds.add(new Hold(isStatic ? owner.name : UNKNOWN, from(0), false));
     }
-    int end =
+    for (AbstractInsnNode taking : FieldUses.code(code).filter(LockedMethod::takes).toList()) {
+      nameOf(taking)
+          .ifPresent(lock -> holds.add(new Hold(lock, coveredBy(taking), isToRead(taking))));
+    }
+  }
+
+  private BitSet from(int position) {
+    BitSet steps = new BitSet();
+    steps.set(position, code.instructions.size());
+    return steps;
+  }
+
+  /** All that follows, but for what a release leads to before the lock is taken again. */
+  private BitSet coveredBy(AbstractInsnNode taking) {
+    List<AbstractInsnNode> ofThisLock =
         FieldUses.code(code)
-            .filter(LockedMethod::releases)
-            .mapToInt(code.instructions::indexOf)
-            .max()
-            .orElse(Integer.MAX_VALUE);
-    FieldUses.code(code)
-        .filter(LockedMethod::takes)
-        .forEach(
-            step ->
-                nameOf(step)
-                    .ifPresent(
-                        lock -> holds.add(new Hold(lock, code.instructions.indexOf(step), end))));
+            .filter(step -> (takes(step) || releases(step)) && isOfSameLock(step, taking))
+            .toList();
+    BitSet steps = from(code.instructions.indexOf(taking));
+    steps.andNot(
+        ControlFlow.reached(
+            code,
+            ofThisLock.stream().filter(LockedMethod::releases).toList(),
+            step -> takes(step) && ofThisLock.contains(step)));
+    return steps;
+  }
+
+  private boolean isOfSameLock(AbstractInsnNode one, AbstractInsnNode other) {
+    return one instanceof MethodInsnNode && other instanceof MethodInsnNode
+        ? fieldsOf(one).equals(fieldsOf(other)) && isToRead(one) == isToRead(other)
+        : flow.operandsOf(one).equals(flow.operandsOf(other));
+  }
+
+  private Set<String> fieldsOf(AbstractInsnNode use) {
+    return makersOf(use).stream()
+        .filter(FieldInsnNode.class::isInstance)
+        .map(field -> ((FieldInsnNode) field).name)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean isToRead(AbstractInsnNode use) {
+    return makersOf(use).stream()
+            .anyMatch(maker -> maker instanceof MethodInsnNode call && TO_READ.contains(call.name))
+        && FieldUses.code(code)
+            .noneMatch(
+                step ->
+                    step instanceof MethodInsnNode call
+                        && call.name.equals("tryConvertToWriteLock"));
   }
 
   boolean locks() {
     return !holds.isEmpty();
   }
 
-  Set<String> heldAt(AbstractInsnNode step) {
+  /** The locks that protect the step. A read lock protects no change. */
+  Set<String> heldAt(AbstractInsnNode step, boolean changes) {
     int at = code.instructions.indexOf(step);
     return holds.stream()
-        .filter(hold -> hold.from <= at && at <= hold.to)
+        .filter(hold -> hold.steps.get(at) && !(changes && hold.admitsReaders))
         .map(Hold::lock)
         .collect(Collectors.toSet());
   }
@@ -89,13 +133,41 @@ final class LockedMethod {
     return call.owner.startsWith("java/util/concurrent/locks/");
   }
 
+  private Set<AbstractInsnNode> makersOf(AbstractInsnNode use) {
+    return makersIn(flow, use).flatMap(this::orItsWhole).collect(Collectors.toSet());
+  }
+
+  private static Stream<AbstractInsnNode> makersIn(ValueFlow values, AbstractInsnNode use) {
+    return values
+        .ancestry(
+            use,
+            step -> step.equals(use) || (step instanceof MethodInsnNode call && isOfALock(call)),
+            1)
+        .stream();
+  }
+
+  /** A constant that holds one half of a read-write lock stands for the call that gave it. */
+  private Stream<AbstractInsnNode> orItsWhole(AbstractInsnNode maker) {
+    if (maker instanceof FieldInsnNode half && half.owner.equals(owner.name)) {
+      for (MethodNode method : owner.methods) {
+        for (AbstractInsnNode step : method.instructions) {
+          if (step.getOpcode() == Opcodes.PUTSTATIC
+              && ((FieldInsnNode) step).name.equals(half.name)
+              && step.getPrevious() instanceof MethodInsnNode call
+              && isOfALock(call)
+              && !call.name.equals("<init>")) {
+            return makersIn(new ValueFlow(owner.name, method), call)
+                .filter(each -> each.getOpcode() != Opcodes.NEW && !(each instanceof VarInsnNode));
+          }
+        }
+      }
+    }
+    return Stream.of(maker);
+  }
+
   /** Empty if each task has a lock of its own. */
   private Optional<String> nameOf(AbstractInsnNode taking) {
-    Set<AbstractInsnNode> makers =
-        flow.ancestry(
-            taking,
-            step -> step.equals(taking) || (step instanceof MethodInsnNode call && isOfALock(call)),
-            1);
+    Set<AbstractInsnNode> makers = makersOf(taking);
     if (makers.stream().anyMatch(this::isTheTasksOwn)) {
       return Optional.empty();
     }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The objects that can be reached from some static fields, nearest first, as they are just now. */
 final class ObjectGraph {
-  private static final int MOST_OBJECTS = 2_000;
+  private static final int OBJECTS_IN_SAMPLE = 2_000;
+  private static final int ELEMENTS_IN_SAMPLE = 64;
 
   /** Reaching an object takes as long as reading so many of its values. */
   private static final int OBJECT_COST = 4;
@@ -70,10 +71,12 @@ final class ObjectGraph {
       @Nullable Node parent,
       @Nullable Field via,
       List<Field> fields,
+      int mostElements,
       List<@Nullable Object> slots) {
 
     Node readAgain() {
-      return new Node(object, parent, via, fields, slotsOf(object, fields));
+      return new Node(
+          object, parent, via, fields, mostElements, slotsOf(object, fields, mostElements));
     }
 
     /** The fields that lead here, from the static one on. */
@@ -92,7 +95,7 @@ final class ObjectGraph {
      * how a value is computed on demand.
      */
     int changedSlot() {
-      List<@Nullable Object> now = slotsOf(object, fields);
+      List<@Nullable Object> now = slotsOf(object, fields, mostElements);
       for (int slot = 0; slot < Math.min(slots.size(), now.size()); slot++) {
         if (!isBlank(slots.get(slot)) && !isSame(slots.get(slot), now.get(slot))) {
           return slot;
@@ -112,16 +115,29 @@ final class ObjectGraph {
           slots.get(slot),
           slot < fields.size()
               ? valueOf(fields.get(slot), object)
-              : slotsOf(object, fields).get(slot));
+              : slotsOf(object, fields, mostElements).get(slot));
     }
   }
 
   private final OwnCode own;
+  private final int mostObjects;
+  private final int mostElements;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<ByIdentity, Node> seen = new HashMap<>();
   private long cost;
 
-  ObjectGraph(List<Field> roots, OwnCode own) {
+  /** The nearest objects, and the first elements of each collection. */
+  static ObjectGraph sample(List<Field> roots, OwnCode own) {
+    return new ObjectGraph(roots, own, OBJECTS_IN_SAMPLE, ELEMENTS_IN_SAMPLE);
+  }
+
+  static ObjectGraph whole(List<Field> roots, OwnCode own) {
+    return new ObjectGraph(roots, own, Integer.MAX_VALUE, Integer.MAX_VALUE);
+  }
+
+  private ObjectGraph(List<Field> roots, OwnCode own, int mostObjects, int mostElements) {
+    this.mostObjects = mostObjects;
+    this.mostElements = mostElements;
     this.own = own;
     roots.forEach(root -> reach(valueOf(root, null), null, root));
     cost += roots.size();
@@ -141,6 +157,19 @@ final class ObjectGraph {
     return seen.get(new ByIdentity(object));
   }
 
+  boolean mayLackSome() {
+    return nodes.size() == mostObjects || nodes.stream().anyMatch(this::mayBeCut);
+  }
+
+  boolean hasAllOf(Object object) {
+    Node node = nodeOf(object);
+    return node != null && !mayBeCut(node);
+  }
+
+  private boolean mayBeCut(Node node) {
+    return node.slots.size() - node.fields.size() >= mostElements;
+  }
+
   /** About how many values were read. */
   long cost() {
     return cost;
@@ -148,11 +177,12 @@ final class ObjectGraph {
 
   private void reach(@Nullable Object value, @Nullable Node parent, @Nullable Field via) {
     if (value != null
-        && nodes.size() < MOST_OBJECTS
+        && nodes.size() < mostObjects
         && isWatched(value)
         && !seen.containsKey(new ByIdentity(value))) {
       List<Field> fields = FIELDS.get(value.getClass());
-      Node node = new Node(value, parent, via, fields, slotsOf(value, fields));
+      Node node =
+          new Node(value, parent, via, fields, mostElements, slotsOf(value, fields, mostElements));
       nodes.add(node);
       seen.put(new ByIdentity(value), node);
       cost +=
@@ -170,15 +200,15 @@ final class ObjectGraph {
     return own.isOwn(type) || isMapper(type) || IS_UNGUARDED_LIBRARY.get(type);
   }
 
-  private static List<@Nullable Object> slotsOf(Object object, List<Field> fields) {
+  private static List<@Nullable Object> slotsOf(
+      Object object, List<Field> fields, int mostElements) {
     List<@Nullable Object> slots = new ArrayList<>();
     fields.forEach(field -> slots.add(valueOf(field, object)));
     if (object instanceof Object[] array) {
-      slots.addAll(
-          Arrays.asList(array).subList(0, Math.min(array.length, JdkObjects.MOST_ELEMENTS)));
+      slots.addAll(Arrays.asList(array).subList(0, Math.min(array.length, mostElements)));
     } else if (JdkObjects.isJdk(object.getClass())) {
       slots.add(JdkObjects.summary(object));
-      slots.addAll(JdkObjects.elements(object));
+      slots.addAll(JdkObjects.elements(object, mostElements));
     }
     return slots;
   }

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Finds an object that two tasks change, however deep it lies under a static field of the job's
  * own, and whenever it was put there. It reads those objects before and after some of the tasks'
  * turns. The more there is to read and the longer a process has run, the fewer turns it takes. Date
- * formats that it has found are cheap to read, so it reads them in every turn.
+ * formats that it has found are cheap to read, so it reads them in every turn. A {@link Census}
+ * covers what is too large for that.
  */
 final class SharedWrites {
   /** About how many values are read each time that a process grows 2.7 times older. */
@@ -37,6 +38,7 @@ final class SharedWrites {
 
   private final OwnCode own;
   private final BiConsumer<String, String> found;
+  private final Census census = new Census();
   private final List<Field> roots = new ArrayList<>();
   private final Map<ByIdentity, Integer> writers = new HashMap<>();
 
@@ -67,23 +69,44 @@ final class SharedWrites {
   void turnBegins(int task) {
     turnEnds();
     watchedTask = task;
-    if (++turns >= nextWatchedTurn && !roots.isEmpty()) {
-      ObjectGraph graph = Sandbox.exempt(() -> new ObjectGraph(roots, own));
-      before = graph.nodes();
-      formats = Sandbox.exempt(() -> unjudgedFormats(graph));
-      arrayLooks = 0;
-      FieldWrites.onObject(target -> beforeWrite(graph.nodeOf(target)));
-      nextWatchedTurn =
-          turns + 1 + turns * graph.cost() / (writers.isEmpty() ? EFFORT : EFFORT_IF_WRITTEN);
-    } else if (!formats.isEmpty()) {
-      before = Sandbox.exempt(() -> formats.stream().map(Node::readAgain).toList());
+    boolean sampled = ++turns >= nextWatchedTurn && !roots.isEmpty();
+    if (sampled || census.isDue(turns)) {
+      ObjectGraph graph = Sandbox.exempt(() -> ObjectGraph.sample(roots, own));
+      Sandbox.runExempt(() -> census.consider(turns, graph, roots, own, this::isUnjudged));
+      if (sampled) {
+        watchAllOf(graph);
+      }
     }
+    List<Node> suspects = census.suspectsIn(turns);
+    if (!suspects.isEmpty() || (!sampled && !formats.isEmpty())) {
+      List<Node> sample = before;
+      before =
+          Sandbox.exempt(
+              () ->
+                  Stream.concat(
+                          sample == null ? formats.stream().map(Node::readAgain) : sample.stream(),
+                          suspects.stream().filter(this::isUnjudged).map(Node::readAgain))
+                      .toList());
+    }
+  }
+
+  private void watchAllOf(ObjectGraph graph) {
+    before = graph.nodes();
+    formats = Sandbox.exempt(() -> unjudgedFormats(graph));
+    arrayLooks = 0;
+    FieldWrites.onObject(target -> beforeWrite(graph.nodeOf(target)));
+    nextWatchedTurn =
+        turns + 1 + turns * graph.cost() / (writers.isEmpty() ? EFFORT : EFFORT_IF_WRITTEN);
+  }
+
+  private boolean isUnjudged(Node node) {
+    return writers.getOrDefault(new ByIdentity(node.object()), watchedTask) != NOBODY;
   }
 
   private List<Node> unjudgedFormats(ObjectGraph graph) {
     return graph.nodes().stream()
         .filter(node -> node.object() instanceof DateFormat)
-        .filter(node -> writers.getOrDefault(new ByIdentity(node.object()), watchedTask) != NOBODY)
+        .filter(this::isUnjudged)
         .limit(MOST_FORMATS)
         .toList();
   }

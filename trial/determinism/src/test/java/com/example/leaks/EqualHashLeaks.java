@@ -1,9 +1,13 @@
 package com.example.leaks;
 
+import java.lang.annotation.Annotation;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.time.DayOfWeek;
 import java.util.AbstractList;
 import java.util.AbstractSet;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Currency;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -111,6 +115,42 @@ public final class EqualHashLeaks {
       }
     }
     return apart;
+  }
+
+  @Leak(gives = "true")
+  public static Object aVeryLargeListIsFoundByItsTwin() {
+    List<Object> days = new ArrayList<>(Collections.nCopies(10_001, "none"));
+    days.add(DayOfWeek.MONDAY);
+    return new HashSet<>(List.of(days)).contains(new OwnList(days));
+  }
+
+  @Retention(RetentionPolicy.RUNTIME)
+  @interface Of {
+    Class<?> value();
+  }
+
+  @Of(String.class)
+  static final class OfText implements Of {
+    public Class<?> value() {
+      return String.class;
+    }
+
+    public Class<? extends Annotation> annotationType() {
+      return Of.class;
+    }
+
+    public boolean equals(Object other) {
+      return other instanceof Of that && that.value() == value();
+    }
+
+    public int hashCode() {
+      return (127 * "value".hashCode()) ^ value().hashCode();
+    }
+  }
+
+  @Leak(gives = "true")
+  public static Object anAnnotationIsFoundByAWrittenTwin() {
+    return new HashSet<>(List.of(OfText.class.getAnnotation(Of.class))).contains(new OfText());
   }
 
   @Leak

@@ -132,6 +132,40 @@ class HostClassesTest {
     }
   }
 
+  @Test
+  void aSetOfTheHostsLibraryHashesAsItsTwinOfTheJdk() throws Exception {
+    Path jar =
+        Compiled.jar(
+            folder,
+            "org.apache.flink.shaded.guava33.Sets",
+            """
+            public static Object of(Object only) {
+              int hash = only.hashCode();
+              return new java.util.HashSet<>(java.util.Set.of(only)) { public int hashCode() { return hash; } };
+            }
+            """,
+            "com.example.Job",
+            """
+            public static Object alike() {
+              Object kept = org.apache.flink.shaded.guava33.Sets.of(String.class), twin = java.util.Set.of(String.class);
+              return kept.hashCode() == twin.hashCode() && new java.util.HashSet<>(java.util.List.of(twin)).contains(kept);
+            }
+            """);
+
+    assertThat(ChildJvm.run(folder, List.of(), HostClassesTest.class, jar.toString()))
+        .containsExactly("true");
+  }
+
+  /** Hashes are salted only in a patched JVM. */
+  public static void main(String[] arguments) throws IOException {
+    Path jar = Path.of(arguments[0]);
+    try (URLClassLoader host = Loaders.trusted(List.of(jar), Probes.jdkOnly());
+        Sandbox sandbox =
+            Sandbox.open(List.of(jar), host).askingParentFirstFor(List.of("java.", "org."))) {
+      System.out.println(call(sandbox, "com.example.Job.alike"));
+    }
+  }
+
   private Path library(String whose) throws IOException {
     return Compiled.jar(
         folder, LIBRARY, "public static Object whose() { return \"" + whose + "\"; }");

@@ -65,6 +65,95 @@ class StaticIdiomsTest {
       RacyWipedArray: static final long[] F = new long[2];
         Object map(int n) { F[0] = n + 1; long twice = 2 * F[0]; F[0] = 0; return twice; }
 
+      RacyBetweenMonitors: static final SDF F = new SDF();
+        void map(int n) { synchronized (F) { F.format(n); } F.format(n); synchronized (F) { F.format(n); } }
+
+      RacyBetweenLocks: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        void map(int n) { L.lock(); try { F.format(n); } finally { L.unlock(); } F.format(n); L.lock(); L.unlock(); }
+
+      RacyInAHandler: static final SDF F = new SDF();
+        void map(int n) {
+          try { synchronized (F) { F.parse("?"); } } catch (java.text.ParseException e) { F.format(n); }
+          synchronized (F) { F.format(n); } }
+
+      RacyReadLock: static final SDF F = new SDF(); static final RW L = new RW();
+        Object map(int n) { L.readLock().lock(); try { return F.format(n); } finally { L.readLock().unlock(); } }
+
+      RacyFillUnderReadLock: static final MAP<Integer, Integer> F = new MAP<>(); static final HALF R = new RW().readLock();
+        Object map(int n) { R.lock(); try { return F.computeIfAbsent(n, k -> k); } finally { R.unlock(); } }
+
+      RacyHalvesOfTwoLocks: static final MAP<Integer, Integer> F = new MAP<>();
+        static final RW A = new RW(), B = new RW(); static final HALF R = A.readLock(), W = B.writeLock();
+        Object map(int n) {
+          R.lock(); try { if (F.containsKey(n)) return F.get(n); } finally { R.unlock(); }
+          W.lock(); try { return F.computeIfAbsent(n, k -> k); } finally { W.unlock(); } }
+
+      RacyTableByHelpers: static final MAP<Integer, Integer> F = new MAP<>();
+        static synchronized Integer find(int n) { return F.get(n); }
+        static synchronized void keep(int n) { F.put(n, n); }
+        Object second(int n) { return find(n - 1); }
+        void first(int n) { keep(n); }
+        void map(int n) { if (n % 2 == 0) first(n); else second(n); }
+
+      RacyTotalByHelpers: static final MAP<Integer, Integer> F = new MAP<>();
+        static synchronized Integer find(int n) { return F.get(n); }
+        static synchronized void keep(int n, int sum) { F.put(n, sum); }
+        void map(int n) { Integer sum = find(n % 3); keep(n % 3, sum == null ? n : sum + n); }
+
+      RacyFarBuilder: static final StringBuilder[] F = new StringBuilder[100];
+        static { F[99] = new StringBuilder(); }
+        void map(int n) { F[99].append(n); }
+
+      RacyFarElement: static final java.util.List<String> F = new java.util.ArrayList<>(java.util.Collections.nCopies(100, ""));
+        void map(int n) { F.set(99, "" + n); }
+
+      RacyFarObject: static class Link { Link next; int seen; } static final Link[] F = {new Link()};
+        static { Link last = F[0]; for (int i = 0; i < 3_000; i++) last = last.next = new Link(); }
+        void map(int n) { Link last = F[0]; while (last.next != null) last = last.next; last.seen++; }
+
+      RightLargeTable: static class Row { int rate = 1; } static final MAP<Integer, Row> F = new MAP<>();
+        static { for (int i = 0; i < 3_000; i++) F.put(i, new Row()); }
+        Object map(int n) { return F.get(n).rate; }
+
+      RightFarLazyValues: static class Row { String text; String text() { if (text == null) text = "a"; return text; } }
+        static final Row[] F = new Row[400]; static { for (int i = 0; i < 400; i++) F[i] = new Row(); }
+        Object map(int n) { return F[n].text(); }
+
+      RightNestedMonitors: static final SDF F = new SDF(); static final Object L = new Object();
+        Object map(int n) {
+          synchronized (F) { if (n < 0) return ""; synchronized (L) { n++; } synchronized (F) { n++; }
+            try { F.parse("?"); } catch (java.text.ParseException e) { F.format(n); } return F.format(n); } }
+
+      RightLockInALoop: static final SDF F = new SDF(); static final LOCK L = new LOCK(), M = new LOCK();
+        void map(int n) {
+          L.lock();
+          try { for (int i = 0; i < 2; i++) { M.lock(); M.unlock(); F.format(n); L.unlock(); try { toString(); } finally { L.lock(); } } }
+          finally { F.format(n); L.unlock(); } }
+
+      RightEarlyReturn: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        Object map(int n) {
+          if (!L.tryLock()) return "";
+          try { return F.parse("?"); } catch (java.text.ParseException e) { return F.format(n); } finally { L.unlock(); } }
+
+      RightReadWriteCache: static final MAP<Integer, Integer> F = new MAP<>();
+        static final RW L = new RW(); static final HALF R = L.readLock(), W = L.writeLock();
+        Object map(int n) {
+          R.lock(); try { if (F.containsKey(n)) return F.get(n); } finally { R.unlock(); }
+          W.lock(); try { return F.computeIfAbsent(n, k -> k); } finally { W.unlock(); } }
+
+      RightDowngrade: static final MAP<Integer, Integer> F = new MAP<>(); static final RW L = new RW();
+        Object map(int n) {
+          L.readLock().lock();
+          if (!F.containsKey(n)) {
+            L.readLock().unlock(); L.writeLock().lock();
+            try { F.put(n, n); L.readLock().lock(); } finally { L.writeLock().unlock(); } }
+          try { return F.get(n); } finally { L.readLock().unlock(); } }
+
+      RightCacheByHelpers: static final MAP<Integer, Integer> F = new MAP<>(); static final RW L = new RW();
+        static Integer find(int n) { L.readLock().lock(); try { return F.get(n); } finally { L.readLock().unlock(); } }
+        static void keep(int n) { L.writeLock().lock(); try { F.put(n, n); } finally { L.writeLock().unlock(); } }
+        Object map(int n) { if (find(n) == null) keep(n); return n; }
+
       RightMonitor: static final SDF F = new SDF();
         Object map(int n) { synchronized (F) { return F.format(n); } }
 
@@ -131,6 +220,8 @@ class StaticIdiomsTest {
       classes.add(
           parts[1]
                   .replace("SDF", "java.text.SimpleDateFormat")
+                  .replace("RW", "java.util.concurrent.locks.ReentrantReadWriteLock")
+                  .replace("HALF", "java.util.concurrent.locks.Lock")
                   .replace("LOCK", "java.util.concurrent.locks.ReentrantLock")
                   .replace("MAP", "java.util.HashMap")
               + " public void turn(int n) { %s map(n); }"
@@ -150,6 +241,23 @@ class StaticIdiomsTest {
     }
   }
 
+  @Test
+  void aRaceWithinAKnownLibraryIsNotSeen(@TempDir Path folder) throws Exception {
+    Path job =
+        Compiled.jar(
+            folder,
+            "com.google.Text",
+            "public static final StringBuilder F = new StringBuilder();",
+            "com.example.Job",
+            "public void turn(int n) { com.google.Text.F.append(n); }");
+    try (Sandbox sandbox =
+        Sandbox.open(List.of(job), Probes.jdkOnly(), "com.example.Job", Map.of(), Map.of())) {
+      Map<String, String> found = sandbox.runTrial(1, () -> 0, loader -> takeTurns(loader, "Job"));
+
+      assertThat(found).as("expected to fail: races-in-a-librarys-statics").isEmpty();
+    }
+  }
+
   private static Map<String, String> takeTurns(ClassLoader loader, String name) {
     try {
       Class<?> type = loader.loadClass("com.example." + name);
@@ -165,22 +273,6 @@ class StaticIdiomsTest {
       return Sandbox.sharedStatics();
     } catch (ReflectiveOperationException e) {
       throw new LinkageError(name, e);
-    }
-  }
-
-  @Test
-  void aRaceDeepInALargeCollectionIsNotSeen(@TempDir Path folder) throws Exception {
-    String code =
-        """
-      static final StringBuilder[] F = new StringBuilder[100];
-      static { F[99] = new StringBuilder(); }
-      public void turn(int n) { F[99].append(n); }
-      """;
-    Path job = Compiled.jar(folder, "com.example.Job", code);
-    try (Sandbox sandbox = Sandbox.open(List.of(job), Probes.jdkOnly())) {
-      Map<String, String> found = sandbox.runTrial(1, () -> 0, loader -> takeTurns(loader, "Job"));
-
-      assertThat(found).as("expected to fail: races-beyond-the-sample").isEmpty();
     }
   }
 }

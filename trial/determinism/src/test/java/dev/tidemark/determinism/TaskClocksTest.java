@@ -35,6 +35,16 @@ class TaskClocksTest {
         Thread.sleep(600);
         return new long[] {before, System.currentTimeMillis()};
       }
+      static long time() { return System.currentTimeMillis(); }
+      public static synchronized long[] locked(long now) { return new long[] {time(), time()}; }
+      public static long[] lockedAfterSleep(long now) throws Exception {
+        Thread.sleep(new java.util.Random().nextInt(100));
+        synchronized (Job.class) { return new long[] {time(), time()}; }
+      }
+      static final java.util.concurrent.atomic.AtomicLong LAST = new java.util.concurrent.atomic.AtomicLong();
+      public static long[] lockFree(long now) { return new long[] {LAST.updateAndGet(last -> time()), time()}; }
+      static final java.util.function.LongSupplier CLOCK = System::currentTimeMillis;
+      public static synchronized long[] supplied(long now) { return new long[] {CLOCK.getAsLong(), CLOCK.getAsLong()}; }
       """;
   private static final String TIMERS =
       "final long now; public Timers(long at) { now = at; } public long currentProcessingTime() { return now; }";
@@ -58,7 +68,30 @@ class TaskClocksTest {
   void aMillisecondSometimesEndsBetweenTwoReads(String method) {
     List<Reads> reads = readsOf(method);
 
-    assertThat(reads).containsOnly(new Reads(0, 0), new Reads(0, 1)).isEqualTo(readsOf(method));
+    assertThat(reads)
+        .containsOnly(new Reads(0, 0), new Reads(0, 1), new Reads(1, 1))
+        .isEqualTo(readsOf(method));
+    assertThat(inOrder(reads)).isSorted();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"locked", "lockedAfterSleep", "lockFree", "supplied"})
+  void codeThatTasksShareNeverSeesTheClockGoBack(String method) {
+    assertThat(inOrder(readsOf(method, 2))).isSorted();
+  }
+
+  @Test
+  void otherCodeSeesTheSecondMachineAhead() {
+    assertThat(readsOf("system", 2)).map(Reads::first).containsOnly(0L, 1L, 50L, 51L);
+  }
+
+  private static List<Long> inOrder(List<Reads> reads) {
+    List<Long> times = new ArrayList<>();
+    for (int step = 0; step < reads.size(); step++) {
+      long now = step / 4 * 1_000L;
+      times.addAll(List.of(now + reads.get(step).first, now + reads.get(step).second));
+    }
+    return times;
   }
 
   @Test
@@ -68,26 +101,33 @@ class TaskClocksTest {
 
   @Test
   void aSleepHoldsUpItsOwnTask_untilTheSimulatorHasCaughtUp() {
-    assertThat(readsOf("sleeping")).allMatch(reads -> reads.first == 0 && reads.apart() >= 600);
+    assertThat(readsOf("sleeping"))
+        .allMatch(reads -> (reads.first == 0 || reads.first == 1) && reads.apart() >= 600);
   }
 
   private static List<Reads> readsOf(String method) {
+    return readsOf(method, 1);
+  }
+
+  private static List<Reads> readsOf(String method, int parallelism) {
     AtomicLong clock = new AtomicLong();
     try (Sandbox sandbox = Sandbox.open(List.of(jar), Probes.jdkOnly())) {
       MachineSetup plain = MachineSetup.PLAIN;
       sandbox.use(
           new MachineSetup(
               plain.zone(), plain.locale(), plain.charset(), plain.properties(), true));
-      return sandbox.runTrial(1, clock::get, loader -> takeSteps(loader, method, clock));
+      return sandbox.runTrial(
+          1, clock::get, loader -> takeSteps(loader, method, parallelism, clock));
     }
   }
 
-  private static List<Reads> takeSteps(ClassLoader loader, String method, AtomicLong clock) {
+  private static List<Reads> takeSteps(
+      ClassLoader loader, String method, int parallelism, AtomicLong clock) {
     List<Reads> all = new ArrayList<>();
     try {
       for (int step = 0; step < 200; step++) {
         long now = clock.addAndGet(step % 4 == 0 ? 1_000 : 0);
-        Sandbox.enterTask(step % 4, 0, 0);
+        Sandbox.enterTask(step % 4, step % parallelism, 0);
         long[] read =
             (long[])
                 loader.loadClass("com.example.Job").getMethod(method, long.class).invoke(null, now);

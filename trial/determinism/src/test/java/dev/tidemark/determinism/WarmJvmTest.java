@@ -29,6 +29,11 @@ class WarmJvmTest {
       }
       public static Object streams() { return hiding(() -> size(3_000)); }
       public static Object regex() { return hiding(() -> "ab".repeat(3_000).matches("(a|b)*")); }
+      public static Object nested() {
+        Object all = "";
+        for (int i = 0; i < 15_000; i++) all = new java.util.ArrayList<>(java.util.List.of(all));
+        return hiding(all::hashCode);
+      }
       public static Object reflected() throws Exception {
         try {
           return Job.class.getDeclaredMethod("length", int.class).invoke(null, "text");
@@ -41,7 +46,7 @@ class WarmJvmTest {
   /** Prints the different answers that each method gives in many trials. */
   public static void main(String[] arguments) {
     try (Sandbox sandbox = Sandbox.open(List.of(Path.of(arguments[0])), Probes.jdkOnly())) {
-      for (String method : List.of("shallow", "deep", "regex", "reflected")) {
+      for (String method : List.of("shallow", "deep", "regex", "nested", "reflected")) {
         Set<String> answers = new TreeSet<>();
         // The interpreter counts frames slowly, and only reflection warms up in it.
         int trials = arguments[1].equals("-Xint") && !method.equals("reflected") ? 5 : 40;
@@ -64,7 +69,7 @@ class WarmJvmTest {
     Path job = Compiled.jar(folder, "com.example.Job", JOB);
 
     assertThat(ChildJvm.run(folder, List.of(mode), WarmJvmTest.class, job.toString(), mode))
-        .containsExactly("[15000]", "[overflow]", "[overflow]", "1 wording");
+        .containsExactly("[15000]", "[overflow]", "[overflow]", "[overflow]", "1 wording");
   }
 
   @Test
@@ -82,17 +87,10 @@ class WarmJvmTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"length", "even", "Codec.serialize"})
+  @ValueSource(strings = {"length", "even", "Codec.serialize", "ping"})
   void aLibrarysOwnRecursionIsCounted(String method, @TempDir Path folder) throws Exception {
     assertThat(overflowsInALibrary(folder, method + "(30_000)")).isTrue();
     assertThat(overflowsInALibrary(folder, method + "(15_000)")).isFalse();
-  }
-
-  @Test
-  void aRecursionAcrossALibrarysClassesIsNotCounted(@TempDir Path folder) throws Exception {
-    assertThat(overflowsInALibrary(folder, "ping(30_000)"))
-        .as("expected to fail: recursion-across-library-classes")
-        .isFalse();
   }
 
   private static boolean overflowsInALibrary(Path folder, String call) throws Exception {

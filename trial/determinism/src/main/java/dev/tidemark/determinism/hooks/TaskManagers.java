@@ -3,6 +3,10 @@ package dev.tidemark.determinism.hooks;
 import dev.tidemark.determinism.runtime.Clocks;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.World;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.Predicate;
 
 /**
@@ -18,6 +22,12 @@ public final class TaskManagers {
   private static final long SKEW_MILLIS = 50;
 
   private static final long NANOS_PER_READ = 25;
+  private static final long LONG_AGO = Long.MIN_VALUE / 2;
+
+  /** The classes of the running methods that are written for several threads, innermost first. */
+  private static final Deque<String> sharedCode = new ArrayDeque<>();
+
+  private static final Map<String, Long> latestMillisByClass = new HashMap<>();
 
   private static Predicate<String> isOwn = name -> false;
   private static boolean several;
@@ -29,6 +39,8 @@ public final class TaskManagers {
   public static void reset(boolean manyProcesses, Predicate<String> isOwnClass) {
     several = manyProcesses;
     isOwn = isOwnClass;
+    sharedCode.clear();
+    latestMillisByClass.clear();
     onSecond = false;
     inTask = false;
   }
@@ -38,7 +50,7 @@ public final class TaskManagers {
     onSecond = several && subtask % 2 == 1;
     World trial = Control.trial();
     if (trial != null) {
-      trial.enterTask(task);
+      trial.enterTask(task, onSecond ? 1 : 0);
       trial.skew(onSecond ? SKEW_MILLIS : 0);
     }
   }
@@ -52,6 +64,32 @@ public final class TaskManagers {
     World trial = Control.trial();
     if (trial != null && several && inTask) {
       trial.mayTick();
+    }
+    keepOrder();
+  }
+
+  /**
+   * What tasks share in memory is on one machine, whose clock never goes back. So a task that may
+   * read the time there first catches up with those that did so before it.
+   */
+  public static void keepOrder() {
+    World trial = Control.trial();
+    if (trial != null && inTask && !sharedCode.isEmpty()) {
+      String type = sharedCode.getFirst();
+      latestMillisByClass.put(
+          type, trial.catchUp(latestMillisByClass.getOrDefault(type, LONG_AGO)));
+    }
+  }
+
+  public static void enterSharedCode(String type) {
+    if (Control.trial() != null) {
+      sharedCode.push(type);
+    }
+  }
+
+  public static void leaveSharedCode() {
+    if (Control.trial() != null) {
+      sharedCode.poll();
     }
   }
 

@@ -7,6 +7,7 @@ import static dev.tidemark.determinism.patch.Code.self;
 
 import dev.tidemark.determinism.runtime.StackDepth;
 import dev.tidemark.determinism.runtime.Troubles;
+import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -34,6 +35,12 @@ final class TroublePatch {
     countCalls(jdk, "java/util/regex/Pattern$LazyLoop", "match\\(");
     countCalls(jdk, "java/io/ObjectOutputStream", "writeObject0");
     countCalls(jdk, "java/io/ObjectInputStream", "readObject0");
+    for (String kind : List.of("AbstractList", "ArrayList", "AbstractSet", "AbstractMap")) {
+      countCalls(jdk, "java/util/" + kind, "(hashCode|equals)\\(", "calledInLibrary");
+    }
+    for (String kind : List.of("AbstractCollection", "AbstractMap")) {
+      countCalls(jdk, "java/util/" + kind, "toString\\(", "calledInLibrary");
+    }
 
     watch(jdk, CONCURRENT + "CompletableFuture", "encodeThrowable", 0);
     watch(jdk, CONCURRENT + "FutureTask", "setException", 1);
@@ -50,8 +57,12 @@ final class TroublePatch {
   }
 
   private static void countCalls(JdkClasses jdk, String owner, String methods) {
+    countCalls(jdk, owner, methods, "called");
+  }
+
+  private static void countCalls(JdkClasses jdk, String owner, String methods, String hook) {
     for (MethodNode method : jdk.methods(owner, methods)) {
-      method.instructions.insert(call(StackDepth.class, "called"));
+      method.instructions.insert(call(StackDepth.class, hook));
     }
   }
 }

@@ -24,6 +24,9 @@ final class ClockReads extends MethodVisitor {
       call("beforeMillis", "()V");
     } else if (owner.equals("java/lang/System") && name.equals("nanoTime")) {
       call("beforeNanos", "()V");
+    } else if (name.equals("getAsLong")) {
+      // As in System::currentTimeMillis.
+      call("keepOrder", "()V");
     }
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
     if (asksFlink) {

@@ -16,11 +16,15 @@ import org.objectweb.asm.Opcodes;
 /**
  * Has a library's methods count their calls if they may recurse on a job's data. One such method in
  * a cycle is enough. A cycle within a class is found, also through other objects' methods of the
- * same signature. One across classes is known only by the usual names of codecs and visitors.
+ * same signature. One across classes is expected under the usual names of codecs and visitors. Any
+ * other method that calls one outside the JDK could be in one too, and is counted more coarsely.
  */
 final class LibraryRecursions {
   private static final int METHOD_TAG = 10;
   private static final int INTERFACE_METHOD_TAG = 11;
+
+  /** A larger method may have no room for one more call. */
+  private static final int MOST_BYTES = 60_000;
 
   private static final Pattern WALKS =
       Pattern.compile(
@@ -34,11 +38,9 @@ final class LibraryRecursions {
 
   static byte[] counted(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);
-    Set<String> recursive =
-        BOUNDED.matcher(reader.getClassName()).lookingAt()
-            ? Set.of()
-            : recursiveIn(classFile, reader);
-    if (recursive.isEmpty()) {
+    Map<String, String> hooks =
+        BOUNDED.matcher(reader.getClassName()).lookingAt() ? Map.of() : hooksIn(classFile, reader);
+    if (hooks.isEmpty()) {
       return classFile;
     }
     ClassWriter writer = new ClassWriter(reader, 0);
@@ -48,9 +50,8 @@ final class LibraryRecursions {
           public MethodVisitor visitMethod(
               int access, String name, String descriptor, String signature, String[] exceptions) {
             MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
-            return recursive.contains(name + descriptor)
-                ? new CallCounter(next, "calledInLibrary")
-                : next;
+            String hook = hooks.get(name + descriptor);
+            return hook == null ? next : new CallCounter(next, hook);
           }
         },
         0);
@@ -58,12 +59,14 @@ final class LibraryRecursions {
   }
 
   /** As in {@link MethodFilter}, every byte of code is tried as an opcode. */
-  private static Set<String> recursiveIn(byte[] bytes, ClassReader reader) {
+  private static Map<String, String> hooksIn(byte[] bytes, ClassReader reader) {
     char[] buffer = new char[reader.getMaxStringLength()];
+    String className = reader.getClassName();
     Map<String, Set<String>> callees = new HashMap<>();
-    Set<String> recursive = new HashSet<>();
+    Map<String, String> hooks = new HashMap<>();
     for (MethodCode method : MethodCode.allIn(reader)) {
       Set<String> called = new HashSet<>();
+      boolean callsOut = false;
       for (int at = method.start(); at < method.end() - 2; at++) {
         int opcode = bytes[at] & 0xFF;
         int item =
@@ -72,22 +75,29 @@ final class LibraryRecursions {
                 : 0;
         int offset = item < reader.getItemCount() ? reader.getItem(item) : 0;
         if (offset > 0
-            && (bytes[offset - 1] == METHOD_TAG || bytes[offset - 1] == INTERFACE_METHOD_TAG)
-            && (opcode != Opcodes.INVOKESPECIAL
-                || reader.readClass(offset, buffer).equals(reader.getClassName()))) {
-          int member = reader.getItem(reader.readUnsignedShort(offset + 2));
-          called.add(reader.readUTF8(member, buffer) + reader.readUTF8(member + 2, buffer));
+            && (bytes[offset - 1] == METHOD_TAG || bytes[offset - 1] == INTERFACE_METHOD_TAG)) {
+          String owner = reader.readClass(offset, buffer);
+          if (opcode != Opcodes.INVOKESPECIAL || owner.equals(className)) {
+            int member = reader.getItem(reader.readUnsignedShort(offset + 2));
+            called.add(reader.readUTF8(member, buffer) + reader.readUTF8(member + 2, buffer));
+          }
+          callsOut |= opcode == Opcodes.INVOKEINTERFACE || !owner.startsWith("java/");
         }
+      }
+      if (callsOut
+          && !method.name().equals("<clinit>")
+          && method.end() - method.start() < MOST_BYTES) {
+        hooks.put(method.name() + method.descriptor(), "calledElsewhere");
       }
       callees.put(method.name() + method.descriptor(), called);
       if (!called.isEmpty() && WALKS.matcher(method.name()).matches()) {
-        recursive.add(method.name() + method.descriptor());
+        hooks.put(method.name() + method.descriptor(), "calledInLibrary");
       }
     }
     callees.keySet().stream()
         .filter(method -> reachesItself(method, callees))
-        .forEach(recursive::add);
-    return recursive;
+        .forEach(method -> hooks.put(method, "calledInLibrary"));
+    return hooks;
   }
 
   private static boolean reachesItself(String method, Map<String, Set<String>> callees) {

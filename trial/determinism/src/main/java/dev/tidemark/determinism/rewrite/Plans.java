@@ -22,7 +22,8 @@ public final class Plans {
   private static final int MAXIMUM_DEPTH = 200;
 
   private static final Pattern JDK_COLLECTION =
-      Pattern.compile("java/util/.*(Collection|List|Set|Map|Entry|Vector|Stack|Hashtable)");
+      Pattern.compile(
+          "java/util/.*(Collection|List|Set|Map|Entry|Vector|Stack|Hashtable)|java/lang/annotation/Annotation");
 
   private final Map<String, Boolean> collections = new HashMap<>();
   private final Function<String, byte @Nullable []> classFiles;
@@ -62,7 +63,7 @@ public final class Plans {
     return shape != null && isReset(shape);
   }
 
-  /** Whether it is one of the JDK's kinds of collection, or an entry of a map. */
+  /** Whether it is one of the JDK's kinds of collection, an entry of a map, or an annotation. */
   boolean isCollection(String name) {
     Boolean known = collections.get(name);
     if (known == null) {

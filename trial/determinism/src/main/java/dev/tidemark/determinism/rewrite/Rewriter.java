@@ -30,6 +30,9 @@ public final class Rewriter {
     boolean takesData = EngineLibraries.has(name) || name.startsWith("com/esotericsoftware/kryo/");
     byte[] classFile =
         NativeLoaders.withUniqueNames(takesData ? LibraryRecursions.counted(compiled) : compiled);
+    if (Control.isPatched() && EngineLibraries.has(name) && plans.isCollection(name)) {
+      classFile = CollectionHashVisitor.rewrite(new ClassReader(classFile));
+    }
     ClassReader reader = new ClassReader(classFile);
     if (Control.isPatched() && reader.getClassName().equals(KeyGroupsVisitor.CLASS)) {
       return KeyGroupsVisitor.rewrite(reader);

@@ -20,6 +20,7 @@ final class StaticsVisitor extends ClassVisitor {
   private final Origin origin;
   private final ClassVisitor companion;
   private @Nullable StateHolder holder;
+  private int classVersion;
   private boolean hasFrames;
   private boolean takesStaticMethods;
 
@@ -42,6 +43,7 @@ final class StaticsVisitor extends ClassVisitor {
       int version, int access, String name, String signature, String parent, String[] interfaces) {
     // Class literals need Java 5's format, which is otherwise the same as earlier ones.
     int raised = (version & 0xFFFF) < Opcodes.V1_5 ? Opcodes.V1_5 : version;
+    classVersion = version;
     hasFrames = (version & 0xFFFF) >= Opcodes.V1_6;
     takesStaticMethods = (version & 0xFFFF) >= Opcodes.V1_8;
     super.visit(raised, access, name, signature, parent, interfaces);
@@ -108,9 +110,12 @@ final class StaticsVisitor extends ClassVisitor {
 
     MethodVisitor guarded =
         new GuardInserter(next, plans, className, guardOnEntry(access, name), hasFrames, origin);
-    return origin == Origin.JARS && WriteAnnouncer.appliesTo(className)
-        ? new CallCounter(new ClockReads(new WriteAnnouncer(guarded, className, name)), "called")
-        : guarded;
+    if (origin != Origin.JARS || !WriteAnnouncer.appliesTo(className)) {
+      return guarded;
+    }
+    MethodVisitor watched =
+        new CallCounter(new ClockReads(new WriteAnnouncer(guarded, className, name)), "called");
+    return new SharedCode(watched, className, classVersion, access, name, descriptor);
   }
 
   private static boolean hasCode(int access) {

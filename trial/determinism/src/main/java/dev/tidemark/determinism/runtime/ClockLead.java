@@ -14,7 +14,6 @@ final class ClockLead {
   private long nanos;
   private long asOfMillis;
   private long readAtMillis = NEVER;
-  private long tickedAtMillis = NEVER;
 
   static long sum(long nanos, long moreNanos) {
     return Math.min(MOST_NANOS, nanos + Math.max(0, Math.min(moreNanos, MOST_NANOS)));
@@ -31,19 +30,16 @@ final class ClockLead {
     nanos = sum(nanosAt(nowMillis), moreNanos);
   }
 
-  /** Notes a read, and returns whether one before it found the clock as it still is. */
+  void catchUp(long nowMillis, long toMillis) {
+    if (toMillis > nowMillis) {
+      nanos = Math.max(nanosAt(nowMillis), sum(0, (toMillis - nowMillis) * MILLI));
+    }
+  }
+
+  /** Notes a read, and returns whether there was one before it at this instant. */
   boolean isReadAgain(long nowMillis) {
-    boolean again = readAtMillis == nowMillis && !hasTicked(nowMillis);
+    boolean again = readAtMillis == nowMillis;
     readAtMillis = nowMillis;
     return again;
-  }
-
-  void tick(long nowMillis) {
-    tickedAtMillis = nowMillis;
-    add(nowMillis, MILLI);
-  }
-
-  boolean hasTicked(long nowMillis) {
-    return tickedAtMillis == nowMillis;
   }
 }

@@ -1,22 +1,27 @@
 package dev.tidemark.determinism.runtime;
 
+import java.lang.annotation.Annotation;
+import java.lang.reflect.Method;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps a pipeline's lists, sets, maps and entries hashing as the JDK's equal ones do.
+ * Keeps a pipeline's lists, sets, maps, entries and annotations hashing as the JDK's equal ones do.
  *
  * <p>The JDK's collections give their elements' hashes as their own asker sees them: salted for the
  * pipeline, and constant for one of the JDK's tables. A library's collection asks for itself, and
  * may have kept the answer. So its hash is put into the asker's terms as it is returned.
  */
 public final class CollectionHashes {
-  /** A collection with a hash of another kind may contain itself, so the walk has bounds. */
-  private static final int MOST_ELEMENTS = 10_000;
+  /** More than a heap holds, as in a range or a product, whose elements are made on demand. */
+  private static final int MOST_ELEMENTS = 1 << 26;
 
-  private static final int MOST_LEVELS = 16;
+  /** A collection with a hash of another kind may contain itself. */
+  private static final int MOST_LEVELS = 64;
 
   private final boolean salted;
   private int elements;
@@ -45,7 +50,8 @@ public final class CollectionHashes {
     return value instanceof Set
         || value instanceof List
         || value instanceof Map
-        || value instanceof Map.Entry;
+        || value instanceof Map.Entry
+        || value instanceof Annotation;
   }
 
   private int ofWhole(Object collection, int ifTooLarge) {
@@ -73,11 +79,45 @@ public final class CollectionHashes {
       return fold(map.entrySet(), 0, 1, level);
     } else if (value instanceof Map.Entry<?, ?> entry) {
       return of(entry.getKey(), level + 1) ^ of(entry.getValue(), level + 1);
+    } else if (value instanceof Annotation annotation) {
+      return ofMembers(annotation, level);
     }
     return value == null ? 0 : salted ? AskedHashes.of(value) : value.hashCode();
   }
 
-  private int fold(Iterable<?> values, int first, int factor, int level) {
+  private int ofMembers(Annotation annotation, int level) {
+    int hash = 0;
+    for (Method member : annotation.annotationType().getDeclaredMethods()) {
+      if (!member.isSynthetic()) {
+        hash += (127 * member.getName().hashCode()) ^ ofMember(valueOf(member, annotation), level);
+      }
+    }
+    return hash;
+  }
+
+  private int ofMember(@Nullable Object value, int level) {
+    if (value instanceof Object[] values) {
+      return fold(Arrays.asList(values), 1, 31, level);
+    }
+    // Wrapping an array of primitives adds 31 to its hash.
+    return value != null && value.getClass().isArray()
+        ? Arrays.deepHashCode(new Object[] {value}) - 31
+        : of(value, level + 1);
+  }
+
+  private static @Nullable Object valueOf(Method member, Annotation annotation) {
+    try {
+      member.setAccessible(true);
+      return member.invoke(annotation);
+    } catch (ReflectiveOperationException e) {
+      throw new UnsupportedOperationException(e);
+    }
+  }
+
+  private int fold(Collection<?> values, int first, int factor, int level) {
+    if (values.size() > MOST_ELEMENTS) {
+      elements = MOST_ELEMENTS + 1;
+    }
     int hash = first;
     for (Object value : values) {
       if (elements > MOST_ELEMENTS) {

@@ -11,9 +11,13 @@ public final class StackDepth {
   /** Counting frames is dear, but each call may bring a dozen of the JDK's with it. */
   private static final int CALLS_PER_COUNT = 1_024;
 
+  /** These are most of a library's calls, and are seldom part of a recursion. */
+  private static final int OTHER_CALLS_PER_COUNT = 8_192;
+
   /** Apart, since a library's caches may spare it some. */
   private static int libraryCalls;
 
+  private static int otherCalls;
   private static int calls;
 
   private StackDepth() {}
@@ -21,6 +25,7 @@ public final class StackDepth {
   /** So that no step's calls move the moments at which a later one is counted. */
   public static void nextStep() {
     libraryCalls = 0;
+    otherCalls = 0;
     calls = 0;
   }
 
@@ -36,6 +41,14 @@ public final class StackDepth {
   public static void calledInLibrary() {
     if (Control.trial() != null && ++libraryCalls >= CALLS_PER_COUNT) {
       libraryCalls = 0;
+      count();
+    }
+  }
+
+  /** Begins each other method of a library that could be part of a cycle across classes. */
+  public static void calledElsewhere() {
+    if (Control.trial() != null && ++otherCalls >= OTHER_CALLS_PER_COUNT) {
+      otherCalls = 0;
       count();
     }
   }

@@ -54,6 +54,10 @@ public final class World {
   /** Of all tasks, since a library's static limiter or timer serves them all. */
   private final ClockLead nanoLead = new ClockLead();
 
+  /** For each machine, the latest instant at which a millisecond ended within a call. */
+  private final long[] tickedAtMillis = {Long.MIN_VALUE, Long.MIN_VALUE};
+
+  private int machine;
   private long salt;
   private long sleptNanos;
   private long skewMillis;
@@ -112,18 +116,27 @@ public final class World {
   public void mayTick() {
     if (loggingDepth == 0
         && wallLead.isReadAgain(instantMillis())
+        && tickedAtMillis[machine] != instantMillis()
         && draw(TICKS) % READS_PER_TICK == 0) {
-      wallLead.tick(instantMillis());
+      tickedAtMillis[machine] = instantMillis();
+      wallLead.add(instantMillis(), 1_000_000);
     }
   }
 
   /** What the task is told of the simulator's time. */
   public long afterTick(long millis) {
-    return wallLead.hasTicked(millis) ? millis + 1 : millis;
+    return tickedAtMillis[machine] == millis ? millis + 1 : millis;
   }
 
   long sleptMillis() {
     return sleptNanos / 1_000_000;
+  }
+
+  /** Moves the task's clock on to that time, unless it is past it, and returns what it shows. */
+  public long catchUp(long toMillis) {
+    long now = instantMillis();
+    wallLead.catchUp(now, toMillis - skewMillis);
+    return wallMillisAt(now);
   }
 
   /** Sets how far the wall clock of the machine whose code runs now is ahead. */
@@ -131,13 +144,17 @@ public final class World {
     skewMillis = aheadMillis;
   }
 
-  public void enterTask(int task) {
+  /** Says whose code runs, and whether on machine 0 or 1. */
+  public void enterTask(int task, int onMachine) {
+    machine = onMachine;
     ClockLead own = wallLeads.get(task);
     if (own == null) {
       own = new ClockLead();
       wallLeads.put(task, own);
     }
     wallLead = own;
+    long now = instantMillis();
+    own.catchUp(now, afterTick(now));
   }
 
   boolean isTrial() {
@@ -164,7 +181,10 @@ public final class World {
   }
 
   long millis() {
-    long now = readClock();
+    return wallMillisAt(readClock());
+  }
+
+  private long wallMillisAt(long now) {
     return now + wallLead.nanosAt(now) / 1_000_000 + skewMillis;
   }
 
