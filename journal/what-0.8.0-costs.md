@@ -7,7 +7,19 @@ Cold local runs of `flink-risk`, `flink-sql` and `flink-desks`, each of 24 trial
 | After the first fixes | 51 to 52 s | 55 to 63 s |
 | With rougher inputs, at `bb9411ca` | 57.5, 57.7, 62.3 s | 57.8, 58.2, 63.8 s |
 
-That does not show the cost of [one commit for each runner](one-commit-per-runner.md). A small run on a warm worker took about 10 s where it took 4, by one rough try on a busy machine.
+## A warm fleet
+
+Cold runs hide the cost of [one commit for each runner](one-commit-per-runner.md). So a cluster of one coordinator and one worker with 24 runners, on 32 idle cores, got ten commits of `flink-json` in a row,
+each from `checks/bench/new-jar`. The releases took turns three times, 0.8.0 at `d880329b`. Every run passed. Times include the client's start.
+
+| Seconds for | 0.8.0 | 0.7.0 | Times as long, by the medians |
+|---|---|---|---|
+| The first commit: 48 trials of 200,000 events | 21, 21, 21 | 33, 22, 26 | 0.8 |
+| The next commit: 192 such trials | 29, 33, 30 | 19, 14, 15 | 2.0 |
+| Eight small commits: 24 trials of 5,000 events each | 97, 103, 95 | 61, 55, 57 | 1.7 |
+| The machine's CPU time for all of that | 3,811, 4,048, 3,784 | 1,609, 1,220, 1,391 | 2.7 |
+
+That is about 11 more CPU-seconds for each runner and commit, which a JVM spends on loading and compiling Flink. It should not grow with a run's length, so it weighs most on small runs that are spread over many runners.
 
 ## 0.7.0 beside 0.6.0
 
