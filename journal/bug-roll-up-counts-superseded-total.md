@@ -15,6 +15,6 @@ The finding names the cure. It is made only if nothing else is wrong, so it hide
 An update that is too late for the roll-up is no such case: the contract says that it is dropped.
 
 **Cost.** One row that spills for each live total, and for each session until the end. A roll-up by `last(desk)` fails if the workload draws several desks for one book, as it then does count twice.
-A roll-up with no `fields`, or in processing time, is not held to this.
+A roll-up with no `fields`, or in processing time, [came later](bug-roll-up-without-fields-counts-twice.md).
 
 **Tests.** `RollUpTest`, `GraphAgreesWithNaiveJobTest`.

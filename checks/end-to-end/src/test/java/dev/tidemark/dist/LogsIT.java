@@ -201,6 +201,13 @@ class LogsIT {
                 .out()
                 .replaceAll("\\s+", " "))
         .contains("further behind its partition");
+
+    // The late record is in the first minute, and cannot have cost the later ones their rows.
+    write(
+        "sums.sql",
+        Files.readString(tidemark.folder.resolve("sums.sql"))
+            .replace(select, select + " HAVING SUM(price) < 1"));
+    tidemark.run("replay", "sums.yaml", "--seed=1").expect(1);
   }
 
   @Test

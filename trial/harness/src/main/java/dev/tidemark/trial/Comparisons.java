@@ -14,9 +14,11 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenario;
+import dev.tidemark.workload.Workload;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -111,25 +113,27 @@ final class Comparisons implements Comparison.Runs {
     if (spec.contract().queried().isEmpty()) {
       return new Comparison.Result(List.of(), null);
     }
-    TrueEvents events = trueEvents(true);
+    TrueEvents events = trueEvents((workload, id) -> false);
     executor.commit.queries().observe(events, conditions);
-    return executor.commit.queries().judge(spec, rows, events, () -> trueEvents(false), texts);
+    return executor.commit.queries().judge(spec, rows, events, this::trueEvents, texts);
   }
 
-  private TrueEvents trueEvents(boolean withResends) {
+  private TrueEvents trueEvents(BiPredicate<Workload, Long> omitted) {
     return executor
         .commit
         .sandbox()
         .runTrial(
             own.pace(),
             () -> 0,
-            userCode ->
-                new TrueEvents(
-                    spec.contract(),
-                    own.input().apply(userCode).workload(),
-                    executor.progress::step,
-                    withResends,
-                    scratch));
+            userCode -> {
+              Workload input = own.input().apply(userCode).workload();
+              return new TrueEvents(
+                  spec.contract(),
+                  input,
+                  executor.progress::step,
+                  id -> omitted.test(input, id),
+                  scratch);
+            });
   }
 
   private Verdict conclude(List<Finding> findings, Ending compared) {
@@ -143,7 +147,11 @@ final class Comparisons implements Comparison.Runs {
     Ending ending =
         ownStands ? new Ending(first.ending(), String.valueOf(first.reason())) : compared;
     return Answers.revised(
-        conditions.addedTo(first), findings, ending, judged, faulty.seen.faults());
+        conditions.addedTo(first).withCells(executor.commit.queries().gaps()),
+        findings,
+        ending,
+        judged,
+        faulty.seen.faults());
   }
 
   /**

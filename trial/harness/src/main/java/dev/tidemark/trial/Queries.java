@@ -15,7 +15,10 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.PredictedRows;
+import dev.tidemark.workload.Relations;
+import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.aim.QuerySketch;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -24,7 +27,9 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.function.Supplier;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /**
  * The queries of a contract's outputs. Only those that call the job's functions run in its sandbox.
@@ -76,13 +81,13 @@ final class Queries {
   }
 
   /**
-   * @param withoutResends makes the events again, and leaves those out
+   * @param without makes the events again, and leaves out those with some ids
    */
   Comparison.Result judge(
       Spec spec,
       Observed run,
       TrueEvents events,
-      Supplier<TrueEvents> withoutResends,
+      Function<BiPredicate<Workload, Long>, TrueEvents> without,
       RowTexts texts) {
     Map<String, RowTable> right = new LinkedHashMap<>();
     for (var query : byOutput.entrySet()) {
@@ -100,6 +105,23 @@ final class Queries {
           public Optional<RowTable> rows(String name, QueriedRows.Reading reading) {
             try {
               return Optional.of(rowsOf(queryOf(name), spec, name, eventsOf(reading), texts));
+            } catch (SQLException e) {
+              return Optional.empty();
+            }
+          }
+
+          @Override
+          public Optional<RowTable> without(
+              String name, QueriedRows.Reading reading, LongPredicate ids) {
+            TrueEvents rest = without.apply((workload, id) -> ids.test(id));
+            try {
+              return Optional.of(
+                  rowsOf(
+                      queryOf(name),
+                      spec,
+                      name,
+                      reading == QueriedRows.Reading.REVERSED ? rest.reversed() : rest,
+                      texts));
             } catch (SQLException e) {
               return Optional.empty();
             }
@@ -140,11 +162,23 @@ final class Queries {
             return switch (reading) {
               case AS_SENT -> events;
               case REVERSED -> events.reversed();
-              case WITHOUT_RESENDS -> withoutResends.get();
+              case WITHOUT_RESENDS -> without.apply(Relations::isResend);
             };
           }
         };
     return QueriedRows.judge(spec, run, right, reruns);
+  }
+
+  /** As coverage cells. */
+  List<String> gaps() {
+    Scope.Gap untimed =
+        new Scope.Gap(
+            "how soon a row is written",
+            "a query that does not go by event time cannot tell when one is due",
+            false);
+    return byOutput.values().stream().allMatch(Query::saysWhenRowsAreDue)
+        ? List.of()
+        : new Scope(List.of(), List.of(untimed), null).cells();
   }
 
   void observe(TrueEvents events, MetConditions met) {

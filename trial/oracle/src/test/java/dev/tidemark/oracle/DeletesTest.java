@@ -9,8 +9,11 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -70,6 +73,36 @@ class DeletesTest {
         };
 
     assertThat(new ScriptedVerdicts(spec, 1, script, script).judge().outcome()).isEqualTo(outcome);
+  }
+
+  /** A batch hides most of the model's deletes, so the job has fewer even with needless ones. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDeleteThatABatchHasHiddenExcusesNoOther(boolean splits) {
+    ScriptedJob job = new ScriptedJob(SPEC, 1);
+    Map<Object, List<Long>> batches = new LinkedHashMap<>();
+    Set<Object> spare = new HashSet<>();
+    job.forEach(
+        0,
+        event -> {
+          job.arrive(event, event.key());
+          Object key = Objects.requireNonNull(event.fields().get("k"));
+          List<Long> batch = batches.computeIfAbsent(key, first -> new ArrayList<>());
+          batch.add(event.get("x"));
+          if (batch.size() == 3) {
+            boolean deletes = Collections.min(batch) < SMALL;
+            if (deletes && event.get("x") >= SMALL) {
+              spare.add(key);
+            } else if (splits && !deletes && spare.remove(key) && event.get("x") % 3 == 0) {
+              job.write(0, rowOf(key, 0), 0);
+            }
+            job.write(0, rowOf(key, event.get("x")), 0);
+            batches.remove(key);
+          }
+        });
+    batches.forEach((key, rest) -> job.write(0, rowOf(key, rest.get(rest.size() - 1)), 0));
+
+    assertThat(job.finish()).isEqualTo(splits ? List.of(FindingKind.LOST) : List.of());
   }
 
   private static List<Finding> judge(long seed, boolean wrong) {

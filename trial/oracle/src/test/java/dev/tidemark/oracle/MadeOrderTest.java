@@ -138,6 +138,11 @@ class MadeOrderTest {
                 .mirror(random -> Collections.nCopies(2, random.nextInt(3) == 0))
                 .found())
         .isEmpty();
+    String renamed = UPSERT.replace("key: key", "key: account");
+    assertThat(new Job(COMPARE, renamed, true).mirror(right).found()).isEmpty();
+    assertThat(new Job(COMPARE, renamed, true).mirror(splits).found())
+        .containsExactly(FindingKind.LOST);
+
     Job repeats = new Job(COMPARE, UPSERT, true);
     repeats.order.mayRepeatRecords();
     assertThat(repeats.mirror(splits).found()).isEmpty();

@@ -33,7 +33,6 @@ import org.apache.calcite.rex.RexUtil;
 import org.apache.calcite.rex.RexVisitorImpl;
 import org.apache.calcite.sql.SqlHopTableFunction;
 import org.apache.calcite.sql.SqlKind;
-import org.apache.calcite.sql.SqlSessionTableFunction;
 import org.apache.calcite.sql.SqlWindowTableFunction;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.type.SqlTypeName;
@@ -41,9 +40,8 @@ import org.apache.calcite.util.TimestampString;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the plans whose every row stems from {@code TUMBLE}, {@code HOP} or {@code CUMULATE}
- * windows of event time, and so is final when those close. Any other plan may rightly wait for as
- * long as it likes.
+ * Knows the plans whose every row stems from windows of event time, and so is final when those
+ * close.
  *
  * <p>A step's <em>bounds</em> are the columns that say when: a row is final once the watermark is
  * at the column's time plus some milliseconds. For a window's end those are 0, and for its start
@@ -110,13 +108,12 @@ final class ClosedWindows {
   /** Windows over the rows of others are final only once those are. */
   private static Optional<Map<Integer, Long>> ofWindows(TableFunctionScan windows) {
     if (!(windows.getCall() instanceof RexCall call
-        && call.getOperator() instanceof SqlWindowTableFunction
-        && !(call.getOperator() instanceof SqlSessionTableFunction))) {
+        && call.getOperator() instanceof SqlWindowTableFunction)) {
       return Optional.empty();
     }
     RelNode rows = windows.getInput(0);
     int time = timeColumnOf(windows);
-    // The start of a cumulating window does not tell its end.
+    // The start of a session or a cumulating window does not tell its end.
     Long size =
         !List.of("TUMBLE", "HOP").contains(call.getOperator().getName())
             ? null
@@ -267,6 +264,9 @@ final class ClosedWindows {
   private static boolean isEventTime(RelNode step, int column) {
     if (column < 0) {
       return false;
+    }
+    if (EventRows.of(step).filter(rows -> rows.times().get(column)).isPresent()) {
+      return true;
     }
     if (step instanceof TableScan scan) {
       InputTable table = scan.getTable().unwrap(InputTable.class);

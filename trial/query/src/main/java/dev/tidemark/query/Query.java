@@ -69,6 +69,7 @@ public final class Query {
   private final Release release;
   private final List<JobFunction> functions = new ArrayList<>();
   private final boolean byWindow;
+  private final boolean byEvent;
   private final boolean neverDeletes;
   private final Contract.Output output;
   private final ExpectedRows expected;
@@ -141,6 +142,7 @@ public final class Query {
       times = new SelectedTimes(contract).in(dialect.plan(sql, SelectedTimes::withCutsShown));
       asWritten = () -> dialect.asWritten(sql);
       byWindow = ClosedWindows.settleAllRowsOf(plan);
+      byEvent = EventRows.of(plan).filter(EventRows::goesByTime).isPresent();
       neverDeletes =
           stated.key() != null
               && contract.inputs().values().stream().allMatch(input -> input.changelog() == null)
@@ -245,19 +247,33 @@ public final class Query {
     return output;
   }
 
-  /** The rows that a watermark has made final. Empty unless each row is that of one window. */
+  /** Whether each row is that of one window, or of one event and what went before it. */
+  public boolean saysWhenRowsAreDue() {
+    return byWindow || byEvent;
+  }
+
+  /** The rows that a watermark has made final, if it {@link #saysWhenRowsAreDue}. */
   public Optional<Query> ofWindowsClosedBy(long watermark) {
-    return byWindow
-        ? Optional.of(
-            new Query(contract, name, job, release, plan -> ClosedWindows.only(plan, watermark)))
+    UnaryOperator<RelNode> part =
+        plan ->
+            byWindow
+                ? ClosedWindows.only(plan, watermark)
+                : EventRows.of(plan).orElseThrow().passedBy(watermark);
+    return saysWhenRowsAreDue()
+        ? Optional.of(new Query(contract, name, job, release, part))
         : Optional.empty();
   }
 
-  /** The watermarks that make rows final. Empty unless each row is that of one window. */
+  /** The watermarks that make rows final, if it {@link #saysWhenRowsAreDue}. */
   public NavigableSet<Long> dueTimes(TrueEvents seed) throws SQLException {
     NavigableSet<Long> due = new TreeSet<>();
     if (byWindow) {
       run(DueTimes.programOf(freshPlan.get()), seed, row -> DueTimes.add(row, due));
+    } else if (byEvent) {
+      run(
+          DueTimes.programOf(EventRows.of(freshPlan.get()).orElseThrow()),
+          seed,
+          row -> DueTimes.add(row, due));
     }
     return due;
   }

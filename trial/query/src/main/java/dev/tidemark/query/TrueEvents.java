@@ -8,7 +8,6 @@ import dev.tidemark.taps.Scratch;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.EventRun;
-import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Workload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongPredicate;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -46,17 +46,18 @@ public final class TrueEvents {
 
   /** Keeps them all on the heap. */
   public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
-    this(contract, workload, onStep, true, null);
+    this(contract, workload, onStep, id -> false, null);
   }
 
   /**
    * @param onStep tells a watchdog that the work is getting on
+   * @param omitted is asked with each event's id
    */
   public TrueEvents(
       Contract contract,
       Workload workload,
       Runnable onStep,
-      boolean withResends,
+      LongPredicate omitted,
       @Nullable Scratch scratch) {
     backwards = false;
     this.workload = workload;
@@ -65,7 +66,7 @@ public final class TrueEvents {
     forQueries = scratch == null ? null : scratch.another();
     for (Contract.Input rule : contract.inputs().values()) {
       int input = logs.size();
-      logs.add(load(input, rule, withResends));
+      logs.add(load(input, rule, omitted));
       if (rule.changelog() != null) {
         current.put(input, lastOfEachKey(input));
       }
@@ -133,7 +134,7 @@ public final class TrueEvents {
     return kept;
   }
 
-  private Log load(int input, Contract.Input rule, boolean withResends) {
+  private Log load(int input, Contract.Input rule, LongPredicate omitted) {
     int width = rule.fields().size() + (OpaqueField.of(rule).isEmpty() ? 0 : 1);
     List<Shelf.Block> blocks = new ArrayList<>();
     ByteBuffer out = ByteBuffer.allocate(EventRun.MOST * bytesOf(width));
@@ -148,8 +149,7 @@ public final class TrueEvents {
             EventIds.of(input, partition, offset), Math.min(EventRun.MOST, length - offset), run);
         onStep.run();
         for (int index = 0; index < run.size; index++) {
-          if ((run.flaws[index] & leftOut) == 0
-              && (withResends || !Relations.isResend(workload, run.firstId + index))) {
+          if ((run.flaws[index] & leftOut) == 0 && !omitted.test(run.firstId + index)) {
             count++;
             out.putLong(run.times[index]).put(run.deletes[index] ? DELETES : run.versions[index]);
             for (int slot = 0; slot < width; slot++) {

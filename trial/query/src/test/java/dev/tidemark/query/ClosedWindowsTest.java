@@ -34,6 +34,10 @@ class ClosedWindowsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "SELECT UNIX_MILLIS(ts) AS closes, SUM(n) OVER (PARTITION BY k ORDER BY ts) AS n FROM e WHERE n > 2",
+        "SELECT UNIX_MILLIS(a.ts) AS closes, b.n FROM e a ASOF JOIN e b MATCH_CONDITION a.ts > b.ts ON a.k = b.k",
+        "SELECT UNIX_MILLIS(window_end) AS closes, SUM(n) AS n FROM TABLE(SESSION(TABLE e PARTITION BY k, DESCRIPTOR(ts), INTERVAL '20' SECOND)) GROUP BY k, window_end",
+        "SELECT UNIX_MILLIS(window_end) AS closes, SUM(n) AS n FROM TABLE(TUMBLE((SELECT * FROM (SELECT ts, n, ROW_NUMBER() OVER (PARTITION BY k, due ORDER BY ts) AS place FROM e) WHERE place = 1), DESCRIPTOR(ts), INTERVAL '1' MINUTE)) GROUP BY window_end",
         "SELECT k, UNIX_MILLIS(window_end) AS closes, SUM(n) AS n FROM MINUTES GROUP BY k, window_end HAVING SUM(n) > 3",
         "SELECT UNIX_MILLIS(window_end) AS closes, AVG(n) AS n FROM TABLE(HOP(TABLE e, DESCRIPTOR(ts), INTERVAL '1' MINUTE, INTERVAL '3' MINUTE)) GROUP BY window_end",
         "SELECT UNIX_MILLIS(window_end) AS closes, COUNT(*) AS n FROM TABLE(TUMBLE((SELECT ts AS t FROM e WHERE n > 2), DESCRIPTOR(t), INTERVAL '1' MINUTE)) GROUP BY window_end",
@@ -73,6 +77,10 @@ class ClosedWindowsTest {
   @ValueSource(
       strings = {
         "SELECT k, n FROM e",
+        "SELECT k, LEAD(n) OVER (PARTITION BY k ORDER BY ts) AS n FROM e",
+        "SELECT k, SUM(n) OVER (PARTITION BY k ORDER BY ts DESC) AS n FROM e",
+        "SELECT k, SUM(n) OVER (PARTITION BY k ORDER BY due) AS n FROM e",
+        "SELECT a.k, b.n FROM e a ASOF JOIN e b MATCH_CONDITION a.ts < b.ts ON a.k = b.k",
         "SELECT k, SUM(n) AS n FROM MINUTES GROUP BY k",
         "SELECT k, SUM(n) AS n FROM MINUTES GROUP BY ROLLUP (k, window_end)",
         "SELECT k, SUM(n) OVER (PARTITION BY k) AS n FROM MINUTES",

@@ -52,6 +52,8 @@ final class CallRewriter extends MethodVisitor {
       return;
     } else if (change instanceof Redirects.OnTask) {
       callStatic(RUNTIME + "Pools", "requireTaskThread", "()V");
+    } else if (change instanceof Redirects.Tell tell) {
+      callStatic(tell.owner(), tell.name(), "()V");
     } else if (change instanceof Redirects.Show show) {
       copyToTop(mv, 1);
       callStatic(show.owner(), show.name(), "(Ljava/lang/Object;)V");

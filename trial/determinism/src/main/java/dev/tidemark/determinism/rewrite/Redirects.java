@@ -61,6 +61,9 @@ final class Redirects {
   /** Is refused in a pool's work, where it would race with its task. */
   record OnTask() implements Change {}
 
+  /** First calls this static method, which takes nothing. */
+  record Tell(String owner, String name) implements Change {}
+
   /** First shows this static method the receiver of a call that has one argument. */
   record Show(String owner, String name) implements Change {}
 
@@ -102,6 +105,12 @@ final class Redirects {
     put("org/apache/doris/flink/rest/RestService", "isUniqueKeyType", new Decline());
     OnTask onTask = new OnTask();
     String functions = "org/apache/flink/streaming/api/functions/";
+    Tell reads = new Tell("dev/tidemark/flink/bind/RunningTask", "readsItsWatermark");
+    put("org/apache/flink/streaming/api/TimerService", "currentWatermark", reads);
+    for (String context : List.of("Context", "ReadOnlyContext")) {
+      put(functions + "co/BroadcastProcessFunction$" + context, "currentWatermark", reads);
+      put(functions + "co/BaseBroadcastProcessFunction$" + context, "currentWatermark", reads);
+    }
     put("org/apache/flink/util/Collector", "collect", onTask);
     put("org/apache/flink/streaming/api/operators/Output", "collect", onTask);
 

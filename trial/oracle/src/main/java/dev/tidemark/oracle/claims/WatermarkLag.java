@@ -45,7 +45,11 @@ public final class WatermarkLag {
 
   private final class Input {
     final OwnBound bound = new OwnBound();
+
+    /** Over the newest event of any partition. */
     final WatermarkLead lead = new WatermarkLead();
+
+    final WatermarkLead overTheSlowest = new WatermarkLead();
     final String name;
     final Contract.Input terms;
     long leastMillis = Long.MAX_VALUE;
@@ -142,6 +146,7 @@ public final class WatermarkLag {
       long shift =
           Math.abs((double) timestamp - time) <= LONGEST_SHIFT_MILLIS ? timestamp - time : 0;
       inputOf(id).lead.stamped(shift);
+      inputOf(id).overTheSlowest.stamped(shift);
       if (EventIds.input(id) != lastInput || shift < lastShift) {
         lastInput = EventIds.input(id);
         lastShift = shift;
@@ -190,9 +195,10 @@ public final class WatermarkLag {
       if (read.size() == 1) {
         Input only = read.get(0);
         measureBound(only);
-        if (isScript) {
-          long latest = newest.values().longStream().max().orElseThrow();
-          only.lead.sent(watermark, latest - only.terms.watermarks().disorderMillis() - 1);
+        long latest = newest.values().longStream().max().orElseThrow();
+        only.lead.sent(watermark, latest - only.terms.watermarks().disorderMillis() - 1);
+        if (only.terms.watermarks().perPartition()) {
+          only.overTheSlowest.sent(watermark, allowed);
         }
       }
     }
@@ -256,21 +262,33 @@ public final class WatermarkLag {
   /** For a comparison. Other contracts hold each watermark to its records. */
   public void reportLead(Findings findings) {
     inputs.stream()
-        .filter(input -> input.lead.shows())
+        .filter(
+            input ->
+                (isScript && input.lead.shows())
+                    || input.lead.isSteady()
+                    || input.overTheSlowest.isSteady())
         .forEach(input -> findings.add(FindingKind.BAD_WATERMARK, () -> ofLead(input)));
   }
 
   private Evidence ofLead(Input input) {
     String cause =
-        input.lead.strays()
-            ? "The column of its WATERMARK clause does not hold the input's 'time'."
-            : "The interval of its WATERMARK clause is shorter than the input's 'disorder'.";
+        !isScript
+            ? "The job's bound on disorder is shorter than the input's 'disorder'."
+            : input.lead.strays()
+                ? "The column of its WATERMARK clause does not hold the input's 'time'."
+                : "The interval of its WATERMARK clause is shorter than the input's 'disorder'.";
     return new Evidence(
             "The watermarks of '%s' ran ahead, so events that are on time are taken for late. %s"
                 .formatted(input.name, cause))
         .at(endMillis)
         .expected("none ahead of the input's 'watermarks'")
-        .actual("up to " + Quantities.spellDuration(input.lead.greatestMillis()) + " ahead");
+        .actual(
+            "up to "
+                + Quantities.spellDuration(
+                    (input.lead.shows()
+                        ? input.lead.greatestMillis()
+                        : input.overTheSlowest.steadyMillis()))
+                + " ahead");
   }
 
   private Evidence evidence(Input input) {

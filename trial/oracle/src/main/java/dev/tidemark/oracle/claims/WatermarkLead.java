@@ -20,6 +20,11 @@ final class WatermarkLead {
   private long greatestMillis;
   private int count;
 
+  /** The only lead that most watermarks can have, and how many more have it than lack it. */
+  private double commonest;
+
+  private int majority;
+
   void stamped(long shift) {
     leastShift = Math.min(leastShift, shift);
     greatestShift = Math.max(greatestShift, shift);
@@ -34,16 +39,27 @@ final class WatermarkLead {
       count++;
       greatestMillis = Math.max(greatestMillis, (long) lead);
     }
+    commonest = majority == 0 ? lead : commonest;
+    majority += lead == commonest ? 1 : -1;
   }
 
   boolean shows() {
     return count >= MANY;
   }
 
+  /** A generator may rightly be ahead at times. One lead for most watermarks is its own bound. */
+  boolean isSteady() {
+    return majority >= MANY && commonest > 1 && commonest < ZONE_STEP_MILLIS;
+  }
+
   /** Whether the job's timestamps are some other time than the events'. */
   boolean strays() {
     long spread = greatestShift - leastShift;
     return Math.floorMod(spread + ROUNDING_MILLIS, ZONE_STEP_MILLIS) > 2 * ROUNDING_MILLIS;
+  }
+
+  long steadyMillis() {
+    return (long) commonest;
   }
 
   long greatestMillis() {

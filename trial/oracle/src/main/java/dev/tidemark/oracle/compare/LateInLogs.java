@@ -7,6 +7,8 @@ import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Workload;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,12 +17,14 @@ import org.jspecify.annotations.Nullable;
  * own.
  */
 final class LateInLogs {
-  private LateInLogs() {}
+  /** The ids of all that a job may take for late, as SQL does one just on the bound. */
+  final LongSet doubtful = new LongLinkedOpenHashSet();
 
-  /**
-   * The first that is further behind its partition than the disorder, and is no resend; or null.
-   */
-  static @Nullable String first(Spec spec, Workload workload) {
+  /** Of those that are further behind their partition than the disorder, and are no resends. */
+  final @Nullable String firstInWords;
+
+  LateInLogs(Spec spec, Workload workload) {
+    String first = null;
     Event event = workload.newEvent();
     int input = 0;
     for (var named : spec.contract().inputs().entrySet()) {
@@ -33,15 +37,19 @@ final class LateInLogs {
           if (event.corrupt) {
             continue;
           }
-          if (event.time < onTimeFrom && !Relations.isResend(workload, event.id)) {
-            return "%s (%s) is further behind its partition than the disorder. Only a 'window', 'stages' or a 'model' can judge such a record"
-                .formatted(Words.event(spec.contract(), event.id), Words.time(event.time));
+          if (event.time <= onTimeFrom) {
+            doubtful.add(event.id);
+          }
+          if (first == null && event.time < onTimeFrom && !Relations.isResend(workload, event.id)) {
+            first =
+                "%s (%s) is further behind its partition than the disorder. Only a 'window', 'stages' or a 'model' can judge such a record"
+                    .formatted(Words.event(spec.contract(), event.id), Words.time(event.time));
           }
           onTimeFrom = Math.max(onTimeFrom, event.time - rule.disorderMillis());
         }
       }
       input++;
     }
-    return null;
+    firstInWords = first;
   }
 }

@@ -23,6 +23,8 @@ import dev.tidemark.workload.EventRun;
 import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +54,16 @@ public final class Observed implements Judge {
   private final List<Source> sources = new ArrayList<>();
   private final SentWatermarks watermarks = new SentWatermarks();
   private JobTimers timers = JobTimers.NONE;
+  private long highestWatermark = Long.MIN_VALUE;
   private long newestRead = Long.MIN_VALUE;
   private @Nullable String lateness;
   private boolean originalWasLate;
-  private boolean searchedLogs;
+  private @Nullable LateInLogs inLogs;
+
+  /** Only where there are logs. */
+  private final LongSet seenLate = new LongOpenHashSet();
+
+  private boolean hadWatermarks;
 
   private boolean finished;
   private boolean overtaken;
@@ -85,13 +93,30 @@ public final class Observed implements Judge {
 
   /** The first event that may have been late, in words. */
   @Nullable String lateness() {
-    if (spec.logs() != null && !searchedLogs && !originalWasLate) {
-      searchedLogs = true;
-      String inLogs = LateInLogs.first(spec, workload);
-      originalWasLate = inLogs != null;
-      lateness = originalWasLate ? inLogs : lateness;
+    if (!originalWasLate && lateInLogs().firstInWords != null) {
+      originalWasLate = true;
+      lateness = lateInLogs().firstInWords;
     }
     return timers.mayUseEventTime() ? lateness : null;
+  }
+
+  private LateInLogs lateInLogs() {
+    if (inLogs == null) {
+      inLogs = new LateInLogs(spec, workload);
+    }
+    return inLogs;
+  }
+
+  /** The ids of all events that may have been late. Empty unless the logs alone tell them. */
+  long[] lateRecords() {
+    return lateInLogs().doubtful.containsAll(seenLate)
+        ? lateInLogs().doubtful.toLongArray()
+        : new long[0];
+  }
+
+  /** Whether event time had moved in every task at some checkpoint. */
+  boolean hadWatermarks() {
+    return hadWatermarks;
   }
 
   /** Whether each record that may have been late repeats one that was on time. */
@@ -130,7 +155,9 @@ public final class Observed implements Judge {
   @Override
   public void checkpointCompleted(long checkpoint, int oldestUncommitted) {
     // A watermark that is ahead of the true events closes none of their windows.
-    long passed = Math.min(newestRead, watermarks.passedAt(checkpoint));
+    long sent = watermarks.passedAt(checkpoint);
+    long passed = Math.min(newestRead, sent);
+    hadWatermarks |= sent != Long.MIN_VALUE && sent != Long.MAX_VALUE;
     ledger.checkpointCompleted(checkpoint, passed, Long.MIN_VALUE);
   }
 
@@ -222,7 +249,13 @@ public final class Observed implements Judge {
 
     private void checkOnTime(long id, long time) {
       boolean behind = time <= watermark;
-      if (originalWasLate || !(behind || (wasIdle && anotherHasAWatermark()))) {
+      if (!(behind || (wasIdle && anotherHasAWatermark()))) {
+        return;
+      }
+      if (spec.logs() != null && time <= highestWatermark) {
+        seenLate.add(id);
+      }
+      if (originalWasLate) {
         return;
       }
       originalWasLate = !Relations.isResend(workload, id);
@@ -254,6 +287,7 @@ public final class Observed implements Judge {
       if (duty != WatermarkDuty.NONE) {
         maker.sent(claimed);
         watermark = Math.max(watermark, claimed);
+        highestWatermark = Math.max(highestWatermark, claimed);
       }
     }
 

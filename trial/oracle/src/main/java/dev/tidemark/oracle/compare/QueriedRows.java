@@ -7,6 +7,8 @@ import dev.tidemark.oracle.rows.Postings;
 import dev.tidemark.oracle.rows.RowFindings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Spec;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,11 @@ public final class QueriedRows {
   public interface Reruns {
     /** An output's rows. Empty if its query fails on those events. */
     Optional<RowTable> rows(String output, Reading reading);
+
+    /** The same, without the events that have some ids. */
+    default Optional<RowTable> without(String output, Reading reading, LongPredicate ids) {
+      return Optional.empty();
+    }
 
     /** An output's rows that a watermark has made final. Empty if its query does not say. */
     Optional<RowTable> closedBy(String output, Reading reading, long watermark);
@@ -135,7 +143,9 @@ public final class QueriedRows {
     if (!difference.breaksGuarantee()) {
       return null;
     }
-    if (run.lateness() != null && !(run.onlyResendsWereLate() && dropsResends(asSent))) {
+    if (run.lateness() != null
+        && !(run.onlyResendsWereLate() && dropsResends(asSent))
+        && mayBeOfLateRecords()) {
       return DifferingOutput.lateness(name, "under the faults", run);
     }
     Difference ties = new Difference(difference.expected, other);
@@ -148,6 +158,38 @@ public final class QueriedRows {
         : null;
   }
 
+  /**
+   * Leaves of the difference what a log's late records cannot have caused. A job may have dropped
+   * any of them, and two may cancel, so the query also runs without halves that part every two.
+   */
+  private boolean mayBeOfLateRecords() {
+    long[] late = run.lateRecords();
+    if (late.length == 0) {
+      return true;
+    }
+    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(late.length - 1);
+    int changed = 0;
+    for (int half = 2 * bits; half >= 0; half--) {
+      LongSet dropped = new LongOpenHashSet();
+      for (int at = 0; at < late.length; at++) {
+        if ((at >> (half / 2) & 1) == half % 2) {
+          dropped.add(late[at]);
+        }
+      }
+      RowTable rest = reruns.without(name, reading, dropped::contains).orElse(null);
+      if (rest == null) {
+        return true;
+      }
+      Difference theirs = new Difference(difference.expected, rest);
+      changed += theirs.size();
+      difference.forgetThoseOf(theirs);
+      if (difference.missingCount() == 0 && difference.size() <= changed) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private boolean dropsResends(RowTable asSent) {
     return reruns
         .rows(name, Reading.WITHOUT_RESENDS)
@@ -157,8 +199,8 @@ public final class QueriedRows {
 
   private @Nullable String uncheckedDelay(Spec spec) {
     return Objects.requireNonNull(spec.contract().outputs().get(name)).maxDelayMillis() != null
-            && reruns.closedBy(name, reading, 0).isEmpty()
-        ? "the 'max-delay' of '%s' cannot be checked. A query says when a row is due only if each row stems from TUMBLE or HOP windows. Use 'stages' or a 'model', or leave it out"
+            && (!run.hadWatermarks() || reruns.closedBy(name, reading, 0).isEmpty())
+        ? "the 'max-delay' of '%s' cannot be checked. A query says when a row is due only if the job has watermarks, and each row stems from windows, or from an OVER or ASOF by event time. Use 'stages' or a 'model', or leave it out"
             .formatted(name)
         : null;
   }

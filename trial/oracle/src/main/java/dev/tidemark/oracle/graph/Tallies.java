@@ -32,9 +32,10 @@ final class Tallies {
   final Folds folds;
   private final int newestAt;
   private final boolean hasFields;
+  private final boolean replacesUpdates;
   private final Wiring wiring;
 
-  /** Null unless the records can be updated. */
+  /** Null unless formulas read records that can be updated. */
   private final @Nullable NewestTotals newest;
 
   /** By id. Only a second execution has any. */
@@ -49,17 +50,17 @@ final class Tallies {
         new Folds(
             (WindowProjection) Objects.requireNonNull(code.formulas()), wiring.values.watch());
     hasFields = code.incoming().size() > 0;
-    boolean replacesUpdates =
+    replacesUpdates =
         Objects.requireNonNull(stage.window()).updates() == Stage.Updates.REPLACE
-            && !stage.fields().isEmpty()
             && stage.from().stream().anyMatch(wiring.graph::hasUpdates);
-    newest = replacesUpdates ? new NewestTotals(folds, wiring.spill) : null;
+    newest =
+        replacesUpdates && !stage.fields().isEmpty() ? new NewestTotals(folds, wiring.spill) : null;
     newestAt = ADDED + folds.width();
     width = newestAt + (newest == null ? 0 : newest.width);
   }
 
   boolean replacesUpdates() {
-    return newest != null;
+    return replacesUpdates;
   }
 
   /** Makes it the tally of no record, with an id of its own. */

@@ -88,7 +88,7 @@ final class WindowRule extends Rule {
     timers = new WindowTimers(window.early());
     extremes = Extremes.of(code, wiring.spill);
     rolledUp =
-        contents.tallies.replacesUpdates() && !window.byClock()
+        contents.tallies.replacesUpdates()
             ? new RolledUpTotals(name, window.shape() == Stage.Shape.SESSION, wiring.spill)
             : null;
   }
@@ -179,7 +179,7 @@ final class WindowRule extends Rule {
     if (rolledUp != null
         && need == Need.FILTERED
         && bounds.first(update.end() - 1)
-        && bounds.end > purgedBy(step.watermark())) {
+        && (window.byClock() || bounds.end > purgedBy(step.watermark()))) {
       rolledUp.withdrawn(update, bounds.end);
     }
   }

@@ -31,6 +31,7 @@ public final class Deletes {
   private static final long NO_SURVIVING_ROW = 0;
   private static final long STANDS = 1;
   private static final long VANISHED = 2;
+  private static final long DELETED = 3;
 
   private final Consumer<Supplier<Evidence>> onBreach;
   private final RowsByHash byKey;
@@ -52,7 +53,7 @@ public final class Deletes {
   public void deleted(long key, Write tombstone) {
     load(key, tombstone);
     if (kept[STATE] == STANDS && tombstone.batch().survived()) {
-      kept[STATE] = kept[ALLOWED] > 0 ? NO_SURVIVING_ROW : VANISHED;
+      kept[STATE] = kept[ALLOWED] > 0 ? DELETED : VANISHED;
       kept[ALLOWED] = Math.max(0, kept[ALLOWED] - 1);
       kept[DELETED_IN] = commitOf(tombstone);
       byKey.write(key, kept);
@@ -70,13 +71,21 @@ public final class Deletes {
     }
   }
 
-  public void written(long key, Write write) {
+  /** Returns whether the row comes back after a delete that was counted as allowed. */
+  public boolean written(long key, Write write) {
     load(key, write);
-    if (kept[STATE] == VANISHED && !(write.inTable && kept[DELETED_IN] == commitOf(write))) {
-      onBreach.accept(() -> write.about(VANISHES).expected("no delete before this row"));
+    long before = kept[STATE];
+    boolean shows = !(write.inTable && kept[DELETED_IN] == commitOf(write));
+    if (before == VANISHED && shows) {
+      vanishedBefore(write);
     }
     kept[STATE] = write.batch().survived() ? STANDS : NO_SURVIVING_ROW;
     byKey.write(key, kept);
+    return before == DELETED && shows;
+  }
+
+  public void vanishedBefore(Write write) {
+    onBreach.accept(() -> write.about(VANISHES).expected("no delete before this row"));
   }
 
   private void load(long key, Write next) {

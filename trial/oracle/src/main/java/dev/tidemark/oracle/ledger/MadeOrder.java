@@ -49,15 +49,11 @@ public final class MadeOrder implements OrderTap {
             output ->
                 updates.put(
                     output.getKey(),
-                    new SplitUpdates(isKeyedAsTheInput(spec.contract(), output.getValue()))));
+                    new SplitUpdates(mayBeKeyedAsTheInput(spec.contract(), output.getValue()))));
   }
 
-  private static boolean isKeyedAsTheInput(Contract contract, Contract.Output output) {
-    return contract.inputs().size() == 1
-        && contract.inputs().values().stream()
-            .map(Contract.Input::key)
-            .toList()
-            .equals(output.key());
+  private static boolean mayBeKeyedAsTheInput(Contract contract, Contract.Output output) {
+    return contract.inputs().size() == 1 && output.key() != null && output.key().size() == 1;
   }
 
   /** Empty if no output needs it. */

@@ -20,7 +20,7 @@ final class SplitUpdates {
   private boolean countsEvents;
 
   /**
-   * @param keyedAsTheInput whether the output's key is that of the events
+   * @param keyedAsTheInput whether the output's key may be that of the events
    */
   SplitUpdates(boolean keyedAsTheInput) {
     countsEvents = keyedAsTheInput;

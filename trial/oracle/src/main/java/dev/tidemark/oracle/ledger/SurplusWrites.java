@@ -14,7 +14,8 @@ import java.util.regex.Pattern;
 /**
  * Counts the writes of some keys against their events. Two records of a batch that delete a row and
  * bring it back are two events. A split update is one, so its key has a write too many. That is
- * taken for the cause only if it explains the surplus of every key.
+ * taken for the cause only if it explains the surplus of every key. Those must all be keys of the
+ * input, whatever the output calls them.
  */
 final class SurplusWrites {
   private static final int MOST_KEYS = 1_024;
@@ -60,7 +61,8 @@ final class SurplusWrites {
   boolean areOfSplits(Workload workload) {
     countEvents(workload);
     return byKey.values().stream().anyMatch(key -> key.surplus() > 0)
-        && byKey.values().stream().allMatch(key -> key.surplus() <= surviving(key.returns));
+        && byKey.values().stream()
+            .allMatch(key -> key.events > 0 && key.surplus() <= surviving(key.returns));
   }
 
   /** Of the first input, which is the only one. */

@@ -234,6 +234,14 @@ public final class Difference {
         && surplus <= Math.max(missing.size(), other.size() - other.missing.size());
   }
 
+  /** Forgets the rows in which another difference from the same expected rows differs too. */
+  public void forgetThoseOf(Difference other) {
+    LongSet theirs = LongOpenHashSet.toSet(other.offences());
+    missing.removeIf(row -> theirs.contains(expected.identity(row)));
+    List.of(strange, repeated)
+        .forEach(rows -> rows.removeIf(row -> theirs.contains(actual.identity(row))));
+  }
+
   /** Whether another run, held to the same expected rows, went wrong in this way too, in part. */
   public boolean sharedBy(Difference other) {
     if (!strange.isEmpty()) {

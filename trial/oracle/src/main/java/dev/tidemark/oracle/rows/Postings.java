@@ -6,9 +6,12 @@ import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.WriteLog;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Invariant;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntArrays;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -153,12 +156,21 @@ public final class Postings {
     for (long key : deleted) {
       account.deletes.allow(key, any ? spare : 0);
     }
+    IntList survivors = new IntArrayList();
+    BitSet returns = new BitSet();
     for (int row : writes.inOrder()) {
       if (actual.isTombstone(row)) {
         account.deletes.deleted(actual.keyOf(row), writes.get(row));
       } else {
-        account.deletes.written(actual.keyOf(row), writes.get(row));
+        returns.set(row, account.deletes.written(actual.keyOf(row), writes.get(row)));
+        if (writes.batch(row).survived()) {
+          survivors.add(row);
+        }
       }
+    }
+    if (any && spare == 0) {
+      DeleteGaps.firstNeedless(predicted, actual, survivors.toIntArray(), returns)
+          .ifPresent(row -> account.deletes.vanishedBefore(writes.get(row)));
     }
   }
 }

@@ -41,6 +41,12 @@ class RollUpTest {
           out: {fields: {n: n}}
       """;
 
+  private enum Form {
+    WITH_FIELDS,
+    WITHOUT_FIELDS,
+    BY_THE_CLOCK
+  }
+
   private record Pane(long key, long end) {}
 
   private record Held(long lineage, long events) {}
@@ -56,7 +62,27 @@ class RollUpTest {
   })
   void itFailsIfAnUpdateCannotReachTheTotalThatItReplaces(
       int tiers, int least, int most, long size, String updates, @Nullable FindingKind kind) {
-    ScriptedJob job = new ScriptedJob(SPEC.formatted(tiers, least, most, size, updates), 1);
+    assertThat(Form.values())
+        .allSatisfy(
+            form ->
+                assertThat(judge(form, tiers, least, most, size, updates))
+                    .isEqualTo(kind == null ? List.of() : List.of(kind)));
+  }
+
+  private static List<FindingKind> judge(
+      Form form, int tiers, int least, int most, long size, String updates) {
+    String spec = SPEC.formatted(tiers, least, most, size, updates);
+    ScriptedJob job =
+        new ScriptedJob(
+            switch (form) {
+              case WITH_FIELDS -> spec;
+              case WITHOUT_FIELDS ->
+                  spec.replace("fields: {n: sum(n)}", "").replace("{n: n}", "{n: ignored}");
+              case BY_THE_CLOCK ->
+                  spec.replace(
+                      "lateness: 1d, late: dropped, updates", "processing-time: true, updates");
+            },
+            1);
     List<Fact> events = new ArrayList<>();
     job.forEach(0, events::add);
     events.sort(Comparator.comparingLong(Fact::time));
@@ -88,6 +114,6 @@ class RollUpTest {
                   job.write(0, Map.of("n", held.events), held.lineage);
                 }));
 
-    assertThat(job.finish()).isEqualTo(kind == null ? List.of() : List.of(kind));
+    return job.finish();
   }
 }

@@ -29,6 +29,7 @@ public final class RunningTask {
   private CompletableFuture<Void> nextStep = new CompletableFuture<>();
   private final HeldRows heldRows;
   private final Queue<Runnable> beforeNextRecord = new ArrayDeque<>();
+  private Runnable onWatermarkRead = () -> {};
   private BooleanSupplier hasMail = () -> false;
   private List<LongSupplier> lingering = List.of();
   private boolean spareReadersIdle;
@@ -62,6 +63,18 @@ public final class RunningTask {
     RunningTask before = CURRENT.get();
     CURRENT.set(task);
     return before;
+  }
+
+  /** The job's rewritten code calls this before it asks a function's context for the watermark. */
+  public static void readsItsWatermark() {
+    RunningTask task = CURRENT.get();
+    if (task != null) {
+      task.onWatermarkRead.run();
+    }
+  }
+
+  public void onWatermarkRead(Runnable callback) {
+    onWatermarkRead = callback;
   }
 
   public TaskHost host() {

@@ -46,7 +46,11 @@ public final class EventTimers {
     return stoppedAfter;
   }
 
-  /** Whether some keyed operator has set an event-time timer, or asked for its watermark. */
+  public void aWatermarkIsRead() {
+    usesEventTime = true;
+  }
+
+  /** Whether some operator has set an event-time timer, or asked for its watermark. */
   public boolean anyUsesEventTime() {
     return usesEventTime;
   }

@@ -81,6 +81,7 @@ public final class HostedTask implements SimTask {
     stage = job.stages().get(host.stage());
     running = new RunningTask(host, trial.bindings(), trial.doubts());
     running.showOrderTo(order);
+    running.onWatermarkRead(trial.eventTimers()::aWatermarkIsRead);
     tapped = new TappedOperators(host, job);
     register = new Register(running);
     network = new TaskNetwork(running, stage, register);
