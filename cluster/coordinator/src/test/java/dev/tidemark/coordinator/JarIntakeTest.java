@@ -22,6 +22,7 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.verdict.FindingKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -322,5 +323,38 @@ class JarIntakeTest {
               () -> client.submit("risk", null, TestCluster.HARNESS, "{}", List.of(jar), ONE))
           .hasMessageContaining("job.jar is not a readable jar: it is cut short");
     }
+  }
+
+  private static RunStatus submitAt(String size, Map<String, String> entries) throws IOException {
+    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of("sized");
+    return client.submit(
+        new Submission(
+            "sizes",
+            "sized@" + size,
+            TestCluster.HARNESS,
+            "{\"size\":\"" + size + "\"}",
+            List.of(),
+            ONE,
+            0,
+            null,
+            build,
+            null),
+        List.of(Stubs.jar(folder.resolve("job.jar"), entries)));
+  }
+
+  @Test
+  void aFailureCountsForARebuildAtAnotherSizeAndNotForMendedCode() throws IOException {
+    Map<String, String> mended = builtOn("Thursday");
+    mended.put("Job.class", "edoc");
+    RunStatus before = submitAt("before", builtOn("Monday"));
+    RunStatus failed = submitAt("nightly", builtOn("Tuesday"));
+    RunStatus after = submitAt("after", builtOn("Wednesday"));
+    RunStatus other = submitAt("mended", mended);
+    cluster.worker("worker", 1).report(failed, Stubs.fail(0, FindingKind.LOST));
+
+    assertThat(List.of(before, after, other))
+        .map(run -> client.cancel(run.run()).outcome())
+        .containsExactly(
+            RunStatus.Result.FAIL, RunStatus.Result.FAIL, RunStatus.Result.INCONCLUSIVE);
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.schedule;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
@@ -70,6 +71,9 @@ final class ActiveRuns {
     }
     queue = new RunQueue(run, lineOf(run.plan()), fleet, claims, this::millisAhead, nowMillis);
     queries.forEachCounted(run, queue::saw);
+    for (Contests.Finding finding : queries.contests(run.plan())) {
+      queue.recall(finding, nowMillis);
+    }
     costs.recall(run.plan().pipeline(), queries);
     oldestFirst.put(run.plan().number(), queue);
     byCommit.computeIfAbsent(run.plan().commit(), commit -> new ArrayList<>()).add(queue);

@@ -1,10 +1,12 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Lease;
+import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -201,6 +203,27 @@ final class RunQueue {
     fresh.avoidEarlierLeases();
   }
 
+  /** Takes up a finding that an earlier leader or run has withheld. */
+  void recall(Contests.Finding finding, long nowMillis) {
+    long seed = finding.result().verdict().seed();
+    if (needs(seed) && withheld.recall(finding, nowMillis)) {
+      fresh.remove(plan.seeds().indexOf(seed));
+      returned.add(seed);
+    }
+  }
+
+  /** Takes a worker's word on a seed, and returns whether it bears on a claim. */
+  boolean hear(WorkerState agent, Report.Result result, long nowMillis) {
+    long seed = result.verdict().seed();
+
+    // A pass that came first does not outrank a finding.
+    boolean reopens =
+        plan.seeds().indexOf(seed) >= 0
+            && WithheldFailures.isFinding(result)
+            && run.failedSeed().isEmpty();
+    return (needs(seed) || reopens) && withheld.seen(agent, result, nowMillis);
+  }
+
   void saw(Saved row) {
     saw(row.verdict().seed(), row);
   }
@@ -221,7 +244,8 @@ final class RunQueue {
     if (row != null) {
       withheld.saved(row.verdict());
     }
-    if (row != null && run.awaitsRecheck(row)) {
+    if (row != null
+        && (run.awaitsRecheck(row) || run.isContested(seed) || withheld.isContested(seed))) {
       rechecks.put(seed, row);
       returned.add(seed);
     } else {

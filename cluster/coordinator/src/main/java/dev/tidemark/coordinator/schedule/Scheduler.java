@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Effects;
 import dev.tidemark.coordinator.state.FleetSize;
 import dev.tidemark.coordinator.state.Queries;
@@ -41,19 +42,23 @@ public final class Scheduler {
    * The leader's judgement of one result, which the state machine cannot make.
    *
    * @param locating the result does not end its seed's recheck
-   * @param withheld the result must not reach the state at all
+   * @param withheld the result must not be saved
    * @param dissent is saved beside the result, in the same entry
+   * @param contest is noted in that entry too, even if the result is withheld
    */
   public record Ruling(
       boolean confirmed,
       boolean alone,
       boolean locating,
       boolean withheld,
-      @Nullable Dissent dissent) {
-    static final Ruling WITHHELD = new Ruling(false, false, false, true, null);
+      @Nullable Dissent dissent,
+      Contests.@Nullable Note contest) {
+    static Ruling withholding(Contests.@Nullable Note contest) {
+      return new Ruling(false, false, false, true, null, contest);
+    }
 
     public Ruling(boolean confirmed, boolean alone, boolean locating) {
-      this(confirmed, alone, locating, false, null);
+      this(confirmed, alone, locating, false, null, null);
     }
   }
 
@@ -223,14 +228,17 @@ public final class Scheduler {
     WorkerState.Hold hold = agent.holds.get(trial);
     active.claims.land(trial, 1);
     if (result.locating()) {
-      return lacksWitness(result) ? Ruling.WITHHELD : new Ruling(false, false, true);
+      return lacksWitness(result) ? Ruling.withholding(null) : new Ruling(false, false, true);
     }
     active.letGo(agent, trial);
     agent.results++;
     noteExecution(agent, result, nowMillis);
     if (lacksWitness(result)) {
-      return Ruling.WITHHELD;
+      return Ruling.withholding(contestOf(agent, trial, result));
     }
+    boolean wasContested =
+        active.of(trial.commit()).stream()
+            .anyMatch(queue -> queue.withheld.wasContested(seed) || queue.run.isContested(seed));
     boolean conclusive = result.verdict().outcome() != Outcome.INCONCLUSIVE;
     boolean ranToEnd = result.verdict().ending().ranToEnd();
     boolean recheck = hold != null && hold.recheck();
@@ -290,14 +298,26 @@ public final class Scheduler {
           agent.id);
       strikeAll(outvoted, "Other workers contradict its results", nowMillis);
     }
-    return new Ruling(confirmed, recheck, locating, false, dissent);
+    Contests.Note end =
+        wasContested && (conclusive || confirmed) ? new Contests.Note(trial, null) : null;
+    return new Ruling(confirmed, recheck, locating, false, dissent, end);
+  }
+
+  private Contests.@Nullable Note contestOf(
+      WorkerState agent, TrialId trial, Report.Result withheld) {
+    return withheld.verdict().outcome() == Outcome.FAIL
+            && active.of(trial.commit()).stream()
+                .anyMatch(queue -> queue.withheld.isContested(trial.seed()))
+        ? new Contests.Note(
+            trial, new Contests.Finding(agent.info, agent.upMillis, withheld.withoutCoverage()))
+        : null;
   }
 
   private void noteExecution(WorkerState agent, Report.Result result, long nowMillis) {
     long seed = result.verdict().seed();
     for (RunQueue queue : active.of(result.commit())) {
       queue.clean.ran(result);
-      if (queue.needs(seed) && queue.withheld.seen(agent, result, nowMillis)) {
+      if (queue.hear(agent, result, nowMillis)) {
         queue.roster.heard(agent);
         queue.quorum.weighExceptions(seed);
         queue.impasse.threw(agent, nowMillis);

@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
@@ -56,6 +57,11 @@ final class Testimony {
   final String claim;
 
   private final long sinceMillis;
+  private final WorkerInfo finder;
+
+  /** 0 if no heartbeat had told it yet. */
+  private final long finderUpMillis;
+
   private final List<Execution> reports = new ArrayList<>();
 
   /** The reports, but for repeats. */
@@ -67,7 +73,9 @@ final class Testimony {
   private boolean failureRecurred;
   private boolean erratic;
 
-  Testimony(String claim, long nowMillis) {
+  Testimony(String claim, WorkerState finder, long nowMillis) {
+    this.finder = finder.info;
+    finderUpMillis = finder.upMillis;
     this.claim = claim;
     sinceMillis = nowMillis;
   }
@@ -146,11 +154,15 @@ final class Testimony {
   }
 
   boolean mayTryAgain(WorkerState agent, long nowMillis) {
-    return triesOf(agent) < MOST_TRIES + (hasWaitedEnough(nowMillis) ? 1 : 0);
+    return triesOf(agent) < MOST_TRIES + (hasWaitedEnough(agent, nowMillis) ? 1 : 0);
   }
 
-  boolean hasWaitedEnough(long nowMillis) {
-    return nowMillis - sinceMillis >= PATIENCE_MILLIS;
+  /** The finder's own clock runs on through elections. */
+  boolean hasWaitedEnough(WorkerState agent, long nowMillis) {
+    return nowMillis - sinceMillis >= PATIENCE_MILLIS
+        || (agent.info.equals(finder)
+            && finderUpMillis > 0
+            && agent.upMillis - finderUpMillis >= PATIENCE_MILLIS);
   }
 
   boolean isDivided() {

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Happening;
@@ -91,6 +92,10 @@ final class WithheldFailures {
     return exceptionOf(result.verdict()).or(() -> findingOf(result.verdict()).filter(any -> waits));
   }
 
+  static boolean isFinding(Report.Result result) {
+    return claimOf(result).isPresent() && exceptionOf(result.verdict()).isEmpty();
+  }
+
   boolean isConfirmed(String claim) {
     return confirmed.contains(claim);
   }
@@ -99,6 +104,10 @@ final class WithheldFailures {
   boolean isContested(long seed) {
     Testimony testimony = testimonies.get(seed);
     return testimony != null && !testimony.isSeconded() && !confirmed.contains(testimony.claim);
+  }
+
+  boolean wasContested(long seed) {
+    return testimonies.containsKey(seed);
   }
 
   /** One run's count will do, since a worker is asked to be its own witness by one at a time. */
@@ -134,10 +143,20 @@ final class WithheldFailures {
 
     claimOf(result)
         .filter(claim -> !confirmed.contains(claim) && !isContested(seed))
-        .ifPresent(claim -> testimonies.put(seed, new Testimony(claim, nowMillis)));
+        .ifPresent(claim -> testimonies.put(seed, new Testimony(claim, agent, nowMillis)));
     boolean bears = verdict.outcome() != Outcome.INCONCLUSIVE && isContested(seed);
     if (bears) {
       testify(agent, result, Objects.requireNonNull(testimonies.get(seed)));
+    }
+    return bears;
+  }
+
+  /** The same, from the state. A finder whose wait for others was not timed runs the seed again. */
+  boolean recall(Contests.Finding finding, long nowMillis) {
+    WorkerState finder = WorkerState.recalled(finding.worker(), finding.upMillis());
+    boolean bears = seen(finder, finding.result(), nowMillis);
+    if (bears && finding.upMillis() == 0 && fleet.usual().workers() > 1) {
+      forgetWords(finding.result().verdict().seed());
     }
     return bears;
   }
@@ -225,10 +244,14 @@ final class WithheldFailures {
   }
 
   void close(long seed) {
+    askedForNewRunner.remove(seed);
+    testimonies.remove(seed);
+    forgetWords(seed);
+  }
+
+  private void forgetWords(long seed) {
     Map<String, Word> words = wordsBySeed.remove(seed);
     if (words != null) {
-      askedForNewRunner.remove(seed);
-      testimonies.remove(seed);
       words.values().forEach(word -> seedsOf(word).remove(seed));
     }
   }
@@ -261,7 +284,7 @@ final class WithheldFailures {
     Testimony testimony = testimonies.get(seed);
     return testimony != null && word.claim.equals(testimony.claim)
         ? testimony.mayTryAgain(agent, nowMillis)
-            && (testimony.hasWaitedEnough(nowMillis) || awaitsNobody(agent, nowMillis))
+            && (testimony.hasWaitedEnough(agent, nowMillis) || awaitsNobody(agent, nowMillis))
         : !isDisputed(seed, word) && awaitsNobody(agent, nowMillis);
   }
 

@@ -73,6 +73,14 @@ final class WorkerState {
     this.ordinal = ordinal;
   }
 
+  /** One that the state tells of. Only its name and its machine can show who it has become. */
+  static WorkerState recalled(WorkerInfo info, long upMillis) {
+    WorkerState worker = new WorkerState(info, 0, Long.MIN_VALUE);
+    worker.heardAtMillis = Long.MAX_VALUE;
+    worker.upMillis = upMillis;
+    return worker;
+  }
+
   void runs(List<Heartbeat.Running> trials) {
     running = trials;
     stillness.observe(trials);

@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.service;
 
 import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.VerdictCodec;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -16,6 +17,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -139,7 +141,20 @@ final class GroupCommit {
     return batch;
   }
 
-  private Command.Save command(List<Waiting> batch) {
+  private Command command(List<Waiting> batch) {
+    List<Contests.Note> notes =
+        batch.stream()
+            .flatMap(each -> each.rulings().stream())
+            .map(Scheduler.Ruling::contest)
+            .filter(Objects::nonNull)
+            .toList();
+    Command.Save save = saveOf(batch);
+    return notes.isEmpty() || !proposer.allows(Contests.SINCE)
+        ? save
+        : new Command.Contest(save, notes);
+  }
+
+  private Command.Save saveOf(List<Waiting> batch) {
     Map<String, Integer> cells = new LinkedHashMap<>();
 
     List<Command.Execution> executions = new ArrayList<>();

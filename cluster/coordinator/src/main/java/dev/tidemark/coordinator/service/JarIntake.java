@@ -20,9 +20,11 @@ import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a submission that reads and copies jars, and so blocks. */
@@ -70,7 +72,7 @@ public final class JarIntake {
     replicator.secure(Jar.digests(given.jars()), epoch, () -> checked.addAll(checked(given)));
     Submission tested;
     try {
-      tested = asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of()));
+      tested = withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())));
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
@@ -149,5 +151,39 @@ public final class JarIntake {
     return proposer.allows(Submission.BUILDS_SINCE)
         ? rebuilt.withRestamped(stamps.changedKeys(first.jars(), given.jars()))
         : rebuilt;
+  }
+
+  /** A failure at one size counts at the others, though CI has built the revision anew for each. */
+  private Submission withRebuilds(Submission given) throws IOException {
+    Submission.Build build = given.build();
+    if (build == null) {
+      return given;
+    }
+    Set<List<Jar>> others = new LinkedHashSet<>();
+    if (build.revision() != null) {
+      for (Commit size : queries.commitsOf(given.pipeline(), build.revision())) {
+        others.add(size.jars().stream().limit(build.jars()).toList());
+      }
+    }
+    List<Jar> own = given.jars().stream().limit(build.jars()).toList();
+    others.remove(own);
+    List<List<String>> rebuilds = new ArrayList<>();
+    for (List<Jar> other : others) {
+      if (isRebuild(other, own)) {
+        rebuilds.add(other.stream().map(Jar::contentSha256).toList());
+      }
+    }
+    return given.withBuild(build.withRebuilds(rebuilds));
+  }
+
+  private boolean isRebuild(List<Jar> first, List<Jar> second) throws IOException {
+    JarComparison comparison = new JarComparison(chunks::readSomewhere);
+    boolean same = first.size() == second.size();
+    for (int i = 0; same && i < first.size(); i++) {
+      same =
+          first.get(i).chunks().equals(second.get(i).chunks())
+              || comparison.difference(first.get(i), second.get(i)).isEmpty();
+    }
+    return same && new StampReaders(chunks::readSomewhere).find(first, second).isEmpty();
   }
 }

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Submit.class, name = "submit-1"),
   @JsonSubTypes.Type(value = Command.Rebind.class, name = "rebind-1"),
   @JsonSubTypes.Type(value = Command.Save.class, name = "save-1"),
+  @JsonSubTypes.Type(value = Command.Contest.class, name = "save-2"),
   @JsonSubTypes.Type(value = Command.Explain.class, name = "explain-1"),
   @JsonSubTypes.Type(value = Command.Stop.class, name = "stop-1"),
   @JsonSubTypes.Type(value = Command.Tick.class, name = "tick-1"),
@@ -89,6 +90,14 @@ public sealed interface Command {
       List<Milestones> milestones,
       long nowMillis)
       implements Command {}
+
+  /** A {@link Save} that also notes which findings wait for a witness. */
+  record Contest(Save save, List<Contests.Note> notes) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return Contests.SINCE;
+    }
+  }
 
   /** Saves the account of a failed seed, unless it has one. */
   record Explain(String commit, Account account) implements Command {}

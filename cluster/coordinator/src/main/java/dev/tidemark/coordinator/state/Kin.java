@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -23,7 +24,7 @@ final class Kin {
   /**
    * What one commit tested.
    *
-   * @param builds several only if specs that differ give one content at some size
+   * @param builds several for rebuilds, or if specs that differ give one content at some size
    * @param previous the digest of the release that it follows, if any
    */
   private record Tested(Set<String> builds, @Nullable String previous) {}
@@ -36,16 +37,24 @@ final class Kin {
       return;
     }
     List<String> jars = submission.jars().stream().map(Jar::contentSha256).toList();
-    String own =
-        digest(
-            jars.stream().limit(build.jars()),
-            submission.pipeline(),
-            submission.harness(),
-            build.specSha256());
+
     String previous =
         build.previousSha256() == null
             ? null
             : digest(jars.stream().skip(build.jars()), build.previousSha256());
+    List<List<String>> builds =
+        new ArrayList<>(Objects.requireNonNullElse(build.rebuilds(), List.of()));
+    builds.add(jars.stream().limit(build.jars()).toList());
+    for (List<String> own : builds) {
+      join(
+          change,
+          commit,
+          digest(own.stream(), submission.pipeline(), submission.harness(), build.specSha256()),
+          previous);
+    }
+  }
+
+  private static void join(Change change, String commit, String own, @Nullable String previous) {
     Set<String> commits = commitsOf(change, own);
     if (commits.add(commit)) {
       Set<String> builds = new TreeSet<>(tested(change, commit).builds);

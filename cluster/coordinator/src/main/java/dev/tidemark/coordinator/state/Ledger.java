@@ -88,6 +88,15 @@ public final class Ledger implements ReplicatedState {
     if (command instanceof Command.Save save) {
       return new Command.Reply(null, save(save, change, effects), null);
     }
+    if (command instanceof Command.Contest contest) {
+      // In their order, and first, so that the entry's last verdict completes no contested run.
+      contest
+          .notes()
+          .forEach(note -> Contests.note(change, effects, note, contest.save().nowMillis()));
+      Command.Reply reply = execute(contest.save(), change, effects);
+      contest.notes().forEach(note -> Contests.announce(change, effects, note.trial()));
+      return reply;
+    }
     if (command instanceof Command.Submit submit) {
       return Command.Reply.ofRun(new SubmitRule(change, effects, submit).apply(false));
     }

@@ -69,6 +69,13 @@ public final class Queries {
         .map(CommitReader.Stored::commit);
   }
 
+  /** Those that hold a revision's labels, at any size. */
+  public List<Commit> commitsOf(String pipeline, String revision) {
+    return Labels.ofRevision(rows, pipeline, revision).stream()
+        .flatMap(label -> commitBoundTo(pipeline, label).stream())
+        .toList();
+  }
+
   /** An expired label never runs again, so content with no label of its own takes the next one. */
   public Submission pastExpiredLabels(Submission given) {
     if (given.label() != null) {
@@ -356,6 +363,10 @@ public final class Queries {
               each.accept(seed, run.mayWantRecheck(seed) ? Saved.decode(seed, row) : null);
               return true;
             });
+  }
+
+  public List<Contests.Finding> contests(Plan run) {
+    return Contests.of(rows, run);
   }
 
   public boolean usesChunk(String sha256) {

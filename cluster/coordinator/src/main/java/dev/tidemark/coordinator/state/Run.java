@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -58,6 +60,10 @@ public final class Run {
   /** Whether it has a previous release, and has counted a failure in which that took no part. */
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean failedWithoutPrevious;
+
+  /** Its seeds with open {@link Contests}. */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  SortedSet<Long> contested = new TreeSet<>();
 
   int rechecksDue;
   int rechecksDone;
@@ -161,7 +167,11 @@ public final class Run {
   }
 
   boolean mayWantRecheck(long seed) {
-    return plan.samples(seed) || tally.firstOfItsKind(seed);
+    return plan.samples(seed) || tally.firstOfItsKind(seed) || isContested(seed);
+  }
+
+  public boolean isContested(long seed) {
+    return contested.contains(seed);
   }
 
   public boolean awaitsRecheck(Saved saved) {
@@ -204,7 +214,7 @@ public final class Run {
     if (hasFailure() && firstFailureAtMillis == 0) {
       firstFailureAtMillis = nowMillis;
     }
-    if (remaining() == 0 && rechecksDone == rechecksDue) {
+    if (remaining() == 0 && rechecksDone == rechecksDue && contested.isEmpty()) {
       end(RunStatus.State.COMPLETE, null, nowMillis);
     } else if (plan.options().failFast()
         && !isCounting()

@@ -302,6 +302,7 @@ final class SubmitRule {
       Sharing.offer(change, submission.pipeline(), book.harness(), content, run.plan.commit());
     }
     Rebuilds.note(submission, run);
+    Contests.inherit(change, run);
     change.put(Key.activeRun(run.plan.number()), new byte[0]);
     run.store(change, command.nowMillis());
     effects.runs().add(run);

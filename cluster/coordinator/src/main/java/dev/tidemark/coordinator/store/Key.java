@@ -231,6 +231,11 @@ public final class Key {
     return submission(commitNumber, '\1' + revision + '\0' + branch);
   }
 
+  /** Likewise. Followed by a seed whose finding waits for a witness. */
+  public static byte[] contestsOf(long commitNumber) {
+    return submission(commitNumber, "\2");
+  }
+
   public static byte[] then(byte[] prefix, long number) {
     return ByteBuffer.allocate(prefix.length + Long.BYTES).put(prefix).putLong(number).array();
   }

@@ -73,6 +73,7 @@ final class FleetSimulation implements AutoCloseable {
     String handsBack = "";
 
     boolean alive = true;
+    boolean tellsUptime;
     int executions;
     int cleanExecutions;
     CompletableFuture<Lease> poll = CompletableFuture.completedFuture(Lease.of(List.of()));
@@ -104,13 +105,14 @@ final class FleetSimulation implements AutoCloseable {
 
     Heartbeat heartbeat(long nowMillis) {
       return new Heartbeat(
-          info,
-          endsAtMillis.keySet().stream()
-              .map(
-                  trial ->
-                      new Heartbeat.Running(trial.id(), loops.test(trial.id()) ? 1 : nowMillis))
-              .toList(),
-          waiting.stream().map(Lease.Trial::id).toList());
+              info,
+              endsAtMillis.keySet().stream()
+                  .map(
+                      trial ->
+                          new Heartbeat.Running(trial.id(), loops.test(trial.id()) ? 1 : nowMillis))
+                  .toList(),
+              waiting.stream().map(Lease.Trial::id).toList())
+          .after(tellsUptime ? nowMillis : 0);
     }
 
     List<TrialId> holding() {
@@ -235,6 +237,12 @@ final class FleetSimulation implements AutoCloseable {
             null);
     Scheduler.Ruling ruling =
         scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())).get(0);
+    if (ruling.contest() != null) {
+      state.apply(
+          new Command.Contest(
+              new Command.Save(List.of(), List.of(), List.of(), List.of(), 0),
+              List.of(ruling.contest())));
+    }
     if (!ruling.withheld()) {
       state.save(result.commit(), result.verdict(), worker.info.id().hashCode(), process, ruling);
     }

@@ -37,6 +37,19 @@ public record Report(
       this(commit, verdict, process, wallMillis, difference, false, false, false, null);
     }
 
+    public Result withoutCoverage() {
+      return new Result(
+          commit,
+          verdict.withCoverage(List.of()),
+          process,
+          wallMillis,
+          difference,
+          locating,
+          sharedRunner,
+          provisional,
+          jdk);
+    }
+
     public Result located(@Nullable String where, boolean stillLocating) {
       return new Result(
           commit,

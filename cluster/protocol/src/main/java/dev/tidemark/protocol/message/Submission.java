@@ -38,18 +38,28 @@ public record Submission(
    * @param jars how many of the submission's jars are its own. The previous release's come last
    * @param previousSha256 of the previous release's settings; null if it has none
    * @param revision the label without its size. If null, {@link Commit#revisionOf} guesses
+   * @param rebuilds set by the leader: the digests of the own jars of each of the revision's other
+   *     builds that differs only in stamps
    */
   public record Build(
-      String specSha256, int jars, @Nullable String previousSha256, @Nullable String revision) {
+      String specSha256,
+      int jars,
+      @Nullable String previousSha256,
+      @Nullable String revision,
+      @Nullable List<List<String>> rebuilds) {
     @JsonCreator
     public Build {}
 
     public Build(String specSha256, int jars, @Nullable String previousSha256) {
-      this(specSha256, jars, previousSha256, null);
+      this(specSha256, jars, previousSha256, null, null);
     }
 
     public Build of(@Nullable String commit) {
-      return new Build(specSha256, jars, previousSha256, commit);
+      return new Build(specSha256, jars, previousSha256, commit, rebuilds);
+    }
+
+    public Build withRebuilds(List<List<String>> found) {
+      return new Build(specSha256, jars, previousSha256, revision, found.isEmpty() ? null : found);
     }
   }
 
@@ -87,6 +97,11 @@ public record Submission(
   public Submission withLabel(String other) {
     return new Submission(
         pipeline, other, harness, spec, jars, options, uploadMillis, id, build, restamped);
+  }
+
+  public Submission withBuild(Build other) {
+    return new Submission(
+        pipeline, label, harness, spec, jars, options, uploadMillis, id, other, restamped);
   }
 
   public Submission withOptions(RunOptions other) {

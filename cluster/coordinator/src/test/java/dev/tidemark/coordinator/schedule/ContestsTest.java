@@ -1,0 +1,145 @@
+package dev.tidemark.coordinator.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
+import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.RunStatus.Result;
+import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A finding that waits for a witness is not forgotten. Time is simulated. */
+class ContestsTest {
+  private static Verdict lost(long seed) {
+    return Stubs.fail(seed, FindingKind.LOST);
+  }
+
+  private FleetSimulation fleet;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    fleet = new FleetSimulation(folder);
+  }
+
+  @AfterEach
+  void close() {
+    fleet.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aFindingThatWaitsOutlivesItsLeaderAndItsRun(boolean election) {
+    Model finder = fleet.add(1, 1, 50).get(0);
+    finder.verdict = ContestsTest::lost;
+    Model blind = fleet.add(1, 1, 50).get(0);
+    fleet.runFor(5_000);
+    blind.alive = false;
+    fleet.runFor(5_000);
+    RunStatus run = fleet.submit("a", 6);
+    fleet.runFor(5_000);
+    finder.alive = false;
+    if (election) {
+      fleet.elect();
+    } else {
+      fleet.state.apply(new Command.Stop(run.run(), RunStatus.State.CANCELLED, "Asked", 0));
+      run = fleet.submit("a", 6);
+    }
+    blind.alive = true;
+
+    RunStatus tied = fleet.finish(run);
+    assertThat(tied.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(tied.reason()).contains("fails on worker-0", "disagree");
+
+    fleet.add(1, 1, 50).get(0).verdict = ContestsTest::lost;
+    assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
+  void aFindingThatWasOutvotedTroublesNoLaterRun() {
+    Model sick = fleet.add(1, 1, 50).get(0);
+    sick.verdict = ContestsTest::lost;
+    List<Model> sound = fleet.add(2, 1, 500);
+    assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.PASS);
+
+    sick.alive = false;
+    sound.get(0).alive = false;
+    assertThat(fleet.finish(fleet.state.submit("a", RunOptions.of(6, 0L, 1))).outcome())
+        .isEqualTo(Result.PASS);
+  }
+
+  /** A quick trial is reported before the leader has had a heartbeat. */
+  @ParameterizedTest
+  @CsvSource({"50", "2000"})
+  void electionsDoNotRestartTheWaitForAWorkerThatIsAway(long trialMillis) {
+    Model finder = fleet.add(1, 1, trialMillis).get(0);
+    finder.verdict = ContestsTest::lost;
+    finder.tellsUptime = true;
+    Model away = fleet.add(1, 1, 50).get(0);
+    fleet.runFor(5_000);
+    away.alive = false;
+    RunStatus run = fleet.submit("a", 6);
+    for (int terms = 0; terms < 9; terms++) {
+      if (terms == 6) {
+        assertThat(fleet.state.status(run.run()).failed()).isZero();
+      }
+      fleet.elect();
+      fleet.runFor(10_000);
+      finder.trialMillis = 2_000;
+    }
+    assertThat(fleet.state.status(run.run()).failed()).isPositive();
+  }
+
+  @Test
+  void aLoneWorkersTwoExecutionsNeedNotFitInOneTerm() {
+    fleet.add(1, 1, 13_000).get(0).verdict = ContestsTest::lost;
+    RunStatus run = fleet.submit("a", 1);
+    for (int terms = 0; terms < 10; terms++) {
+      fleet.elect();
+      fleet.runFor(10_000);
+    }
+    assertThat(fleet.state.status(run.run()).failed()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "none,INCONCLUSIVE,false",
+    "finds,FAIL,false",
+    "passes,PASS,false",
+    "finds,FAIL,true",
+    "passes,PASS,true"
+  })
+  void aFindingThatComesAfterItsSeedsPassGetsItsWitness(
+      String third, Result outcome, boolean election) {
+    Model finder = fleet.add(1, 1, 500).get(0);
+    RunStatus run = fleet.state.submit("a", RunOptions.of(60, 0L, 0));
+    fleet.runFor(300);
+    long wrong = finder.endsAtMillis.keySet().iterator().next().id().seed();
+    finder.verdict = seed -> seed == wrong ? lost(seed) : Stubs.pass(seed);
+    finder.alive = false;
+    fleet.add(1, 1, 500);
+    fleet.runFor(15_000);
+    assertThat(fleet.state.queries.verdict(run.run(), wrong).verdict().findings()).isEmpty();
+
+    finder.alive = true;
+    fleet.runFor(50);
+    if (election) {
+      fleet.elect();
+    }
+    if (!third.equals("none")) {
+      fleet.add(1, 1, 500).get(0).verdict = third.equals("finds") ? finder.verdict : Stubs::pass;
+    }
+    assertThat(fleet.finish(run).outcome()).isEqualTo(outcome);
+  }
+}
