@@ -1,10 +1,16 @@
-# A hostile job can signal its worker's processes
+# A hostile job could signal its worker's processes
 
-Status: open.
+Status: fixed.
 
-Found by a model, reading the workers' code. Runners have [no PID namespace](isolating-runners.md), so code that gets out of the JVM's sandbox can kill or pause the agent and other runners.
-That costs time, and no verdict: a runner that is killed from outside is the machine's failure.
+Found by a model, reading the workers' code. Code that got out of the JVM's sandbox could kill or pause the agent and other runners. That cost time, and no verdict.
 
-A PID namespace puts a second process between the agent and the JVM, whose CPU time, memory and exit code the watchdog reads. That has not been built.
+**Cause.** Runners had [no PID namespace](isolating-runners.md).
 
-**Test.** `IsolationTest`, expected to fail.
+**Fix.** Each has one. A shell is its first process, since that must collect PostgreSQL's orphans. `RunnerProcess` finds the JVM below it, whose CPU time, memory and open files the supervisor reads.
+
+Two things were not as expected. If its child is killed, `unshare` 2.38 exits with 1, which would have been blamed on the trial. So the shell never exits so itself.
+And Linux mounts no new `/proc` where the old one is partly covered, as in a container. There a runner still sees other processes, but has no number to signal them by.
+
+**Cost.** Two small processes more for each runner.
+
+**Test.** `IsolationTest`, which also kills each of the three processes, and covers part of `/proc`. No real container was tried.

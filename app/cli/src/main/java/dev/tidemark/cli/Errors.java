@@ -7,13 +7,16 @@ import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.trial.KeptRelease;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.worker.supervision.MemoryTakenException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
+import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.TypeConversionException;
@@ -81,11 +84,16 @@ final class Errors {
         || thrown instanceof ApiException
         || thrown instanceof IOException) {
       Console.note("error: " + describe(thrown));
-      return ExitCode.BAD_INPUT;
+      return lackedMemory(thrown) ? ExitCode.INCONCLUSIVE : ExitCode.BAD_INPUT;
     }
     Console.note("error: Tidemark itself failed. This is a bug, and says nothing of the pipeline.");
     thrown.printStackTrace(Console.ERR);
     return ExitCode.INCONCLUSIVE;
+  }
+
+  private static boolean lackedMemory(Throwable thrown) {
+    return Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
+        .anyMatch(each -> each instanceof OutOfMemoryError || each instanceof MemoryTakenException);
   }
 
   /** The JDK's file exceptions hold only a path. */

@@ -43,6 +43,19 @@ class RunawayIT {
   }
 
   @Test
+  void aHeapTooSmallToLoadTheJobIsInconclusive() throws Exception {
+    assertThat(run("heap-at-start", "--trials=1").expect(2).err()).contains("128 MiB", "--heap");
+  }
+
+  @Test
+  void aHugeMessageFromMainIsCutAndNotBlamedOnTheMachine() throws Exception {
+    Tidemark.Result result =
+        tidemark.run("replay", Unruly.arguments(tidemark.folder, "rant-at-start"), "--seed=1");
+
+    assertThat(result.expect(3).err()).hasSizeLessThan(200_000).contains("No table of rates");
+  }
+
+  @Test
   void aCommitWhoseEveryTrialHangsEndsAfterAFew() throws Exception {
     JsonNode run = run("loop", "--trials=20000").expect(2).json();
 

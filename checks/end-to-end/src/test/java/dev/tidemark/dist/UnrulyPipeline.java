@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -20,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Properties;
+import java.util.SplittableRandom;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -37,6 +39,11 @@ public final class UnrulyPipeline implements Pipeline {
   public void define(Topology topology, Map<String, String> options) {
     vice = options.getOrDefault("vice", "");
     log = options.getOrDefault("log", "");
+    if (vice.equals("heap-at-start")) {
+      hoard();
+    } else if (vice.equals("rant-at-start")) {
+      throw new IllegalStateException("No table of rates. " + "x".repeat(21_000_000));
+    }
     Topology wrapping =
         new Topology() {
           @Override
@@ -112,10 +119,10 @@ public final class UnrulyPipeline implements Pipeline {
       }
       case "none" -> {}
       case "leak" -> {
-        return records != VICE_AT_RECORD + processId() % 2000;
+        return isSparedBy(processId());
       }
       case "drift" -> {
-        return records != VICE_AT_RECORD + usedTicks() % 2000;
+        return isSparedBy(usedTicks());
       }
       default -> throw new IllegalArgumentException(vice);
     }
@@ -166,10 +173,21 @@ public final class UnrulyPipeline implements Pipeline {
     return depth < 0 ? 0 : 1 + recurse(depth + 1);
   }
 
+  /** It drops about 60 of 2,000 records, so no two values drop the same by chance. */
+  private boolean isSparedBy(long leaked) {
+    return records >= VICE_AT_RECORD + 2000
+        || new SplittableRandom(leaked * 4096 + records).nextInt(32) != 0;
+  }
+
   /** Steps out of the sandbox on purpose, to stand in for a leak that nobody has thought of. */
   private long processId() throws ReflectiveOperationException {
     if (spins == 0) {
-      spins = outsideTheSandbox(() -> ProcessHandle.current().pid());
+      // Isolated runners may all have one process id.
+      spins =
+          outsideTheSandbox(
+              () ->
+                  ManagementFactory.getRuntimeMXBean().getStartTime() << 22
+                      | ProcessHandle.current().pid());
     }
     return spins;
   }

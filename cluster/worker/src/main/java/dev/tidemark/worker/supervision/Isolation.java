@@ -20,9 +20,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Keeps a worker's runners from the network and from the machine's files, with Linux's namespaces.
- * A runner's own folder is the root of its file system. It can read the system's programs, the JDK
- * and these paths there, and write to none of them.
+ * Keeps a worker's runners from the network and from the machine's files and processes, with
+ * Linux's namespaces. A runner's own folder is the root of its file system. It can read the
+ * system's programs, the JDK and these paths there, and write to none of them.
  *
  * @param shown the release and the cache
  * @param hidden what must stay unreadable even if it lies in one of those
@@ -35,7 +35,16 @@ public record Isolation(List<Path> shown, List<Path> hidden, Path jars) {
   List<String> prefix(Path root) throws IOException {
     List<String> words =
         new ArrayList<>(
-            List.of("unshare", "--map-root-user", "--mount", "--net", "--ipc", "/bin/sh", "-c"));
+            List.of(
+                "unshare",
+                "--map-root-user",
+                "--mount",
+                "--net",
+                "--ipc",
+                "--pid",
+                "--kill-child",
+                "/bin/sh",
+                "-c"));
     try (InputStream script = requireNonNull(Isolation.class.getResourceAsStream("isolate.sh"))) {
       words.addAll(
           List.of(

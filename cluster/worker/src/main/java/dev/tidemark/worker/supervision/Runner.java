@@ -1,7 +1,6 @@
 package dev.tidemark.worker.supervision;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.protocol.jar.Folders;
@@ -39,12 +38,11 @@ public final class Runner implements AutoCloseable {
 
   private static final int DELETE_TRIES = 20;
 
-  private final Process process;
+  private final RunnerProcess process;
   private final Path folder;
   private final Launcher launcher;
   private final Heap heap;
   private final Limits limits;
-  private final ScratchMeter meter;
   private final List<Object> surroundings;
   private final PatchFiles patch;
   private final List<Object> patchIdentity;
@@ -56,27 +54,27 @@ public final class Runner implements AutoCloseable {
   private final BlockingQueue<Optional<Reply>> replies = new ArrayBlockingQueue<>(8);
 
   private final BlockingQueue<Reply.Pulse> pulses = new ArrayBlockingQueue<>(8);
+  private ScratchMeter meter;
   private boolean ready;
   private volatile long steps;
   private volatile boolean closed;
 
-  Runner(Process process, Path folder, Launcher launcher, Heap heap, PatchFiles patch) {
-    this.process = process;
+  Runner(Process child, Path folder, Launcher launcher, Heap heap, PatchFiles patch) {
+    process = new RunnerProcess(child, launcher.confinement().isolation() != null);
     this.folder = folder;
     this.launcher = launcher;
     this.heap = heap;
-    meter = new ScratchMeter(folder, process.pid(), launcher.confinement().scratchMebibytes());
+    meter = meterOf(child.pid());
     surroundings = launcher.confinement().identity();
     this.patch = patch;
     patchIdentity = patch.identity();
     limits = new Limits(heap.mebibytes(), launcher.stallSeconds());
-    lines = new Lines<>(process.getInputStream(), Reply.class, process.getOutputStream());
+    lines = new Lines<>(child.getInputStream(), Reply.class, child.getOutputStream());
     output =
         new OutputTail(
             Objects.requireNonNullElseGet(launcher.output(), OutputStream::nullOutputStream));
-    Usage.makeExpendable(process);
-    startDaemon("replies", this::readReplies);
-    outputCopier = startDaemon("output", this::copyOutput);
+    startDaemon(child.pid() + "-replies", this::readReplies);
+    outputCopier = startDaemon(child.pid() + "-output", () -> copyOutput(child));
   }
 
   /** Sends a request and waits for its answer. One thread at a time may ask. */
@@ -117,11 +115,11 @@ public final class Runner implements AutoCloseable {
   }
 
   long pid() {
-    return process.pid();
+    return process.jvm().pid();
   }
 
   long residentMebibytes() {
-    return Usage.residentMebibytes(process);
+    return Usage.residentMebibytes(process.jvm());
   }
 
   boolean isAlive() {
@@ -188,7 +186,13 @@ public final class Runner implements AutoCloseable {
           "Tidemark's files now hold harness %s, but this process began on %s; restart it"
               .formatted(hello.harnessVersion(), Harness.version()));
     }
+    process.jvmHasStarted();
+    meter = meterOf(pid());
     ready = true;
+  }
+
+  private ScratchMeter meterOf(long pid) {
+    return new ScratchMeter(folder, pid, launcher.confinement().scratchMebibytes());
   }
 
   private Reply awaitAnswer() throws IOException, InterruptedException {
@@ -207,7 +211,8 @@ public final class Runner implements AutoCloseable {
       if (excess.isPresent()) {
         return stop(excess.get());
       }
-      Optional<Watchdog.Alarm> alarm = watchdog.tick(Usage.cpuMillis(process), residentMebibytes());
+      Optional<Watchdog.Alarm> alarm =
+          watchdog.tick(Usage.cpuMillis(process.jvm()), residentMebibytes());
       if (alarm.isPresent() && !launcher.isDebugged()) {
         if (alarm.get().cause() == Watchdog.Cause.MACHINE) {
           throw new MachineException(alarm.get().reason());
@@ -239,11 +244,11 @@ public final class Runner implements AutoCloseable {
   }
 
   private Reply explainEnd() throws MachineException, InterruptedException {
-    if (!process.waitFor(10, SECONDS)) {
+    if (!process.awaitEnd()) {
       throw new MachineException("a runner's replies could not be read");
     }
     outputCopier.join(1000);
-    int code = process.exitValue();
+    int code = process.exitCode();
     if (closed || KILLED.contains(code)) {
       throw new MachineException("a runner was killed from outside (exit code " + code + ")");
     }
@@ -274,16 +279,16 @@ public final class Runner implements AutoCloseable {
     }
   }
 
-  private void copyOutput() {
-    try (InputStream stream = process.getErrorStream()) {
+  private void copyOutput(Process child) {
+    try (InputStream stream = child.getErrorStream()) {
       stream.transferTo(output);
     } catch (IOException cutShort) {
       // Output is kept only as far as it can be.
     }
   }
 
-  private Thread startDaemon(String name, Runnable body) {
-    Thread thread = new Thread(body, "runner-" + process.pid() + "-" + name);
+  private static Thread startDaemon(String name, Runnable body) {
+    Thread thread = new Thread(body, "runner-" + name);
     thread.setDaemon(true);
     thread.start();
     return thread;
@@ -292,14 +297,14 @@ public final class Runner implements AutoCloseable {
   /** Any thread may call this. Whoever is waiting in {@link #ask} gets a MachineException. */
   void kill() {
     closed = true;
-    process.toHandle().destroyForcibly();
+    process.kill();
   }
 
   @Override
   public void close() {
     kill();
     try {
-      process.waitFor(10, SECONDS);
+      process.awaitEnd();
       outputCopier.join(1000);
     } catch (InterruptedException interrupted) {
       Thread.currentThread().interrupt();

@@ -122,7 +122,14 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     throw refusal(reply);
   }
 
-  private static BadInputException refusal(Reply reply) {
+  /** Its cause is an OutOfMemoryError if a larger heap might load the pipeline. */
+  private BadInputException refusal(Reply reply) {
+    if (reply instanceof Reply.Dying dying && dying.lackedMemory()) {
+      return new BadInputException(
+          "The pipeline could not be loaded in %d MiB of heap. Give it more, with --heap: %s"
+              .formatted(memory.mostHeapMebibytes(), dying.reason()),
+          new OutOfMemoryError("in a runner"));
+    }
     return new BadInputException(
         reply instanceof Reply.Refused refused
             ? refused.message()

@@ -9,17 +9,17 @@ import java.time.Duration;
 final class Usage {
   private Usage() {}
 
-  static long cpuMillis(Process process) {
+  static long cpuMillis(ProcessHandle process) {
     return process.info().totalCpuDuration().map(Duration::toMillis).orElse(0L);
   }
 
   /** Mapped files are left out: runners share them, and the kernel can drop them. */
-  static long residentMebibytes(Process process) {
+  static long residentMebibytes(ProcessHandle process) {
     return FreeMemory.figure(proc(process, "status").toString(), "RssAnon:").orElse(0L) >> 10;
   }
 
   /** Asks Linux to kill this process before its supervisor when the machine runs out of memory. */
-  static void makeExpendable(Process process) {
+  static void makeExpendable(ProcessHandle process) {
     try {
       Files.writeString(proc(process, "oom_score_adj"), "900");
     } catch (IOException notLinuxOrGone) {
@@ -27,7 +27,7 @@ final class Usage {
     }
   }
 
-  private static Path proc(Process process, String file) {
+  private static Path proc(ProcessHandle process, String file) {
     return Path.of("/proc", Long.toString(process.pid()), file);
   }
 }

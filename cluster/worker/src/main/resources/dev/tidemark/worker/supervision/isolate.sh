@@ -1,7 +1,7 @@
 #!/bin/sh
 # Usage: ROOT JARS [show|hide|jars PATH]... -- COMMAND...
-# Runs as root of new user, mount, network and IPC namespaces. It makes the folder ROOT the whole
-# file system, so that all that the command writes lands there, and then becomes the command.
+# Runs as root of new user, mount, network, IPC and PID namespaces. It makes the folder ROOT the whole
+# file system, so that all that the command writes lands there, and then runs the command.
 set -eu
 PATH=/usr/sbin:/usr/bin:/sbin:/bin
 cd -P "$1"
@@ -48,8 +48,10 @@ while [ "$1" != -- ]; do
 done
 shift
 umount old
-mkdir -p dev/shm etc tmp
-for path in /proc /dev/null /dev/zero /dev/random /dev/urandom; do
+mkdir -p dev/shm etc proc tmp
+# Linux gives no new /proc where parts of the old one are covered, as they are in a container.
+mount -t proc proc proc 2>/dev/null || mount --rbind /proc proc
+for path in /dev/null /dev/zero /dev/random /dev/urandom; do
   place "$path"
   mount --rbind "$path" ".$path"
 done
@@ -60,4 +62,6 @@ pivot_root . old
 umount -l /old
 cd /tmp
 # A second user namespace takes away the right to undo all this. PostgreSQL also refuses root.
-exec unshare --map-user=65534 --map-group=65534 "$@"
+# This shell stays as process 1, which must collect orphans. It never ends with 1, since some
+# releases of unshare do if this shell is killed.
+unshare --map-user=65534 --map-group=65534 "$@" || exit $(($? == 1 ? 125 : $?))

@@ -13,6 +13,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A shell stands in for the runner. It tries only files and a listener that the test has made. */
 class IsolationTest {
@@ -94,12 +96,51 @@ class IsolationTest {
     assertThat(own).hasContent("filled later");
   }
 
-  @Test
-  void itMaySignalItsSupervisor() throws Exception {
-    String script = "kill -0 " + ProcessHandle.current().pid() + " && echo allowed";
+  /** Of the three processes, 0 is the runner itself and 2 the supervisor's child. */
+  @ParameterizedTest
+  @CsvSource({"-1, 1", "0, 137", "1, 137", "2, 137"})
+  void itsSupervisorFindsItAndTellsAKillFromAnExit(int killed, int exitCode) throws Exception {
+    ProcessBuilder builder = new ProcessBuilder(isolation.prefix(root));
+    builder.command().addAll(List.of("bash", "-c", "echo ready; read; exit 1"));
+    Process child = builder.start();
+    RunnerProcess runner = new RunnerProcess(child, true);
+    assertThat(child.inputReader(UTF_8).readLine()).isEqualTo("ready");
+    runner.jvmHasStarted();
+    ProcessHandle inner = runner.jvm();
+    assertThat(inner.info().command().orElseThrow()).endsWith("bash");
 
-    assertThat(run(isolation.prefix(root), script))
-        .as("expected to fail: job-can-signal-its-worker")
-        .contains("allowed");
+    if (killed < 0) {
+      child.getOutputStream().close();
+    } else {
+      List.of(inner, inner.parent().orElseThrow(), child.toHandle()).get(killed).destroyForcibly();
+    }
+
+    assertThat(runner.awaitEnd()).isTrue();
+    assertThat(runner.exitCode()).isEqualTo(exitCode);
+  }
+
+  @Test
+  void aJvmStartsWherePartsOfProcAreCovered() throws Exception {
+    List<String> container =
+        new ArrayList<>(
+            List.of(
+                "unshare",
+                "-rm",
+                "sh",
+                "-c",
+                "mount --bind /dev/null /proc/uptime && exec \"$@\"",
+                "sh"));
+    container.addAll(isolation.prefix(root));
+
+    assertThat(run(container, Launcher.JAVA_HOME + "/bin/java -version && echo started"))
+        .contains("started");
+  }
+
+  @Test
+  void itCannotSignalItsSupervisor() throws Exception {
+    String script = "kill -0 " + ProcessHandle.current().pid() + " && echo allowed || echo denied";
+
+    assertThat(run(List.of(), script)).contains("allowed");
+    assertThat(run(isolation.prefix(root), script)).contains("denied");
   }
 }
