@@ -24,7 +24,8 @@ At the first start they must found a cluster, so they do now. Something from out
 | Files of `cluster init` that found a cluster only for some days | Safety rests on a clock, and the bug stays for those days |
 | No growth that makes the founders a minority | Two to five and three to seven are refused. One founder that lags and two that are rebuilt still do it |
 | A second file beside `coordinator.yaml` | It would pass the script, which keeps that folder. A machine that is built anew loses it too |
+| Workers and clients that bring the landmark | A new field in every call. Those that start from old files bring none |
 
-A cluster that is founded with five, as the manual advises, has at most nine members, so its founders are never a minority.
+A cluster that is founded with five, as the manual advises, has at most nine members, so its founders are never a minority. There it takes at least four rebuilt machines.
 
 **Test.** `checks/open-bugs/run operator/founders-with-old-settings-start-empty` shows it on the packaged product.

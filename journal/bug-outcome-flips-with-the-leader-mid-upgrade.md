@@ -8,4 +8,7 @@ Found by a model, testing the cluster and the operator's tools. One run of a com
 
 **Why it is open.** The old leader cannot be changed. The new one could agree with it until the upgrade ends, but would then give a pass that it knows to be wrong. It ends with the last coordinator's restart.
 
+Two more ways were weighed. The new leader could answer 503 for such a run, and for each list that has it. No answer would flip, but the wrong pass would be the only one that anybody gets.
+New nodes could refuse an old one their votes, but two old ones of three need none.
+
 **Test.** `checks/open-bugs/run operator/outcome-flips-with-the-leader-mid-upgrade` shows it on the packaged product.

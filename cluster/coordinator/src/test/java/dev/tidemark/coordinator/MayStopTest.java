@@ -3,8 +3,11 @@ package dev.tidemark.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.consensus.ReplicatedLog;
 import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.protocol.client.Administration;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
@@ -162,5 +165,38 @@ class MayStopTest {
 
       TestCluster.await(() -> Optional.of(others.get(1)).filter(id -> mayStop(cluster, id)));
     }
+  }
+
+  /** The cluster's age may be a minute behind when the yes is given. */
+  @Test
+  void aYesThatIsNotUsedStandsForTenMinutesAndThenLapses() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      List<String> ids = ready(cluster);
+      Queries state = new Queries(cluster.database(cluster.leader()));
+      long askedAtMillis = state.counters().ageMillis();
+      assertThat(mayStop(cluster, ids.get(0))).isTrue();
+      long untilMillis =
+          TestCluster.await(() -> state.stopPermits().permits().stream().findAny())
+              .untilAgeMillis();
+      assertThat(untilMillis - askedAtMillis)
+          .isGreaterThanOrEqualTo(Duration.ofMinutes(11).toMillis());
+
+      age(cluster, Duration.ofMinutes(5));
+      assertThat(mayStop(cluster, ids.get(1))).isFalse();
+      age(cluster, Duration.ofMinutes(6));
+      assertThat(mayStop(cluster, ids.get(1))).isTrue();
+    }
+  }
+
+  private static void age(TestCluster cluster, Duration time) {
+    byte[] tick = Documents.write(new Command.Tick(time.toMillis(), Long.MAX_VALUE));
+    TestCluster.await(
+        () ->
+            cluster
+                .node(cluster.leader())
+                .part(ReplicatedLog.class)
+                .submit(tick)
+                .handle((reply, lostTheLead) -> Optional.ofNullable(reply))
+                .join());
   }
 }

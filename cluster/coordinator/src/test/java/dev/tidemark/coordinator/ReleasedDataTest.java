@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.setup.Policy;
 import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Failover;
@@ -18,6 +19,7 @@ import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Tls;
 import dev.tidemark.verdict.Json;
@@ -98,6 +100,10 @@ class ReleasedDataTest {
     Coordinator node = Coordinator.start(config, folder.resolve("data"));
     try (node) {
       assertAnswers(file, "data-answers.txt");
+      assertAFailureCountsForANewLabel(file, false);
+      assertThat(new Queries(node.part(Database.class)).credentials(config.cluster()).tokens())
+          .filteredOn(Token::revoked)
+          .hasSize(release.equals("0.7.0") ? 1 : 0);
     }
   }
 
@@ -109,6 +115,7 @@ class ReleasedDataTest {
         Coordinator.restore(folder.resolve("backup"), cluster.config(id), cluster.data(id));
       }
       assertAnswers(cluster.startAll().file(ClusterSetup.CLIENT), "backup-answers.txt");
+      assertAFailureCountsForANewLabel(cluster.file(ClusterSetup.CLIENT), release.equals("0.4.0"));
     }
   }
 
@@ -191,6 +198,32 @@ class ReleasedDataTest {
             List.of(jar),
             RunOptions.of(first.trials(), null, 0));
     assertThat(again.run()).isEqualTo(first.run());
+  }
+
+  private void assertAFailureCountsForANewLabel(ClusterFile file, boolean hasNone) {
+    try (ClusterClient client = new ClusterClient(file, PATIENCE)) {
+      client.requireUpgraded();
+      List<Commit> failed =
+          client.runs(null, null, 100).runs().stream()
+              .filter(run -> run.outcome() == RunStatus.Result.FAIL)
+              .map(run -> client.commit(client.status(run.run()).commitId()))
+              .distinct()
+              .toList();
+      assertThat(failed.isEmpty()).isEqualTo(hasNone);
+      for (Commit commit : failed) {
+        RunStatus again =
+            client.submit(
+                commit.pipeline(),
+                commit.label() + "-again",
+                commit.harness(),
+                commit.spec(),
+                List.of(folder.resolve("job.jar")),
+                RunOptions.of(1, 999_999L, 0));
+        assertThat(client.cancel(again.run()).outcome())
+            .as(commit.label())
+            .isEqualTo(RunStatus.Result.FAIL);
+      }
+    }
   }
 
   /** 0.5.0 could put a run's first failure before its start. That time now counts as running. */

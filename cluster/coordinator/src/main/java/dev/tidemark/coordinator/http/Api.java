@@ -115,7 +115,10 @@ public record Api(
             call -> proposer.read(queries::recentCommits),
             Right.READ,
             Right.WORK),
-        Route.of("GET /v1/workers", call -> inquests.addedTo(work.workers()), Right.READ),
+        Route.of(
+            "GET /v1/workers",
+            call -> proposer.read(() -> inquests.addedTo(work.workers())),
+            Right.READ),
         Route.of("GET /v1/commits/*", this::commit, Right.READ, Right.WORK),
         Route.of("GET /v1/commits/*/index", this::index, Right.READ, Right.WORK).blocking(),
         Route.of("GET /v1/harnesses", call -> harnesses.versions(), Right.READ, Right.WORK),
