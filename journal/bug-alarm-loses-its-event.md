@@ -21,4 +21,4 @@ The slot also forgot it when a second commit diverged.
 **Test.** `AlarmsEventTest` forces the case, with a witness on another worker. It fails without the fix.
 
 **On the real system,** the leaking job of `WorkerIT` then ran 30 times, with one runner or two. All failed, and all 29 alarms named their event.
-One run had no alarm, since its recheck agreed. The job leaks its process id modulo 2,000, so two runners can agree by chance, but that was not shown. The 18 last runs had that run's seed, and it did not recur.
+[One run had no alarm](bug-differing-failures-raise-no-alarm.md), since its recheck agreed. The job leaks its process id modulo 2,000, so two runners can agree by chance, but that was not shown. The 18 last runs had that run's seed, and it did not recur.

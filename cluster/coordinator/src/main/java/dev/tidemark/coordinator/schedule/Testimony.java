@@ -144,6 +144,20 @@ final class Testimony {
                     failure.worker.id, failure.result.located(difference, false)));
   }
 
+  /**
+   * A failure to save beside the one that is believed, if none was backed by another. The recheck
+   * is still to come, and finds where they part, but alone it might agree by chance.
+   */
+  Optional<Scheduler.Dissent> otherFailure() {
+    return those(Execution::fails).stream()
+        .filter(failure -> keepsFailing() && !failureRecurred)
+        .filter(failure -> !failure.backs(reports.get(reports.size() - 1)))
+        .findFirst()
+        .map(
+            failure ->
+                new Scheduler.Dissent(failure.worker.id, failure.result.located(null, true)));
+  }
+
   /** Whether another worker, which has never wavered, gives something else. */
   private boolean isDenied(Execution word) {
     return any(

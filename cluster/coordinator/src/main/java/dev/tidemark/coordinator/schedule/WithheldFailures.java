@@ -123,8 +123,7 @@ final class WithheldFailures {
 
   Optional<Scheduler.Dissent> dissentFrom(Verdict believed) {
     return Optional.ofNullable(testimonies.get(believed.seed()))
-        .filter(any -> believed.outcome() == Outcome.PASS)
-        .flatMap(Testimony::dissent);
+        .flatMap(believed.outcome() == Outcome.PASS ? Testimony::dissent : Testimony::otherFailure);
   }
 
   void saved(Verdict verdict) {

@@ -209,7 +209,7 @@ final class GroupCommit {
         ruling.confirmed(),
         ruling.alone(),
         result.difference(),
-        ruling.locating(),
+        ruling.locating() || result.locating(),
         proposer.allows(Command.Execution.WITH_JDK) ? result.jdk() : null);
   }
 

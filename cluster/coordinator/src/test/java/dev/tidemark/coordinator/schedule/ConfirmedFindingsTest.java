@@ -12,6 +12,7 @@ import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -25,6 +26,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class ConfirmedFindingsTest {
   private static Verdict lost(long seed) {
     return Stubs.fail(seed, FindingKind.LOST);
+  }
+
+  private static Verdict lost(long seed, String trace) {
+    Verdict usual = lost(seed);
+    return new Verdict(
+        seed,
+        usual.outcome(),
+        Stubs.digest(trace, seed),
+        usual.outputSha256(),
+        usual.checks(),
+        usual.findings(),
+        null,
+        List.of(),
+        List.of());
   }
 
   private FleetSimulation fleet;
@@ -94,6 +109,24 @@ class ConfirmedFindingsTest {
     assertThat(fleet.finish(fleet.state.submit("a", RunOptions.of(6, 0L, 1))).outcome())
         .as("expected to fail: sick-machine-is-believed-alone")
         .isEqualTo(Result.INCONCLUSIVE);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2", "20"})
+  void failuresThatAllDifferRaiseAnAlarmThoughTheRecheckAgrees(int workers) {
+    AtomicInteger executions = new AtomicInteger();
+    for (Model worker : fleet.add(workers, 1, 50)) {
+      worker.verdict =
+          seed ->
+              seed == 3
+                  ? lost(seed, "try " + Math.min(4, executions.incrementAndGet()))
+                  : Stubs.pass(seed);
+    }
+
+    RunStatus ended = fleet.finish(fleet.submit("a", 6));
+
+    assertThat(ended.outcome()).isEqualTo(Result.FAIL);
+    assertThat(ended.alarmCount()).isOne();
   }
 
   @ParameterizedTest
