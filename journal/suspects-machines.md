@@ -12,6 +12,9 @@ A model tried each of these. The real runs shared one machine at a load of 110 t
 | The jar cache is evicted in mid-fetch | `evictions`, below: the cache is kept over its budget, and every chunk is deleted fifty times a second | Not a bug |
 | The leader changes in mid-fetch | `elections_in_mid_fetch`, below: it is killed at the first chunk, and again at a runner's first read | Not a bug |
 | An exception from generated SQL code has another first frame in each runner, and is never confirmed | A query that divides by zero, in a new JVM on JDK 25 and a used one on 17 | Not a bug: `StreamExecCalc$16` in both |
+| Flink's Jackson keeps `overrideDefaultStreamReadConstraints`, or counts `SimpleModule`s across trials | Three trials in one JVM, with Flink 2.3's jar | No longer: each found the default limit, and `SimpleModule-1` |
+| A kept plan hides a hazard that only planning meets | Read | Not a bug. A plan is kept only if planning runs none of the job's code (`Script.hasOnePlan`), and was not refused |
+| A huge message from `main` is blamed on the machine | `RunawayIT`, with 21 million characters | No longer: it is cut, and the job is refused |
 | The best workers are counted across harness versions | `SickWorkersTest.aRunEndsIfTheLargerMachinesHaveOnlyAnotherHarness` | True, and left. The larger machines may yet start that harness, so the small ones' lack must not be saved. The run ends after five minutes with the reason |
 
 ## One sick worker of three

@@ -9,6 +9,7 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.math.BigDecimal;
 import java.nio.charset.Charset;
+import java.rmi.server.UID;
 import java.text.MessageFormat;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,9 @@ import java.util.TimeZone;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 
 /** What would tell which JDK a runner has, or what it has run before. */
 @SuppressWarnings("all")
@@ -124,5 +128,22 @@ public final class HistoryLeaks {
       orders.add(new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject());
     }
     return orders.toString().hashCode();
+  }
+
+  @Leak(gives = "pool-1-thread-1")
+  public static Object nameOfAPoolsThread() {
+    return Executors.defaultThreadFactory().newThread(() -> {}).getName();
+  }
+
+  @Leak
+  public static Object idsOfRmi() {
+    return new UID() + " " + new UID();
+  }
+
+  @Leak(gives = "0 1")
+  public static Object numbersOfLogRecords() {
+    return new LogRecord(Level.INFO, "").getSequenceNumber()
+        + " "
+        + new LogRecord(Level.INFO, "").getSequenceNumber();
   }
 }

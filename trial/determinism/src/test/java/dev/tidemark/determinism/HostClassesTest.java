@@ -106,6 +106,21 @@ class HostClassesTest {
     }
   }
 
+  @Test
+  void nettysGeneratorIsAsNewInEachTrial() throws IOException {
+    String name = "org.apache.flink.shaded.netty4.io.netty.util.internal.ThreadLocalRandom";
+    Path jar =
+        Compiled.jar(
+            folder, name, "static int seeds; public static Object next() { return ++seeds; }");
+
+    try (URLClassLoader host = Loaders.trusted(List.of(jar), Probes.jdkOnly());
+        Sandbox sandbox = Sandbox.open(List.of(), host)) {
+      assertThat(call(sandbox, name + ".next"))
+          .isEqualTo("1")
+          .isEqualTo(call(sandbox, name + ".next"));
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void tasksGetNoDateParserThatMainHasCached(boolean inTheJobsJar) throws IOException {

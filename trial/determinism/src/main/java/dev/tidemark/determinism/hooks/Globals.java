@@ -9,6 +9,7 @@ import java.net.HttpURLConnection;
 import java.net.ProxySelector;
 import java.net.ResponseCache;
 import java.net.URLConnection;
+import java.rmi.server.UID;
 import java.security.NoSuchAlgorithmException;
 import java.security.Provider;
 import java.security.Security;
@@ -20,7 +21,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.ResourceBundle;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
 import java.util.stream.Stream;
 import javax.imageio.ImageIO;
 import javax.management.MBeanServer;
@@ -108,7 +112,8 @@ public final class Globals {
               Introspector::flushCaches,
               restore(Introspector.getBeanInfoSearchPath(), Introspector::setBeanInfoSearchPath));
       case "LogManager" -> JavaLogging::rereadProperties;
-      case "Logger" -> JavaLogging.saveLoggers();
+      case "LogRecord" -> rewindLogRecords();
+      case "Logger" -> all(rewindLogRecords(), JavaLogging.saveLoggers());
       case "MBeanServerFactory" ->
           restore(MBeanServerFactory.findMBeanServer(null), Globals::keepOnlyServers);
       case "PropertyEditorManager" ->
@@ -134,6 +139,7 @@ public final class Globals {
         ThreadGroup group = Thread.currentThread().getThreadGroup();
         yield restore(group.getMaxPriority(), group::setMaxPriority);
       }
+      case "UID" -> rewindUids();
       case "URLConnection" ->
           all(
               Globals::forgetCachingByProtocol,
@@ -150,6 +156,23 @@ public final class Globals {
 
   private static Runnable all(Runnable... steps) {
     return () -> List.of(steps).forEach(Runnable::run);
+  }
+
+  /** A counter is rewound before its first use, so there is nothing to undo. */
+  private static Runnable rewindLogRecords() {
+    var unused = new LogRecord(Level.OFF, "initialises its class");
+    if (JdkFields.read(LogRecord.class, "globalSequenceNumber") instanceof AtomicLong count) {
+      count.set(0);
+    }
+    return () -> {};
+  }
+
+  private static Runnable rewindUids() {
+    var unused = new UID((short) 0);
+    JdkFields.setFalse(UID.class, "hostUniqueSet");
+    JdkFields.setShort(UID.class, "lastCount", Short.MIN_VALUE);
+    JdkFields.setLong(UID.class, "lastTime", 0);
+    return () -> {};
   }
 
   private static Runnable saveEntries(Provider provider) {

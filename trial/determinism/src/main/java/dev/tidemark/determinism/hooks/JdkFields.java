@@ -54,9 +54,20 @@ public final class JdkFields {
   }
 
   static void setFalse(Class<?> owner, String staticField) {
-    Field flag = field(owner, staticField);
-    Method put = method("putBoolean", Object.class, long.class, boolean.class);
-    call(put, locate(STATIC_BASE, flag), locate(STATIC_OFFSET, flag), false);
+    set(field(owner, staticField), "putBoolean", false);
+  }
+
+  static void setShort(Class<?> owner, String staticField, short value) {
+    set(field(owner, staticField), "putShort", value);
+  }
+
+  static void setLong(Class<?> owner, String staticField, long value) {
+    set(field(owner, staticField), "putLong", value);
+  }
+
+  private static void set(Field field, String setter, Object value) {
+    Method put = method(setter, Object.class, long.class, field.getType());
+    call(put, locate(STATIC_BASE, field), locate(STATIC_OFFSET, field), value);
   }
 
   private static Object locate(Method how, Field field) {

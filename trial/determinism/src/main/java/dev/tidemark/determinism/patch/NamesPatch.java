@@ -44,6 +44,11 @@ final class NamesPatch {
       Code.whenControlled(
           method, method.desc.equals("()I") ? op(Opcodes.ICONST_0) : new LdcInsnNode("Thread-0"));
     }
+    jdk.sites(
+            "java/util/concurrent/Executors$DefaultThreadFactory",
+            "<init>",
+            calls("getAndIncrement"))
+        .forEach(at -> at.after(Code.of(call(Names.class, "ofPool"))));
     for (MethodNode method : jdk.methods("java/lang/Double", "parseDouble")) {
       Code.whenControlled(method, local(0), call(Names.class, "toDouble"));
     }

@@ -11,7 +11,8 @@ import org.objectweb.asm.Opcodes;
 public final class EngineLibraries {
   private static final String COMMONS = "org/apache/commons/";
   private static final Pattern NAMES =
-      Pattern.compile(COMMONS + "|org/apache/flink/shaded/(guava|jackson)");
+      Pattern.compile(
+          COMMONS + "|org/apache/flink/shaded/(guava|jackson|netty4/.*/ThreadLocalRandom$)");
 
   private EngineLibraries() {}
 

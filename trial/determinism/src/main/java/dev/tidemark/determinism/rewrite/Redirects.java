@@ -246,6 +246,8 @@ final class Redirects {
         "java/sql/DriverManager",
         "drivers getConnection getDriver getDrivers registerDriver setLoginTimeout setLogWriter",
         save);
+    put("java/rmi/server/UID", "<init>()V", save);
+    put("java/util/logging/LogRecord", "<init>", save);
     put("java/util/ResourceBundle", "getBundle", save);
     put(
         "java/util/logging/Logger",

@@ -59,6 +59,11 @@ public final class Names {
     return "Thread[".concat(thread.getName()).concat(",5,main]");
   }
 
+  /** The real number counts the pools of earlier trials. */
+  public static int ofPool(int number) {
+    return Control.isControlled() ? 1 : number;
+  }
+
   public static String ofDouble(double value) {
     return Control.services().decimal(value);
   }
