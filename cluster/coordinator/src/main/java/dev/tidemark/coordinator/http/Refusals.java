@@ -12,10 +12,21 @@ import java.util.concurrent.RejectedExecutionException;
 
 /** What a caller is told of an action that failed. */
 public final class Refusals {
+  private static final int KEPT_AT_EACH_END = 4_000;
+
   private Refusals() {}
 
+  /** A message may quote any part of a request. */
+  private static String shortened(String message) {
+    return message.length() <= 2 * KEPT_AT_EACH_END
+        ? message
+        : message.substring(0, KEPT_AT_EACH_END)
+            + "..."
+            + message.substring(message.length() - KEPT_AT_EACH_END);
+  }
+
   public static ApiError of(Throwable failure, String ownUrl) {
-    String message = String.valueOf(failure.getMessage());
+    String message = shortened(String.valueOf(failure.getMessage()));
     if (failure instanceof ApiException refusal) {
       return new ApiError(refusal.code(), message, null);
     }

@@ -138,8 +138,16 @@ final class SubmitRule {
    * lowered.
    */
   private long defaultFirstSeed(String commit, Book book) {
-    for (long number : book.runs()) {
-      Plan earlier = requireNonNull(Run.load(change, number)).plan;
+    List<Plan> plans = new ArrayList<>();
+    book.runs().forEach(number -> plans.add(requireNonNull(Run.load(change, number)).plan));
+    if (Labels.haveRevisions(change)) {
+      // Or a new label would be a way around the seeds that its content could not end.
+      for (String other :
+          Sharing.commitsOf(change, submission.pipeline(), book.harness(), content)) {
+        Sharing.runsOf(change, other).forEach(run -> plans.add(run.plan));
+      }
+    }
+    for (Plan earlier : plans) {
       if (earlier.options().firstSeed() == null) {
         return earlier.seeds().first();
       }

@@ -78,6 +78,16 @@ public final class Teams {
     }
   }
 
+  /** The name for a pipeline's mutants is kept for its owner. */
+  private static String firstOwner(Rows rows, String pipeline, String claimant) {
+    if (!pipeline.endsWith(Team.OF_MUTANTS)
+        || !Versions.load(rows).isAtLeast(new ClusterVersion(0, 8))) {
+      return claimant;
+    }
+    String original = pipeline.substring(0, pipeline.length() - Team.OF_MUTANTS.length());
+    return exists(rows, original) ? new Teams(rows).ownerOf(original) : claimant;
+  }
+
   private static boolean exists(Rows rows, String pipeline) {
     return rows.get(Key.owner(pipeline)) != null || rows.get(Key.pipeline(pipeline)) != null;
   }
@@ -92,7 +102,7 @@ public final class Teams {
             ? Run.find(change, stop.run()).plan.pipeline()
             : requireNonNull(command.pipeline());
     if (!exists(change, pipeline)) {
-      change.putJson(Key.owner(pipeline), command.team());
+      change.putJson(Key.owner(pipeline), firstOwner(change, pipeline, command.team()));
     }
     String owner = new Teams(change).ownerOf(pipeline);
     if (!owner.equals(command.team())) {

@@ -2,8 +2,10 @@ package dev.tidemark.coordinator.state;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Jar;
@@ -16,6 +18,7 @@ import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -218,5 +221,42 @@ class RevisionsTest {
     gate("v2", "@dropped", "b");
     state.apply(new Command.Deploy(new Deployment.Request("risk", "v2", null), 0));
     assertThat(state.queries.deployment("risk").withoutSize("pr"::equals)).isEqualTo("v2");
+  }
+
+  @Test
+  void noOtherTeamTakesTheNameOfAPipelinesMutants() {
+    raise();
+    state.submitAs("risk", "c1", RunOptions.of(1, 0L, 0));
+    assertThatThrownBy(() -> state.submitAs("risk-mutants", "c1", RunOptions.of(1, 0L, 0)))
+        .hasMessageContaining("belongs to team 'risk'");
+    state.submitAs("other-mutants", "c1", RunOptions.of(1, 0L, 0));
+  }
+
+  @Test
+  void contentThatIsTriedAnewMeetsTheSeedsThatItCouldNotEnd() {
+    raise();
+    RunOptions anySeed = RunOptions.of(1, null, 0);
+    Function<String, RunStatus> gate =
+        label ->
+            state.status(
+                send(
+                    new Command.Share(
+                        new Command.Accept(
+                            new Command.Submit(
+                                LedgerFixture.submission(label, "exits", anySeed),
+                                state.queries.counters().epoch(),
+                                0),
+                            Command.SLICE_BYTES))));
+    RunStatus first = gate.apply("c1");
+    state.save(
+        first.commitId(),
+        Verdict.inconclusive(first.firstSeed(), "It exits"),
+        1,
+        1,
+        new Scheduler.Ruling(true, false, false));
+
+    RunStatus anew = gate.apply("c2");
+    assertThat(anew.commitId()).isNotEqualTo(first.commitId());
+    assertThat(anew.firstSeed()).isEqualTo(first.firstSeed());
   }
 }

@@ -1,10 +1,13 @@
 package dev.tidemark.protocol.client;
 
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.verdict.BadInputException;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedByInterruptException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
@@ -61,7 +64,21 @@ final class PartialBackup implements Closeable {
 
   /** Replaces what an earlier attempt wrote. */
   void fill(InputStream content) throws IOException {
-    content.transferTo(Channels.newOutputStream(channel.truncate(0)));
+    copy(content, Channels.newOutputStream(channel.truncate(0)), target);
+  }
+
+  /** Only the connection's failure is an IOException. */
+  static void copy(InputStream connection, OutputStream disk, Path target) throws IOException {
+    byte[] buffer = new byte[1 << 16];
+    for (int count; (count = connection.read(buffer)) >= 0; ) {
+      try {
+        disk.write(buffer, 0, count);
+      } catch (ClosedByInterruptException givenUp) {
+        throw givenUp;
+      } catch (IOException e) {
+        throw new BadInputException(target + " cannot be written: " + e.getMessage(), e);
+      }
+    }
   }
 
   void finish() throws IOException {
