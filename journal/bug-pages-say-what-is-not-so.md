@@ -11,4 +11,6 @@ Found by a model, testing the dashboard in a browser.
 | "running" in a queued run's title | The title and the badge were worded apart | One word for both |
 | A graph with no mark, and no word on that | No rule found an operator | It says so |
 
-**Test.** `FairShareTest.noEndIsForecastBehindARunThatWasNeverTimed` and `InquestQueueTest.aWorkerThatLooksForACauseIsNotShownAsIdle`. The last two have no test.
+These, [the green page](bug-pipelines-page-is-green-for-broken-commit.md) and [the story](bug-story-leaves-out-its-event.md) were then looked at in Chromium, on the packaged product with a real worker. Each was right.
+
+**Test.** `FairShareTest.noEndIsForecastBehindARunThatWasNeverTimed`, `InquestQueueTest.aWorkerThatLooksForACauseIsNotShownAsIdle`, `DashboardVisitTest` and `JobMapHtmlTest`.

@@ -91,6 +91,7 @@ class DashboardVisitTest {
                     .filter(text -> !text.contains("No worker"));
               });
       assertThat(queued).contains("queued", "place 3", "Behind " + runs.get(0).run());
+      assertThat(tab.evaluate("document.title")).startsWith("queued");
       DashboardTest.look(tab, "queued");
     }
   }
