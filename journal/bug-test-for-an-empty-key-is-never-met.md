@@ -1,11 +1,13 @@
-# A script that skips empty keys is inconclusive
+# A script that skipped empty keys was inconclusive
 
-Status: open.
+Status: fixed.
 
 Found by a model, testing the fixes to trials. `CHAR_LENGTH(card) > 0` "never came out false". [Owing both outcomes of such tests](bug-text-function-test-unlisted.md) caused it.
 
-**Cause.** `TextSamples` drops blank guesses, and no key is drawn empty.
+**Cause.** `TextSamples` dropped blank guesses, and no key is drawn empty.
 
-**Why it is open.** No fix has been tried yet. The reason names an assumption that lets the run pass.
+**Fix.** A free text or key gets the empty text if a test names it. It gets that and a space if only blanks make the test come out one way.
 
-**Test.** `checks/open-bugs/run trial/test-for-an-empty-key-is-never-met` shows it on the packaged product.
+**Cost.** Such queries get other events.
+
+**Test.** Three cases of `ConditionsTest`, in which the query without the test gives other rows.

@@ -76,6 +76,14 @@ final class TextSamples {
           .limit(EACH_WAY)
           .forEach(failing::add);
     }
+    // A blank is an odd key, so it is drawn only for a test that names it or needs it.
+    for (String blank : List.of("", " ")) {
+      Set<String> side = gives(formula, blank, true) ? passing : failing;
+      boolean named = blank.isEmpty() && texts.contains(blank);
+      if (named || side.stream().allMatch(String::isBlank)) {
+        side.add(blank);
+      }
+    }
     return passing.isEmpty() || failing.isEmpty()
         ? List.of()
         : inTurns(List.copyOf(passing), List.copyOf(failing));
