@@ -95,6 +95,9 @@ class ConditionsTest {
           SELECT id FROM o WHERE NOT REGEXP(isin, '^(US|CA)[0-9]{9}[A-Z]$')                        ; {9} ; {8}
           SELECT id, SPLIT_INDEX(isin, '@', 1) = 'acme.com' AS own FROM o                          ; .com ; .org
           SELECT id FROM o WHERE CHAR_LENGTH(isin) <= 40                                           ; <= ; <
+          SELECT id FROM o WHERE CHAR_LENGTH(k) > 0                                                ; > 0 ; >= 0
+          SELECT id FROM o WHERE k NOT IN ('', 'none')                                             ; '', ; 'x-y',
+          SELECT id FROM o WHERE TRIM(isin) <> ''                                                  ; TRIM(isin) ; isin
           SELECT id FROM o WHERE POSITION('bot' IN isin) = 0                                       ; bot ; bat
           SELECT id FROM o WHERE k NOT LIKE 'TEST%'                                                ; TEST ; BEST
           SELECT id, n FROM o LEFT JOIN (VALUES ('Oslo', 3), ('Lima', 5)) AS s(city, n) ON k = city ; 5 ; 6
@@ -127,6 +130,24 @@ class ConditionsTest {
 
     assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), qty).query))
         .isNotEqualTo(right.rowsOf(right.query));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"score DESC", "score", "qty DESC"})
+  void aRowThatATopNKeepsIsOnALaterBoundary(String order) throws SQLException {
+    String sql =
+        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY %s, id) AS n FROM o) WHERE n <= 2 AND qty > 77777"
+            .formatted(order);
+    String[] sets = {
+      "contract.inputs.o.fields.qty=long 1..1000000",
+      "contract.inputs.o.fields.score=long 1..1000000",
+      "workload.events=8000"
+    };
+    Trial right = Trial.of(sql, sets);
+
+    assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), sets).query))
+        .isNotEqualTo(right.rowsOf(right.query));
+    assertThat(right.scenario().formulas().targets()).isNotEmpty().allMatch(Target::met);
   }
 
   @Test

@@ -79,14 +79,19 @@ public final class Sketch {
   private final Drawing drawing;
   private final ValueTests tests;
   private final Unseen unseen = new Unseen();
-  private final Map<String, Integer> frames = new LinkedHashMap<>();
+  private final Map<String, Integer> frames;
 
   /** The fields that hold the totals of {@code OVER}, for the projection in hand. */
   private final Map<RexNode, String> overs = new HashMap<>();
 
   private final @Nullable Survivors survivors;
 
-  private Sketch(Drawing drawing, ValueTests tests, @Nullable Survivors survivors) {
+  private Sketch(
+      Drawing drawing,
+      ValueTests tests,
+      Map<String, Integer> frames,
+      @Nullable Survivors survivors) {
+    this.frames = frames;
     this.survivors = survivors;
     this.tests = tests;
     this.drawing = drawing;
@@ -99,11 +104,13 @@ public final class Sketch {
       RelNode plan, Contract contract, String output, Needs needs, boolean followsRanks) {
     Drawing drawing = new Drawing(contract, output);
     String sql = Objects.requireNonNull(contract.outputs().get(output)).query();
+    Map<String, Integer> frames = new LinkedHashMap<>();
     Sketch sketch =
         new Sketch(
             drawing,
             new ValueTests(contract, Objects.requireNonNull(sql)),
-            followsRanks && Survivors.suit(plan) ? new Survivors(drawing, contract) : null);
+            frames,
+            followsRanks && Survivors.suit(plan) ? new Survivors(drawing, contract, frames) : null);
     sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
     return new QuerySketch(
         sketch.drawing.graph(),

@@ -3,6 +3,7 @@ package dev.tidemark.query.sketch;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.workload.aim.QuerySketch;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,17 +25,23 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws a filter that keeps each key's first or last row, so that no later boundary is met by a row
- * that it drops. One by an id drops only repeats, and needs no stage.
+ * Draws a filter that keeps each key's first, last or foremost row, so that no later boundary is
+ * met by a row that it drops. One by an id drops only repeats, and needs no stage.
  */
 final class Survivors {
-  private record Ranking(List<String> key, boolean newestFirst) {}
+  /**
+   * @param by the number that it goes by, or null for the time
+   */
+  private record Ranking(List<String> key, @Nullable String by, boolean descending) {}
 
   private final Drawing drawing;
   private final Contract contract;
   private final Map<String, Ranking> byStream = new HashMap<>();
 
-  Survivors(Drawing drawing, Contract contract) {
+  private final Map<String, Integer> frames;
+
+  Survivors(Drawing drawing, Contract contract, Map<String, Integer> frames) {
+    this.frames = frames;
     this.drawing = drawing;
     this.contract = contract;
   }
@@ -66,10 +73,19 @@ final class Survivors {
                     String.valueOf(
                         part instanceof RexInputRef same ? columns.get(same.getIndex()) : part))
             .toList();
-    if (!window.orderKeys.isEmpty()
-        && SqlTypeUtil.isTimestamp(window.orderKeys.get(0).left.getType())
-        && key.stream().allMatch(this::repeats)) {
-      byStream.put(stream, new Ranking(key, window.orderKeys.get(0).getDirection().isDescending()));
+    if (window.orderKeys.isEmpty() || !key.stream().allMatch(this::repeats)) {
+      return;
+    }
+    RexNode order = window.orderKeys.get(0).left;
+    boolean descending = window.orderKeys.get(0).getDirection().isDescending();
+    String by = order instanceof RexInputRef same ? columns.get(same.getIndex()) : null;
+    if (SqlTypeUtil.isTimestamp(order.getType())) {
+      byStream.put(stream, new Ranking(key, null, descending));
+    } else if (by != null
+        && SqlTypeUtil.isNumeric(order.getType())
+        && !key.isEmpty()
+        && !key.contains(by)) {
+      byStream.put(stream, new Ranking(key, by, descending));
     }
   }
 
@@ -91,24 +107,38 @@ final class Survivors {
     Ranking ranking = byStream.get(stream);
     if (ranking == null
         || RelOptUtil.conjunctions(filter.getCondition()).stream()
-            .noneMatch(test -> keepsOne(test, rank))) {
+            .noneMatch(test -> keepsTheFirst(test, rank, ranking.by != null))) {
       return stream;
     }
     Map<String, String> fields = new LinkedHashMap<>();
     drawing.fieldsOf(stream).stream()
         .filter(name -> !ranking.key.contains(name))
-        .forEach(
-            name -> fields.put(name, (ranking.newestFirst ? "last(`" : "first(`") + name + "`)"));
+        .forEach(name -> fields.put(name, foldOf(name, ranking) + "(`" + name + "`)"));
     Stage stage = drawing.stage(stream, ranking.key, Sketch.ALL_TIME, null, fields, null);
-    return drawing.fits(stage) ? drawing.add(stage) : stream;
+    if (!drawing.fits(stage) || (ranking.by != null && !fields.containsKey(ranking.by))) {
+      return stream;
+    }
+    if (ranking.by != null) {
+      frames.put(stage.name(), QuerySketch.FOREMOST);
+    }
+    return drawing.add(stage);
   }
 
-  private static boolean keepsOne(RexNode test, int rank) {
+  private static String foldOf(String field, Ranking ranking) {
+    if (field.equals(ranking.by)) {
+      return ranking.descending ? "max" : "min";
+    }
+    return ranking.by == null && ranking.descending ? "last" : "first";
+  }
+
+  private static boolean keepsTheFirst(RexNode test, int rank, boolean orMore) {
     return test instanceof RexCall call
-        && call.isA(List.of(SqlKind.EQUALS, SqlKind.LESS_THAN_OR_EQUAL))
+        && call.isA(List.of(SqlKind.EQUALS, SqlKind.LESS_THAN_OR_EQUAL, SqlKind.LESS_THAN))
         && call.getOperands().get(0) instanceof RexInputRef column
         && column.getIndex() == rank
         && RexUtil.removeCast(call.getOperands().get(1)) instanceof RexLiteral most
-        && Long.valueOf(1).equals(most.getValueAs(Long.class));
+        && ((orMore && !call.isA(SqlKind.EQUALS))
+            || Long.valueOf(call.isA(SqlKind.LESS_THAN) ? 2 : 1)
+                .equals(most.getValueAs(Long.class)));
   }
 }

@@ -62,7 +62,33 @@ final class Folded extends Node {
 
   @Override
   List<Node> sources() {
+    return counted().stream().filter(this::holds).toList();
+  }
+
+  /** Also those that another outranks. */
+  List<Node> held() {
     return members.stream().filter(this::holds).toList();
+  }
+
+  private List<Node> counted() {
+    if (step.frameRows() != QuerySketch.FOREMOST) {
+      return members;
+    }
+    int order = 0;
+    while (step.folds().get(order).function().equals("first")) {
+      order++;
+    }
+    Node foremost = members.get(0);
+    long best = NULL;
+    for (Node member : members) {
+      long[] terms = member.fresh().values;
+      if (terms != null && member.passes && holds(member)) {
+        long next = fold(step.folds().get(order), best, terms[step.keyWidth() + order]);
+        foremost = next == best ? foremost : member;
+        best = next;
+      }
+    }
+    return List.of(foremost);
   }
 
   @Override
@@ -88,7 +114,7 @@ final class Folded extends Node {
     made[first - 2] = time;
     made[made.length - 1] = end - step.shape().sizeMillis();
     values = null;
-    for (Node member : members) {
+    for (Node member : counted()) {
       long[] terms = member.values;
       if (member.passes != passes || !holds(member)) {
         continue;

@@ -71,7 +71,7 @@ final class Headcount implements Knob {
   private static List<Member> membersOf(Node record, Drafts drafts) {
     List<Member> members = new ArrayList<>();
     if (record instanceof Folded window) {
-      for (Node source : window.sources()) {
+      for (Node source : window.held()) {
         Member member = memberOf(window, source, drafts);
         members.addAll(member != null ? List.of(member) : membersOf(source, drafts));
       }

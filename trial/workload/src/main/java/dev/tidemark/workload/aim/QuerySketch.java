@@ -13,4 +13,7 @@ import java.util.Map;
  * @param unseen the comparisons and roundings that the stages lack
  */
 public record QuerySketch(
-    Graph graph, Map<String, Integer> frames, List<String> unseen, Needs needs) {}
+    Graph graph, Map<String, Integer> frames, List<String> unseen, Needs needs) {
+  /** In place of a frame's rows: the stage keeps the one record that has its minimum or maximum. */
+  public static final int FOREMOST = -1;
+}
