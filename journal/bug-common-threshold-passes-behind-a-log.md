@@ -1,12 +1,20 @@
-# A wrong threshold passes behind a log if ordinary generated events meet it
+# A wrong threshold passed behind a log if ordinary generated events met it
 
-Status: open.
+Status: fixed.
 
-Found by a model, trying [its fix](bug-nothing-is-aimed-behind-a-log.md). The writer's amounts begin at 100, and the reader has `cents >= 5` for `cents > 5`. The run passes, and says that the values are `NOT PROVED`.
-So did one trial of a join of five hours for six, on five minutes of records. Its cause was not found.
+Found by a model, trying [the fix before it](bug-nothing-is-aimed-behind-a-log.md). The writer's amounts begin at 100, and the reader has `cents >= 5` for `cents > 5`. The run passed, with its values `NOT PROVED`.
+Another model found that under a contract's model, a limit of 500,000 for 50,000 even passed as proved.
 
-**Cause.** The job fails on generated events with or without the aiming. So does a right job that relies on more than its contract says, and nothing tells the two apart.
+**Cause.** The job fails on generated events with or without the aiming. So does a right job that relies on more than its contract says, and nothing told the two apart.
+A model's thresholds counted as missed when the twin was begun, and not when it was weighed.
 
-**What would mend it.** A control whose events keep away from the boundary, or have only the values that the log has.
+**Fix.** If the unaimed control fails too, a second has the numbers of the log's first readable record in every event. If that passes, the numbers are to blame, and the trial is undecided and quotes the finding.
+It does not fail, since the topic may never have such numbers. A job that needs a header or a text's format fails that control too, and passes with no values proved.
 
-**Test.** `RecordedBugsIT.aJobThatFailsOnOrdinaryGeneratedEventsProvesNoValues`, which is expected to fail.
+The log's least and greatest values would not do as a range: records may lie on both sides of a threshold, and never on it.
+
+**Left.** A wrong test of a text that only generated events have still passes, with no values proved. A right job that needs two numbers to agree is undecided until its contract or generator says so.
+
+**Cost.** A third small trial for each seed of a job that fails on generated events.
+
+**Test.** `RecordedBugsIT.aJobThatFailsOnValuesWhichOnlyGeneratedEventsHaveIsUndecided`.

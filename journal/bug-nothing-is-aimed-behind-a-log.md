@@ -12,7 +12,7 @@ Found by a model, reading the code. A later job of a chain with `>=` for `>`, or
 |---|---|
 | Passes, and meets what the logs missed | Passes, and proves values |
 | Fails only with aimed events, or only over a longer span than the logs' | Is undecided, and quotes the finding |
-| Does anything else | Passes, and proves no values. [That is still open](bug-common-threshold-passes-behind-a-log.md) |
+| Does anything else | Passes, and proves no values. [One more control has narrowed that](bug-common-threshold-passes-behind-a-log.md) |
 
 | Option | Why not |
 |---|---|

@@ -12,7 +12,6 @@ import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
 import java.io.IOException;
@@ -124,19 +123,15 @@ class RecordedBugsIT {
 
   /** The pipeline has no filter. No recorded trade needs one, and half of the generated ones do. */
   @Test
-  void aJobThatFailsOnOrdinaryGeneratedEventsProvesNoValues() {
+  void aJobThatFailsOnValuesWhichOnlyGeneratedEventsHaveIsUndecided() {
     try (Harness harness =
         open(
             "contract.inputs.trades.fields.quantity=int 1..30",
             "contract.inputs.trades.filter=quantity < 15")) {
       Verdict verdict = harness.run(1, new Progress());
 
-      assertThat(Proof.of(verdict.scope(), verdict.coverage()))
-          .isNotEmpty()
-          .allMatch(Proof::lacksValues);
-      assertThat(verdict.outcome())
-          .as("expected to fail: common-threshold-passes-behind-a-log")
-          .isEqualTo(Outcome.PASS);
+      assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+      assertThat(verdict.reason()).contains("fails on generated ones");
     }
   }
 }

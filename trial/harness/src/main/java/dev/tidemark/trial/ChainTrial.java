@@ -151,8 +151,7 @@ final class ChainTrial implements AutoCloseable {
     Unreached played = runOnLogs(job, commit, progress, recording);
     Set<Subject> missed = played.missedWith(commit.scenarios().boundariesBehindLogs());
     return GeneratedTwin.isNeeded(job.spec(), played.verdict(), missed)
-        ? job.twin()
-            .complete(played.verdict(), missed, commit.spec().workload().spanMillis(), progress)
+        ? job.twin().complete(played.verdict(), missed, commit, progress)
         : played.verdict();
   }
 

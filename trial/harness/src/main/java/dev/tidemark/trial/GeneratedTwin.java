@@ -1,6 +1,7 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
@@ -26,8 +27,8 @@ import java.util.stream.Collectors;
  * tries the thresholds, conditions and durations that they miss.
  *
  * <p>The job may rely on more than its contract says of those records. So a failure counts only if
- * the aiming or a longer span than theirs brings it about. Even then the topic may never have such
- * an event, so the trial is undecided.
+ * the aiming, other numbers or a longer span than theirs bring it about. Even then the topic may
+ * never have such an event, so the trial is undecided.
  */
 final class GeneratedTwin {
   private static final long LEAST_EVENTS = 2_000;
@@ -47,14 +48,15 @@ final class GeneratedTwin {
     this.job = job;
     WorkloadSpec own = job.spec().workload();
     workload = own.resized(Math.max(LEAST_EVENTS, Math.min(own.events(), MOST_EVENTS)), own.keys());
-    aimed = under(workload);
+    aimed = under(workload, job.spec().contract());
   }
 
-  private Optional<Harness> under(WorkloadSpec events) {
+  private Optional<Harness> under(WorkloadSpec events, Contract contract) {
     // A log shows for itself whether its topic has transactions.
     Spec generated =
         job.spec()
             .withLogs(null)
+            .withContract(contract)
             .withWorkload(events)
             .assuming(Assumption.NO_UPSTREAM_TRANSACTIONS);
     try {
@@ -64,17 +66,19 @@ final class GeneratedTwin {
     }
   }
 
-  /** Only the aiming knows a model's thresholds, so those always count as missed. */
   static boolean isNeeded(Spec spec, Verdict own, Set<Subject> missed) {
-    return own.outcome() == Outcome.PASS
-        && !spec.isACase()
-        && !(missed.isEmpty() && Stated.models(spec.contract()).isEmpty());
+    return own.outcome() == Outcome.PASS && !spec.isACase() && !logsMetAll(spec, missed);
+  }
+
+  /** Only the aiming knows a model's thresholds, so those always count as missed. */
+  private static boolean logsMetAll(Spec spec, Set<Subject> missed) {
+    return missed.isEmpty() && Stated.models(spec.contract()).isEmpty();
   }
 
   /** The trial's verdict. It proves no values unless the twin has done what the logs missed. */
-  Verdict complete(Verdict own, Set<Subject> missed, long logsMillis, Progress progress) {
+  Verdict complete(Verdict own, Set<Subject> missed, Commit logged, Progress progress) {
     if (aimed.isEmpty()) {
-      return provingValuesIf(missed.isEmpty(), own);
+      return provingValuesIf(logsMetAll(job.spec(), missed), own);
     }
     Function<Harness, Verdict> trial = twin -> progress.aside(() -> twin.run(own.seed(), progress));
     Verdict tried = trial.apply(aimed.get());
@@ -84,14 +88,16 @@ final class GeneratedTwin {
     Verdict control = tried;
     // A longer span is tried only once the spec's own has passed.
     if (tried.outcome() == Outcome.FAIL && tried.ending().repeatable() && !tookLonger(tried)) {
-      long spanMillis = Math.min(logsMillis, workload.spanMillis());
-      control =
-          under(
-                  workload
-                      .withEdges(UNAIMED)
-                      .measured(workload.events(), workload.keys(), spanMillis))
-              .map(trial)
-              .orElse(tried);
+      long spanMillis = Math.min(logged.spec().workload().spanMillis(), workload.spanMillis());
+      WorkloadSpec plain =
+          workload.withEdges(UNAIMED).measured(workload.events(), workload.keys(), spanMillis);
+      Contract contract = job.spec().contract();
+      control = under(plain, contract).map(trial).orElse(tried);
+      // Ordinary events may meet a threshold too, but not those with a record's own numbers.
+      if (control.outcome() == Outcome.FAIL && !tookLonger(control)) {
+        control =
+            under(plain, logged.logs().withOneRecordsNumbers(contract)).map(trial).orElse(control);
+      }
     }
     if (!control.ending().repeatable()) {
       return Verdict.inconclusive(
@@ -103,7 +109,7 @@ final class GeneratedTwin {
           new Ending(Ending.Kind.UNDECIDED, BROKEN + tried.findings().get(0).message());
       return Answers.revised(own, List.of(), undecided, false, own.faults());
     }
-    return provingValuesIf(missed.isEmpty(), own);
+    return provingValuesIf(logsMetAll(job.spec(), missed), own);
   }
 
   private static boolean tookLonger(Verdict verdict) {
