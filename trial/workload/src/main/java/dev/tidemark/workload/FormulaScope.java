@@ -57,14 +57,7 @@ public final class FormulaScope {
                 .map(aim -> targetOf(aim, isMet(aim) || isExcused(aim))),
             inModels.stream()
                 .filter(each -> each.state() != State.UNCERTAIN)
-                .map(
-                    each ->
-                        targetOf(
-                            each.name(),
-                            each.kind(),
-                            "keys",
-                            each.line(),
-                            each.state() == State.MET)),
+                .map(FormulaScope::targetOf),
             deletes.stream())
         .flatMap(some -> some)
         .toList();
@@ -130,6 +123,17 @@ public final class FormulaScope {
     return aimed.get(aim) == Result.BEHIND_A_FILTER
         ? ", since an earlier filter drops such records"
         : "";
+  }
+
+  private static Target targetOf(ModelBoundary limit) {
+    if (limit.state() != State.BY_ORDER) {
+      return targetOf(limit.name(), limit.kind(), "keys", limit.line(), limit.state() == State.MET);
+    }
+    return new Target(
+        limit.name(),
+        "it has a total over several keys, so nothing shows that its sides were ever equal (key the events by what the total is kept for, or give the input one partition; to trust it, say assume: {%s: [\"%s\"]})"
+            .formatted(Assumption.UNREACHED_BOUNDARIES, limit.line()),
+        false);
   }
 
   private static Target targetOf(Aim aim, boolean met) {

@@ -55,7 +55,7 @@ record RulesOfModels(Class<? extends SequentialModel> model) {
                 + ", emits: {rule: string}}}}\n  outputs: {out: {fields: {rule: rule}}}"
             : "model: {class: " + model.getName() + ", stage: s}\n  outputs: {out: {}}";
     List<String> all = new ArrayList<>(List.of(sets));
-    all.add("workload.inputs.trades.partitions=1");
+    all.add(0, "workload.inputs.trades.partitions=1");
     return Fixtures.scenario(
         Scenarios.of(SpecFile.parse(SPEC.formatted(contract), Path.of("."), all))
             .withTextsOfModels(model.getClassLoader()),

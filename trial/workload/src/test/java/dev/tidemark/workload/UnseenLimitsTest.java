@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.example.rules.Desk;
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import dev.tidemark.verdict.Target;
 import java.math.BigDecimal;
 import java.time.temporal.ValueRange;
 import org.junit.jupiter.api.Test;
@@ -43,12 +44,20 @@ class UnseenLimitsTest {
   }
 
   @Test
-  void aLimitOnATotalOverAllKeysIsNotMet() {
+  void aLimitOnATotalOverAllKeysIsMetWhereTheirOrderIsKnown() {
     RulesOfModels rules = new RulesOfModels(Limits.class);
 
-    assertThat(rules.metIn(rules.scenario(true, 0)))
-        .as("expected to fail: limit-on-all-keys-total-passes")
-        .contains("own")
-        .doesNotContain("all keys");
+    assertThat(rules.metIn(rules.scenario(true, 0))).contains("own", "all keys");
+    assertThat(rules.scenario(true, 0).formulas().targets()).allMatch(Target::met);
+  }
+
+  @Test
+  void itIsOwedWhereFaultsDecideTheirOrder() {
+    Scenario scenario =
+        new RulesOfModels(Limits.class).scenario(0, "workload.inputs.trades.partitions=4");
+    assertThat(scenario.formulas().targets())
+        .filteredOn(target -> !target.met())
+        .singleElement()
+        .satisfies(target -> assertThat(target.why()).contains("several keys", "one partition"));
   }
 }

@@ -13,13 +13,18 @@ import org.jspecify.annotations.Nullable;
 /**
  * The records of one key that a model is given, in the order in which they are sent.
  *
+ * @param key null if it has the records of all keys, for a model that keeps state across them
  * @param whole whether they are all, and not only the first
  */
-record KeyHistory(String key, List<Given> records, boolean whole) {
+record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
   /** Only at the start of a trial is a model's state known without running it on all before. */
   private static final int EVENTS = 4_096;
 
   private static final int MOST_OF_A_KEY = 256;
+
+  private static final Comparator<Given> IN_ORDER =
+      Comparator.comparingLong(Given::sentAt)
+          .thenComparingLong(given -> given.event == null ? 0 : given.event.id);
 
   /**
    * @param event the one that the record stands for, unless it is a total of several
@@ -48,6 +53,33 @@ record KeyHistory(String key, List<Given> records, boolean whole) {
                 && atTheStart(aims, model, drafts).stream()
                     .allMatch(each -> each.isOfOneKey(drafts)));
     return possible ? of(aims, model, drafts, true) : List.of();
+  }
+
+  static KeyHistory ofAllKeys(List<KeyHistory> each, int most) {
+    return new KeyHistory(
+        null,
+        each.stream()
+            .flatMap(history -> history.records.stream())
+            .sorted(IN_ORDER)
+            .limit(most)
+            .toList(),
+        true);
+  }
+
+  /** Its records by key. These too are played without timers. */
+  List<KeyHistory> apart(Events events) {
+    return records.stream()
+        .collect(
+            Collectors.groupingBy(
+                given -> keyOf(given, events), LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(own -> new KeyHistory(null, own, whole))
+        .toList();
+  }
+
+  String keyOf(Given given, Events events) {
+    return key == null ? keyOf(given, given.event, events) : key;
   }
 
   private boolean isOfOneKey(Drafts drafts) {

@@ -7,6 +7,7 @@ import dev.tidemark.workload.probe.Sight;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -19,7 +20,13 @@ record ModelAimer(Aims aims, Modelled model, Rehearsal copy, Drafts drafts, Dice
     List<ModelBoundary> all = new ArrayList<>();
     Map<Place, ModelSite> later = new TreeMap<>();
     List<KeyHistory> first = KeyHistory.atTheStart(aims, model, drafts);
-    for (ModelSite site : new ModelSearch(copy, drafts, dice).aim(first, any -> true)) {
+    SharedLimits limits = new SharedLimits(aims, model, copy, drafts);
+    Set<Place> shared = limits.among(first);
+    for (ModelSite site :
+        new ModelSearch(copy, drafts, dice).aim(first, place -> !shared.contains(place))) {
+      if (shared.contains(site.place)) {
+        continue;
+      }
       ModelReach reach = reachOf(site);
       if (site.comesLast() || reach == ModelReach.BY_MORE_EVENTS) {
         later.put(site.place, site);
@@ -42,6 +49,7 @@ record ModelAimer(Aims aims, Modelled model, Rehearsal copy, Drafts drafts, Dice
         report(unseen, owed ? ModelReach.BY_VALUES : ModelReach.UNCERTAIN, all);
       }
     }
+    all.addAll(limits.aim(shared, first, dice));
     return all.stream()
         .filter(
             each ->

@@ -14,6 +14,8 @@ public record ModelBoundary(String line, Boundary.Kind kind, State state) {
     MET,
     /** None is, though for all that the fields' ranges tell one could be. */
     OWED,
+    /** Faults decide that, by the order in which keys arrive. */
+    BY_ORDER,
     /** None is, and nothing shows that one could be. */
     UNCERTAIN
   }

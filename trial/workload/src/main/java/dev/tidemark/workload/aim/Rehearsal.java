@@ -51,6 +51,9 @@ final class Rehearsal implements SequentialModel.Context {
     }
   }
 
+  /** Whether it set one in a history of all keys, where none fires. */
+  boolean skippedTimers;
+
   private final ProbingLoader copies;
   private final boolean hasAnEnd;
   private final Drafts drafts;
@@ -116,7 +119,7 @@ final class Rehearsal implements SequentialModel.Context {
 
   private boolean play(Call last, BiConsumer<Call, Runnable> caller) {
     drafts.work += last.records;
-    key = last.history.key();
+
     watermark = Long.MIN_VALUE;
     afterAll = false;
     copies.showTo(null);
@@ -131,9 +134,14 @@ final class Rehearsal implements SequentialModel.Context {
         }
         var view = drafts.events.view(given.feed().layout(), record.values, given.event());
         time = record.time;
+        key = last.history.keyOf(given, drafts.events);
         caller.accept(
             new Call(last.history, count, null, false),
             () -> model.onEvent(given.feed().name(), view, this));
+        if (last.history.key() == null) {
+          skippedTimers |= !timers.isEmpty();
+          timers.clear();
+        }
         // The events of other keys move the watermark until this key's next one is sent.
         List<KeyHistory.Given> all = last.history.records();
         long next = count < all.size() ? all.get(count).sentAt() : record.time;
