@@ -23,6 +23,7 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
@@ -177,6 +178,10 @@ public final class ScriptedJob {
   public void fire(int stage, long lineage, long end, long key) {
     step(stage, Step.FIRED, lineage, end - 1, key);
     step(stage, Step.EMITTED, lineage, end - 1, key);
+  }
+
+  public List<Target> targets() {
+    return judge.targets();
   }
 
   public long watermark() {

@@ -11,6 +11,8 @@ import dev.tidemark.oracle.model.Inputs;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.oracle.records.UpsertTopic;
+import dev.tidemark.spec.Assume;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.stages.Graph;
@@ -21,6 +23,7 @@ import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
 import java.util.ArrayList;
@@ -53,6 +56,7 @@ public final class GraphJudge implements Judge {
   /** How long a record that need not come is still known, after the rows of its time are in. */
   private static final int CHECKPOINTS_KEPT = 2;
 
+  private final Assume assume;
   private final Workload workload;
   private final Inputs inputs;
   private final JobMonitor monitor;
@@ -79,6 +83,7 @@ public final class GraphJudge implements Judge {
       Hindsight hindsight) {
     Contract contract = spec.contract();
     spill.giveRoomOfPanesToPages();
+    assume = spec.assume();
     mayGiveNoResult = spec.mayGiveNoResult();
     forgets = !hindsight.secondExecution();
     statesDelay =
@@ -298,6 +303,21 @@ public final class GraphJudge implements Judge {
       return reports.doubt();
     }
     return "no record reached a stage or an output, so there was nothing to check. Describe fields whose values pass the filters";
+  }
+
+  @Override
+  public List<Target> targets() {
+    return run.wiring.rules.stream()
+        .filter(rule -> rule.code.stage().join() != null)
+        .filter(rule -> !assume.has(Assumption.UNREACHED_BOUNDARIES, rule.name))
+        .map(
+            rule ->
+                new Target(
+                    "the join " + rule.name,
+                    "no record ever found a partner (describe its keys alike, as in 'string user-# 50'; if production never does, say assume: {%s: [%s]})"
+                        .formatted(Assumption.UNREACHED_BOUNDARIES, rule.name),
+                    !rule.lacksAPartner()))
+        .toList();
   }
 
   @Override

@@ -33,6 +33,9 @@ final class LookupRule extends HoldingRule {
   /** Once a partner's values are unknown, so is every record's partner. */
   private boolean blind;
 
+  /** Whether some record went on whose partner is unknown. */
+  private boolean guessed;
+
   LookupRule(StageCode code, Wiring wiring) {
     super(code, wiring);
     join = Objects.requireNonNull(code.stage().join());
@@ -100,6 +103,7 @@ final class LookupRule extends HoldingRule {
   @Override
   void released(TrueRecord record, Seen emission) {
     if (record.values() == null || blind) {
+      guessed = true;
       outlet.offer(record.with(null), Need.OPTIONAL, name);
       unmatched.offer(record.with(null), Need.OPTIONAL, name);
       return;
@@ -123,6 +127,11 @@ final class LookupRule extends HoldingRule {
   @Override
   void withdraw(TrueRecord.Total update, Need need, long lineage) {
     outlet.withdraw(update, need, lineage);
+  }
+
+  @Override
+  boolean lacksAPartner() {
+    return !pairs.anyPartner() && !guessed;
   }
 
   private boolean goesOnAlone() {

@@ -82,6 +82,11 @@ final class PairingRule extends Rule {
     loss.run();
   }
 
+  @Override
+  boolean lacksAPartner() {
+    return !pairs.anyPartner();
+  }
+
   private Route take(Seen arrival, boolean isOwn) {
     Side side = isOwn ? own : partners;
     Side other = isOwn ? partners : own;

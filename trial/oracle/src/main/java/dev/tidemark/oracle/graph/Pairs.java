@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 final class Pairs {
   private final int own;
   private final int partners;
+  private boolean anyPartner;
 
   Pairs(StageCode code) {
     own = code.incoming().size();
@@ -17,6 +18,7 @@ final class Pairs {
 
   /** It keeps the record's lineage, time and sessions. */
   TrueRecord of(TrueRecord record, @Nullable TrueRecord partner) {
+    anyPartner |= partner != null;
     long[] values = null;
     if (record.values() != null && (partner == null || partner.values() != null)) {
       values = Arrays.copyOf(record.values(), own + partners);
@@ -33,5 +35,9 @@ final class Pairs {
         record.total(),
         record.suspect() != null || partner == null ? record.suspect() : partner.suspect(),
         record.sessions());
+  }
+
+  boolean anyPartner() {
+    return anyPartner;
   }
 }

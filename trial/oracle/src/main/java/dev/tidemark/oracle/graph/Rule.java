@@ -80,6 +80,11 @@ abstract class Rule {
 
   void restarted() {}
 
+  /** Whether it is a join at which no record has had a partner. */
+  boolean lacksAPartner() {
+    return false;
+  }
+
   /** Whether the records that have arrived may leave nothing for this missing one to change. */
   boolean mayOutrank(TrueRecord missing) {
     return false;

@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.graph;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.tidemark.oracle.MemoryScratch;
 import dev.tidemark.oracle.ScriptedJob;
@@ -9,10 +10,14 @@ import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.StageCode;
+import dev.tidemark.taps.Step;
+import dev.tidemark.verdict.Target;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs beside the first: a join's partners, and a topic that no stage reads. */
 class SideInputsTest {
@@ -58,5 +63,27 @@ class SideInputsTest {
     }
 
     assertThat(history.place(history.best(5))).isEqualTo(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aJoinIsTestedOnlyOnceARecordHasHadAPartner(boolean partnersCome) {
+    ScriptedJob job =
+        new ScriptedJob(
+            SPEC.formatted("corrupt: 0%", "best: {key: k, join: {with: side}}", "n: partner.n"), 1);
+    if (partnersCome) {
+      job.forEach(1, side -> job.step(0, Step.PARTNER_ARRIVED, side.lineage(), side.time(), 0));
+    }
+    job.forEach(
+        0,
+        event -> {
+          job.arrive(event, 0);
+          job.step(0, Step.EMITTED, event.lineage(), event.time(), 0);
+        });
+    job.finish();
+
+    assertThat(job.targets())
+        .extracting(Target::what, Target::met)
+        .containsExactly(tuple("the join best", partnersCome));
   }
 }
