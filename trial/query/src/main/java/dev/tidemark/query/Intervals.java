@@ -6,10 +6,13 @@ import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.durations.Stated;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
@@ -38,6 +41,7 @@ public final class Intervals {
   /** What it would compare with then is how long a key was quiet. */
   private final List<Stated> ifOfNeighbours = new ArrayList<>();
 
+  private final Map<String, SqlNode> named = new HashMap<>();
   private boolean readsNeighbours;
 
   private Intervals(Contract contract, String output) {
@@ -51,7 +55,9 @@ public final class Intervals {
     for (String output : contract.queried()) {
       Intervals intervals = new Intervals(contract, output);
       String sql = Objects.requireNonNull(contract.outputs().get(output)).query();
-      intervals.visit(Dialect.parse(Objects.requireNonNull(sql)), null);
+      SqlNode query = Dialect.parse(Objects.requireNonNull(sql));
+      intervals.noteNames(query);
+      intervals.visit(query, null);
       all.addAll(intervals.found);
       all.addAll(intervals.readsNeighbours ? intervals.ifOfNeighbours : List.of());
     }
@@ -73,9 +79,23 @@ public final class Intervals {
               && call.operand(0) instanceof SqlCall function
               && OF_NEIGHBOURS.contains(nameOf(function));
       if (call.isA(COMPARISONS)) {
-        SpelledLengths.comparedIn(call).forEach(millis -> add(Stated.Kind.BOUND, millis));
+        SpelledLengths.comparedIn(call, named).forEach(millis -> add(Stated.Kind.BOUND, millis));
       }
       call.getOperandList().forEach(operand -> visit(operand, kindWithin(call, kind)));
+    }
+  }
+
+  private void noteNames(@Nullable SqlNode node) {
+    if (node instanceof SqlNodeList list) {
+      list.forEach(this::noteNames);
+    } else if (node instanceof SqlCall call) {
+      call.getOperandList().forEach(this::noteNames);
+      if (call.getKind() == SqlKind.AS && call.operand(1) instanceof SqlIdentifier name) {
+        named.merge(
+            name.getSimple(),
+            call.operand(0),
+            (known, other) -> known instanceof SqlCall ? known : other);
+      }
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.query;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -9,12 +10,14 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.calcite.avatica.util.TimeUnit;
 import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlIntervalLiteral;
 import org.apache.calcite.sql.SqlIntervalQualifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNumericLiteral;
 import org.apache.calcite.sql.parser.SqlParserUtil;
+import org.jspecify.annotations.Nullable;
 
 /** The ways in which a query writes a length of time. Each gives milliseconds, without a sign. */
 final class SpelledLengths {
@@ -39,9 +42,14 @@ final class SpelledLengths {
         : LongStream.empty();
   }
 
-  /** The numbers in a comparison that has the difference of two times. */
-  static LongStream comparedIn(SqlCall comparison) {
-    List<SqlCall> calls = termsOf(comparison).toList();
+  /**
+   * The numbers in a comparison that has the difference of two times.
+   *
+   * @param named what the query's own names of columns stand for
+   */
+  static LongStream comparedIn(SqlCall comparison, Map<String, SqlNode> named) {
+    List<SqlCall> calls =
+        comparison.getOperandList().stream().flatMap(side -> termsOf(side, named)).toList();
     long[] epochUnits =
         calls.stream()
             .map(call -> MILLIS_BY_EPOCH_FUNCTION.get(nameOf(call)))
@@ -66,11 +74,18 @@ final class SpelledLengths {
   }
 
   /** A call, and those that it adds or subtracts. A quotient is in another unit. */
-  private static Stream<SqlCall> termsOf(SqlCall call) {
-    return call.getOperandList().stream()
-        .filter(SqlCall.class::isInstance)
-        .map(SqlCall.class::cast)
-        .flatMap(term -> isASum(term) ? termsOf(term) : Stream.of(term));
+  private static Stream<SqlCall> termsOf(@Nullable SqlNode node, Map<String, SqlNode> named) {
+    if (node instanceof SqlIdentifier column) {
+      // A name may stand for a formula of an earlier column with that name.
+      Map<String, SqlNode> others = new HashMap<>(named);
+      return termsOf(others.remove(column.names.get(column.names.size() - 1)), others);
+    }
+    if (!(node instanceof SqlCall call)) {
+      return Stream.empty();
+    }
+    return isASum(call)
+        ? call.getOperandList().stream().flatMap(term -> termsOf(term, named))
+        : Stream.of(call);
   }
 
   private static boolean isASum(SqlCall call) {

@@ -34,7 +34,9 @@ class IntervalsTest {
       TIMESTAMPDIFF(MONTH, a.t, b.t) < 2 AND a.x < 7                     | BOUND 62d
       UNIX_MILLIS(b.t) - UNIX_MILLIS(a.t) BETWEEN 0 AND 86400000         | BOUND 0, BOUND 1d
       UNIX_SECONDS(b.t) <= UNIX_SECONDS(a.t) + 24 * 60 * 60              | BOUND 1d
-      UNIX_MILLIS(b.t) > 1700000000000                                   | ""
+      a.x IN (SELECT x FROM (SELECT c.x, TIMESTAMPDIFF(HOUR, c.t, d.t) AS age FROM e c, e d) s WHERE s.age < 6) | BOUND 6h
+          a.x IN (SELECT x FROM (SELECT x, UNIX_SECONDS(t) AS t, UNIX_SECONDS(LAG(t) OVER (ORDER BY t)) AS u FROM e) WHERE t - u > 7200) | BOUND 2h, GAP 2h
+          UNIX_MILLIS(b.t) > 1700000000000                                   | ""
       a.t > LAG(a.t) OVER (ORDER BY a.t) + INTERVAL '30' DAY             | BOUND 30d, GAP 30d
       a.t IN (SELECT window_start FROM TABLE(TUMBLE(TABLE e, DESCRIPTOR(t), INTERVAL '1' DAY))) | WINDOW 1d
       """)

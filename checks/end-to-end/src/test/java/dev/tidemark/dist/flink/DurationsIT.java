@@ -75,6 +75,14 @@ class DurationsIT {
   }
 
   @Test
+  void aPartnersAgeInAFormula() throws Exception {
+    String contract =
+        "inputs: {%s}, stages: {sum: {key: key, join: {with: partners, kind: latest}, fields: {total: 'amount + if(coalesce(time - partner.time <= 6 * 3600000, false), partner.amount, 0)'}}}, outputs: {sum: {from: sum, fields: {key: key, amount: total, %s}}}"
+            .formatted(BOTH, FIELDS);
+    tellsApart(contract, "PT6H", "PT4H", "step=fresh", PARTNERS);
+  }
+
+  @Test
   void aJoinsBound() throws Exception {
     tellsApart(join("24h"), "PT24H", "PT20H", "step=join", PARTNERS);
   }

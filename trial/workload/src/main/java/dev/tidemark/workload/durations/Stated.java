@@ -3,6 +3,7 @@ package dev.tidemark.workload.durations;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.stages.Graph;
+import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.workload.draw.Needs;
 import dev.tidemark.workload.draw.Pairing;
@@ -16,6 +17,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -160,18 +162,54 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
               stage.key()));
     }
     Stage.Join join = stage.join();
-    if (join != null && join.kind() == Stage.JoinKind.INTERVAL) {
+    if (join != null) {
       Set<String> partners = new TreeSet<>(Set.of(join.with()));
       graph
           .producerOf(join.with())
           .forEach(each -> partners.addAll(graph.inputsOf(each, any -> true)));
       partners.retainAll(contract.inputs().keySet());
+      if (join.kind() != Stage.JoinKind.INTERVAL) {
+        // A lookup's partner is only so old if no other has come for as long.
+        List<Long> ages =
+            join.kind() == Stage.JoinKind.INNER
+                ? List.of()
+                : agesIn(
+                    stage,
+                    timesOf(contract, own, ""),
+                    timesOf(contract, partners, GraphCode.PARTNER));
+        ages.forEach(
+            age ->
+                all.add(
+                    between(
+                        contract,
+                        stage.name(),
+                        Kind.GAP,
+                        age,
+                        partners,
+                        join.key(),
+                        partners,
+                        join.key())));
+        return;
+      }
       for (long bound : List.of(join.fromMillis(), join.toMillis())) {
         all.add(
             between(
                 contract, stage.name(), Kind.BOUND, bound, own, stage.key(), partners, join.key()));
       }
     }
+  }
+
+  private static List<Long> agesIn(Stage stage, Set<String> ownTimes, Set<String> partnersTimes) {
+    FormulaLengths lengths = new FormulaLengths(ownTimes, partnersTimes);
+    return Stream.concat(stage.fields().values().stream(), Stream.ofNullable(stage.filter()))
+        .flatMap(formula -> lengths.in(formula).stream())
+        .toList();
+  }
+
+  private static Set<String> timesOf(Contract contract, Set<String> inputs, String prefix) {
+    return inputs.stream()
+        .map(name -> prefix + Objects.requireNonNull(contract.inputs().get(name)).time())
+        .collect(Collectors.toSet());
   }
 
   /** A key that a stage computes is in no event, so the inputs' own keys stand in for it. */

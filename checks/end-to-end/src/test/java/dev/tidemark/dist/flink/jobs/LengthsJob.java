@@ -42,6 +42,12 @@ public final class LengthsJob {
                   .intervalJoin(read(flink, "partners", options).keyBy(row -> row.key))
                   .between(Duration.ZERO, length)
                   .process(new Pairs());
+          case "fresh" ->
+              keyed
+                  .connect(read(flink, "partners", options).keyBy(row -> row.key))
+                  .process(new HandKeptState.FreshPartner(length.toMillis()));
+          case "own-width" -> keyed.process(new Total(0)).setParallelism(3);
+          case "own-width-unkeyed" -> keyed.process(new HandKeptState.Totals()).setParallelism(3);
           case "rare" -> keyed.process(new Rare(length.toMillis(), false));
           case "after-quiet" -> keyed.process(new Rare(length.toMillis(), true));
           case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length, false));

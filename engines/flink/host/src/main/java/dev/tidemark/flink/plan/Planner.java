@@ -38,6 +38,8 @@ import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
+import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
+import org.apache.flink.streaming.runtime.partitioner.CustomPartitionerWrapper;
 import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RescalePartitioner;
 import org.apache.flink.streaming.runtime.partitioner.ShufflePartitioner;
@@ -237,7 +239,7 @@ public final class Planner {
               names.add(name) ? name : name + "#" + stages.size(),
               roles(chain),
               parallelism,
-              !single && parallelism == jobParallelism,
+              !single && (parallelism == jobParallelism || !isPinned(parallelism)),
               chain.keyGroups()));
       for (int gate = 0; gate < chain.inputs.size(); gate++) {
         JobEdge edge = chain.vertex.getInputs().get(gate);
@@ -251,6 +253,27 @@ public final class Planner {
       }
     }
     return new Dataflow(stages, links);
+  }
+
+  /**
+   * Whether a width of some operators' own is part of the job's logic: that of one task, of sources
+   * and lookups, whose watermarks a rescale upsets, or of the job's own partitioner. Chains of one
+   * width may forward to each other, so they stay alike.
+   */
+  private boolean isPinned(int parallelism) {
+    return parallelism == 1
+        || chains.stream()
+            .filter(chain -> chain.vertex.getParallelism() == parallelism)
+            .anyMatch(
+                chain ->
+                    chain.inputs.isEmpty()
+                        || chain.inputs.stream()
+                            .anyMatch(
+                                edge -> edge.getPartitioner() instanceof CustomPartitionerWrapper)
+                        || chain.operators.stream()
+                            .anyMatch(
+                                node ->
+                                    node.getOperatorFactory() instanceof AsyncWaitOperatorFactory));
   }
 
   static boolean isDealt(StreamEdge edge) {
