@@ -15,6 +15,8 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -148,6 +150,30 @@ class ConditionsTest {
     assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), sets).query))
         .isNotEqualTo(right.rowsOf(right.query));
     assertThat(right.scenario().formulas().targets()).isNotEmpty().allMatch(Target::met);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id) AS n FROM o) WHERE n <= 3 AND qty > 77777",
+        "SELECT id FROM o JOIN (VALUES %s) AS s(shop, most) ON k = shop WHERE qty > most AND shop = 20"
+      })
+  void noRowIsOnALimitBehindATopNOfAllKeys_orPastALookupsFirstRows(String form)
+      throws SQLException {
+    String sql =
+        form.formatted(
+            IntStream.rangeClosed(1, 20)
+                .mapToObj(row -> "(%d, %d)".formatted(row, 7777 * row))
+                .collect(Collectors.joining(", ")));
+    String[] sets = {
+      "contract.inputs.o.fields.qty=long 1..1000000", "contract.inputs.o.fields.k=long 1..20"
+    };
+    Trial right = Trial.of(sql, sets);
+
+    assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), sets).query))
+        .as("expected to fail: some-limits-are-not-aimed-at")
+        .isNotEmpty()
+        .isEqualTo(right.rowsOf(right.query));
   }
 
   @Test

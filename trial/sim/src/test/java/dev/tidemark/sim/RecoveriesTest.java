@@ -35,6 +35,12 @@ class RecoveriesTest {
     "true, KILL, true, true",
     "true, PAUSE, true, false",
     "false, KILL, true, false",
+    "true, CLOSE, false, false",
+    "true, ZOMBIE, false, false",
+    "true, COORDINATOR_LOSS, false, false",
+    "true, RESCALE, false, false",
+    "true, NEW_JOB_ID, false, false",
+    "true, APPLIED_AFTER_DEATH, false, false",
     "true, KILL, false, false"
   })
   void onlyARestartBetweenRecordsTestsLoss(
@@ -60,6 +66,21 @@ class RecoveriesTest {
       assertThat(job.world.job.tasks()).hasSize(2 - salt % 2);
     }
     assertThat(report(job).untried()).doesNotContainKey("a rescale");
+  }
+
+  @Test
+  void aRescaleWithNoRoomForAnotherWidthHasNotStruck() {
+    ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
+    job.maxParallelism = 1;
+    assertThat(strike(job, FaultKind.RESCALE, 1)).isFalse();
+    assertThat(report(job).untried()).containsKey("a rescale");
+  }
+
+  @Test
+  void aRunOwesNoRescaleAndNoOutage() {
+    assertThat(report(new ScriptedWorld(1, RecoverySettings.NONE)).owed())
+        .as("expected to fail: few-trials-miss-a-fault")
+        .doesNotContainKeys("a rescale", "an outage");
   }
 
   @Test

@@ -26,7 +26,8 @@ final class HandKeptState {
     private transient ListState<Row> saved;
 
     @Override
-    public void processElement(Row event, Context context, Collector<Row> out) {
+    public void processElement(
+        Row event, KeyedProcessFunction<String, Row, Row>.Context context, Collector<Row> out) {
       out.collect(TimeSteps.total(event.key, 0, sums.merge(event.key, event.amount, Long::sum)));
     }
 
@@ -65,14 +66,22 @@ final class HandKeptState {
     }
 
     @Override
-    public void processElement1(Row event, Context context, Collector<Row> out) throws Exception {
+    public void processElement1(
+        Row event,
+        KeyedCoProcessFunction<String, Row, Row, Row>.Context context,
+        Collector<Row> out)
+        throws Exception {
       Row partner = last.value();
       boolean fresh = partner != null && event.time - partner.time <= millis;
       out.collect(TimeSteps.total(event.key, 0, event.amount + (fresh ? partner.amount : 0)));
     }
 
     @Override
-    public void processElement2(Row partner, Context context, Collector<Row> out) throws Exception {
+    public void processElement2(
+        Row partner,
+        KeyedCoProcessFunction<String, Row, Row, Row>.Context context,
+        Collector<Row> out)
+        throws Exception {
       last.update(partner);
     }
   }
