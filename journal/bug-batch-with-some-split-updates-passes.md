@@ -11,6 +11,6 @@ Otherwise the key has more writes than events. `SurplusWrites` counts both for 1
 
 **Dropped.** Counting over the whole output fails a job that moves rows between keys. Following objects through a batch loses each one that the job makes anew, as a tombstone is.
 
-**Cost.** One pass over the input, if a batch has deleted and rewritten a row. The count needs one input, exactly-once checkpoints, and an output with the input's key. Elsewhere a split before or inside a batch [still passes](left-over-in-0.8.0.md), unless there is a model.
+**Cost.** One pass over the input, if a batch has deleted and rewritten a row. The count needs one input, exactly-once checkpoints, and an output with the input's key. Elsewhere a split before or inside a batch [cannot be told from two records](bug-needless-deletes-hide-behind-others.md), unless there is a model.
 
 **Test.** `MadeOrderTest`.

@@ -8,4 +8,4 @@ Status: fixed.
 
 **Fix.** That reason is reached only after both releases have given the same rows without faults. Such a trial now stays inconclusive, as it does under `pipeline.previous`.
 
-**Test.** None in CI: it needs a difference that comes once and not again. The report's script was run on a cluster.
+**Test.** `SuccessionTest`, which fails without the fix. It is given the comparison's verdict, since a real difference that comes only once would need luck. The report's script was run on a cluster.

@@ -1,12 +1,16 @@
-# An upsert with a list may fail for skipping an unchanged row
+# An upsert with a list failed for skipping an unchanged row
 
-Status: open.
+Status: fixed.
 
-Found by a model, trying right jobs.
+**Found by** a model, trying right jobs.
 
 **Cause.** A copied list is compared apart from the formulas, and counted as an ignored field. That [switched skipping off](bug-ignored-field-fails-other-habits.md).
 
-**What was tried.** A row's hash now covers its lists, maps and bytes. That alone let the finder's wrong twin pass, which overlooks a change of the list: an event's lists are drawn from its other values, so they never changed alone there.
-So skipping is allowed only in a trial in which one did, as with an input that has an id or a time (`UnchangedRowsTest`). The finder's right job has neither, and still fails. Lists need dice of their own.
+**A first attempt.** A row's hash covers its lists, maps and bytes. That alone let the finder's wrong twin pass, which overlooks a change of the list: an event's lists were drawn from its other values, so they never changed alone there.
+So skipping is allowed only in a trial in which one did. That took an input with an id or a time, and the finder's right job has neither.
 
-**Test.** `checks/open-bugs/run trial/upsert-with-a-list-cannot-skip-unchanged` shows it on the packaged product.
+**Fix.** In such an input, an event's time picks one of four sets of lists for its values. A resend keeps that time, so it is still an exact copy. Drawing anew for only one event in four left a key's first and last list equal too often, and the test's wrong job passed.
+
+**Cost.** Records change for inputs that have a list and no id or time, so an older case of such an input may have other lists. Debezium's do not change, since a row must equal its later `before`.
+
+**Test.** `UnchangedRowsTest.aCopiedListIsPartOfTheRow`.

@@ -257,7 +257,7 @@ final class TrialScope {
     } else if (contract.join() != null && guarantee != Guarantee.EXACTLY_ONCE) {
       add(
           "which partner a rolled-back row of " + name + " has",
-          "any within the join's bounds will do");
+          "any within the join's bounds will do, unless its checkpoint had a newer one");
     }
   }
 

@@ -80,13 +80,23 @@ class LostHistoriesTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, PASS", "0, PASS", "6, FAIL"})
-  void aRowMustHaveAPartnerThatTheLogHasOrNone(int partner, Outcome outcome) {
+  @CsvSource({
+    "5, true, PASS",
+    "0, false, PASS",
+    "0, true, FAIL",
+    "6, true, FAIL",
+    "6, false, FAIL"
+  })
+  void aRowMustHaveAPartnerThatTheLogHas_andNoOlderOneThanItsCheckpoint(
+      int partner, boolean saved, Outcome outcome) {
     ScriptedJob job = new ScriptedJob(JOINED, 1);
-    job.forEach(1, job::arriveAsPartner);
+    if (saved) {
+      job.forEach(1, job::arriveAsPartner);
+    }
     job.checkpoint();
     fire(job, partner);
     job.restart();
+    job.forEach(1, job::arriveAsPartner);
     fire(job, 5);
     job.finish();
 

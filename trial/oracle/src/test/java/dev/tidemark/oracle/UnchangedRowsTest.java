@@ -56,6 +56,15 @@ class UnchangedRowsTest {
     assertThat(ofWindows(contract, NEVER_REACHED, true)).containsExactly(LOST);
   }
 
+  /** This job skips only rows whose compared fields stay as they are. */
+  @ParameterizedTest
+  @ValueSource(strings = {WINDOW, STAGES})
+  void butNotIfNoUpdateOfTheTrialDoes(String contract) {
+    assertThat(ofWindows(contract, NEVER_REACHED, false))
+        .as("expected to fail: skipping-fails-if-only-ignored-fields-change")
+        .containsExactly(LOST);
+  }
+
   @Test
   void aSessionsRowMayBeSkipped_ifItStillStands() {
     assertThat(ofASession(false, false)).isEmpty();
@@ -64,8 +73,8 @@ class UnchangedRowsTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"true, true", "false, true", "false, false"})
-  void aCopiedListIsPartOfTheRow(boolean heedsTheList, boolean changesAlone) {
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void aCopiedListIsPartOfTheRow(boolean heedsTheList, boolean hasAnotherField) {
     ScriptedJob job =
         new ScriptedJob(
             """
@@ -83,7 +92,7 @@ class UnchangedRowsTest {
               outputs:
                 out: {format: json, guarantee: upsert, key: k, fields: {k: k, tags: tags}}
             """
-                .formatted(changesAlone ? "{\"name\": \"x\", \"type\": \"boolean\"}," : ""),
+                .formatted(hasAnotherField ? "{\"name\": \"x\", \"type\": \"boolean\"}," : ""),
             1);
     Map<Long, Object> shown = new HashMap<>();
     job.forEach(
@@ -96,7 +105,7 @@ class UnchangedRowsTest {
                   job.scenario
                       .workload()
                       .opaqueFields(0)
-                      .of(loaded.version, loaded.values)
+                      .of(loaded.version, loaded.time, loaded.values)
                       .get(0)
                       .value());
           Object compared = heedsTheList ? tags : event.key();

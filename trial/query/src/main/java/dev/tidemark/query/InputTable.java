@@ -206,7 +206,7 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
           if (readsOpaque && !event.deletes) {
             int column = firstOpaque;
             for (Content content :
-                now.workload.opaqueFields(input).of(event.version, event.values)) {
+                now.workload.opaqueFields(input).of(event.version, event.time, event.values)) {
               row[column++] = content.value() == null ? null : content;
             }
           }

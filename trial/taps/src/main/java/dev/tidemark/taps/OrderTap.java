@@ -2,6 +2,7 @@ package dev.tidemark.taps;
 
 import dev.tidemark.workload.Envelope;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,13 @@ public interface OrderTap {
    * @return whether places are still of use
    */
   boolean planned();
+
+  /**
+   * Says that a planner has chosen a delete in a part of the job.
+   *
+   * @param operators the names of those before and after it
+   */
+  void plannedIn(Set<String> operators);
 
   /** Says that the job has a window whose sessions merge. */
   void mergesSessions();

@@ -20,6 +20,7 @@ final class NamedValues implements Values {
   private long[] values = {};
   private @Nullable OpaqueFields opaque;
   private int version;
+  private long time;
   private boolean deletes;
 
   NamedValues(Texts texts) {
@@ -44,6 +45,7 @@ final class NamedValues implements Values {
 
   void show(Event event) {
     version = event.version;
+    time = event.time;
     deletes = event.deletes;
     values = event.values;
   }
@@ -63,7 +65,7 @@ final class NamedValues implements Values {
   @Override
   public @Nullable Object get(String name) {
     if (opaque != null && !slots.containsKey(name) && opaque.indexOf(name) >= 0) {
-      return deletes ? null : opaque.of(version, values).get(opaque.indexOf(name)).value();
+      return deletes ? null : opaque.of(version, time, values).get(opaque.indexOf(name)).value();
     }
     Slot slot = slot(name);
     return Boxing.box(values[slot.index()], slot.type(), texts);

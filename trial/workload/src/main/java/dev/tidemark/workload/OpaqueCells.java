@@ -134,7 +134,7 @@ final class OpaqueCells {
 
   private List<OpaqueFields.Content> contentsOf(long id) {
     workload.load(id, event);
-    return fieldsOf(id).of(event.version, event.values);
+    return fieldsOf(id).of(event.version, event.time, event.values);
   }
 
   private OpaqueFields fieldsOf(long id) {

@@ -135,6 +135,7 @@ final class Producers implements RecordEncoder {
       return 0;
     }
     RecordWriter writer = writers[EventIds.input(event.id)][event.version];
+    writer.begin(event.time);
     int spoilt = spoilable[EventIds.input(event.id)];
     if (spoilt >= 0 && isDamaged(event) && (damageBits(event) & 1) == 0) {
       int sound = writer.writeWithAWordFor(spoilt, event.values, into);

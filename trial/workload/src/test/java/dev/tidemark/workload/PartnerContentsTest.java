@@ -36,7 +36,7 @@ class PartnerContentsTest {
     return scenario
         .workload()
         .opaqueFields(1)
-        .of(event.version, event.values)
+        .of(event.version, event.time, event.values)
         .get(field)
         .toString();
   }

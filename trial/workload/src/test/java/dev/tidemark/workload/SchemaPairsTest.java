@@ -175,7 +175,7 @@ class SchemaPairsTest {
   private static Map<String, Object> truth(
       Scenario scenario, Event event, OpaqueFields opaque, Collection<String> names) {
     Map<String, Object> flat = new HashMap<>();
-    List<OpaqueFields.Content> contents = opaque.of(event.version, event.values);
+    List<OpaqueFields.Content> contents = opaque.of(event.version, event.time, event.values);
     names.stream()
         .filter(name -> opaque.indexOf(name) >= 0)
         .forEach(name -> put(flat, name, contents.get(opaque.indexOf(name)).value()));

@@ -1,6 +1,7 @@
 package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.dist.flink.jobs.ExcusesJob;
 import dev.tidemark.verdict.FindingKind;
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Mistakes of time that other contracts fail must fail under a query too. */
 class ExcusesIT {
+  private static final String JOB = "pipeline.entry-point=" + ExcusesJob.class.getName();
   private static final String COPIES = "SELECT `key`, amount FROM events";
   private static final String SUMS =
       "SELECT `key`, SUM(amount) AS amount FROM TABLE(%s, DESCRIPTOR(`time`), INTERVAL '1' MINUTE)) GROUP BY `key`, window_start, window_end";
@@ -63,11 +65,21 @@ class ExcusesIT {
         .anyMatch(cell -> cell.contains("how soon a row is written"));
   }
 
+  @Test
+  void aWindowWithAnEvictorIsNotSentToAModel_whichWouldBeRefusedToo() {
+    String stage =
+        "inputs: {%s}, stages: {sum: {window: {tumbling: 1m, late: dropped}}}, outputs: {sum: {from: sum}}";
+    LengthsRun run = new LengthsRun(folder, stage.formatted(LengthsRun.input("events", true)));
+
+    assertThatThrownBy(() -> run.with(JOB, "step=evicting"))
+        .hasMessageContaining("values-only")
+        .hasMessageNotContaining("'model'");
+  }
+
   private TimeRun run(String query, String... settings) throws Exception {
-    String job = "pipeline.entry-point=" + ExcusesJob.class.getName();
     return new LengthsRun(folder, LengthsRun.underAQuery(query, LengthsRun.input("events", true)))
         .of(
             LongStream.of(1),
-            Stream.concat(Stream.of(job), Stream.of(settings)).toArray(String[]::new));
+            Stream.concat(Stream.of(JOB), Stream.of(settings)).toArray(String[]::new));
   }
 }

@@ -48,11 +48,16 @@ class NeedlessDeletesIT {
           return row.getKind() == RowKind.UPDATE_BEFORE || row.getKind() == RowKind.DELETE;
         }
 
-        record ToTopic() implements KafkaRecordSerializationSchema<Row> {
+        record ToTopic(String topic) implements KafkaRecordSerializationSchema<Row> {
           public ProducerRecord<byte[], byte[]> serialize(Row row, KafkaSinkContext context, Long time) {
             String json = "{\\"card\\": \\"" + row.getField(0) + "\\", \\"cents\\": " + row.getField(1) + "}";
-            return new ProducerRecord<>("out", row.getField(0).toString().getBytes(), retracts(row) ? null : json.getBytes());
+            return new ProducerRecord<>(topic, row.getField(0).toString().getBytes(), retracts(row) ? null : json.getBytes());
           }
+        }
+
+        static Sink<Row> topic(String name) {
+          return KafkaSink.<Row>builder().setBootstrapServers("k:9092").setRecordSerializer(new ToTopic(name))
+              .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE).setTransactionalIdPrefix(name).build();
         }
 
         record ToTable(boolean together) implements Sink<Row> {
@@ -102,9 +107,12 @@ class NeedlessDeletesIT {
                   + (way.contains("having") ? " HAVING SUM(cents) < 50000" : "")))
               .filter(row -> !way.contains("upserts") || row.getKind() != RowKind.UPDATE_BEFORE)
               .sinkTo(way.contains("table") ? new ToTable(way.contains("together"))
-                  : KafkaSink.<Row>builder().setBootstrapServers("k:9092").setRecordSerializer(new ToTopic())
-                      .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE).setTransactionalIdPrefix("out").build())
+                  : topic("out"))
               .name("out");
+          if (way.contains("beside")) {
+            tables.toChangelogStream(tables.sqlQuery("SELECT card, COUNT(*) FROM payments GROUP BY card HAVING COUNT(*) < 999"))
+                .sinkTo(topic("other")).name("other");
+          }
           flink.execute();
         }
       }
@@ -126,6 +134,8 @@ class NeedlessDeletesIT {
     "topic, FAIL",
     "topic-upserts, PASS",
     "topic-having, PASS",
+    "topic-beside-a-filtered-total, FAIL",
+    "topic-having-beside-another, PASS",
     "table, FAIL",
     "table-upserts, PASS",
     "table-having, PASS",
@@ -137,6 +147,9 @@ class NeedlessDeletesIT {
     List<String> sets = new ArrayList<>(List.of("pipeline.options.way=" + way));
     if (way.contains("table")) {
       sets.add("pipeline.tables.out=CREATE TABLE totals (card TEXT PRIMARY KEY, cents BIGINT)");
+    }
+    if (way.contains("beside")) {
+      sets.add("contract.outputs.other={guarantee: upsert, key: card}");
     }
     LoadedSpec spec = SpecFile.load(file, sets);
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {

@@ -31,10 +31,8 @@ public enum Habit {
     List<Step> steps = job.steps();
     Window window = job.first(Window.class).orElse(null);
     boolean updates = window != null && window.latenessMillis() > 0;
-    boolean upserts =
-        updates
-            && job.sink().upserts()
-            && steps.stream().filter(Window.class::isInstance).count() == 1;
+    boolean ofOneWindow = updates && steps.stream().filter(Window.class::isInstance).count() == 1;
+    boolean upserts = ofOneWindow && job.sink().upserts();
     return !job.inSql()
         && switch (this) {
           case BATCHES -> !job.has(ClockWindow.class);
@@ -51,14 +49,17 @@ public enum Habit {
               upserts
                   && steps.get(steps.size() - 1).equals(window)
                   && !Column.names(job.columns()).contains("worth");
-          case COMBINES -> upserts;
+          // A record key would ask for the order of the firings.
+          case COMBINES ->
+              upserts || (ofOneWindow && job.sink().key().isEmpty() && !job.has(Job.Join.class));
           case DEALS -> window != null && job.has(Deduplication.class);
         };
   }
 
-  /** A model says which records reach its operator. */
-  public boolean canBeStatedBy(Contract contract) {
-    return this != FILTERS_INSIDE || contract != Contract.MODEL;
+  /** A model says which records reach its operator, and owes each row that is no upsert's. */
+  public boolean canBeStatedBy(Contract contract, Job job) {
+    return contract != Contract.MODEL
+        || !(this == FILTERS_INSIDE || (this == COMBINES && !job.sink().upserts()));
   }
 
   /** The job that the contract states. */

@@ -39,7 +39,7 @@ public record Case(
     List<Case> cases = new ArrayList<>();
     for (Contract contract : Contract.values()) {
       if (contract.state(job).isPresent()
-          && (shape == null || shape.habit().canBeStatedBy(contract))) {
+          && (shape == null || shape.habit().canBeStatedBy(contract, job))) {
         cases.add(new Case(job, contract, null, Origin.GENERATED, shape));
         Mutant.of(job).stream()
             .filter(mutant -> Beyond.limit(contract, mutant).orElse(null) != Beyond.Limit.UNSEEN)

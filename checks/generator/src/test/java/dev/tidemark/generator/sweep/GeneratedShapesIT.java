@@ -32,6 +32,20 @@ class GeneratedShapesIT {
   }
 
   @Test
+  void updatesMayBeCombinedInAnOutputThatIsNoUpsert() throws Exception {
+    List<Case> cases =
+        Case.inOtherShapes(107).stream()
+            .filter(each -> each.kind().equals("stages-combines"))
+            .toList();
+
+    assertThat(cases).hasSize(1).noneMatch(each -> each.job().sink().upserts());
+    assertThat(
+            Sweep.run(
+                List.of(cases), new Folder(folder, Path.of("target/lib")), 1, System.out::println))
+        .allMatch(Result::isRight);
+  }
+
+  @Test
   void noShapeChangesAVerdict() throws Exception {
     Set<String> taken = new HashSet<>();
     List<List<Case>> jobs =

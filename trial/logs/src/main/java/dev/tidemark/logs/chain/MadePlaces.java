@@ -6,6 +6,7 @@ import dev.tidemark.taps.Stretch;
 import dev.tidemark.workload.Envelope;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,13 @@ public final class MadePlaces implements OrderTap {
       oracle.planned();
     }
     return true;
+  }
+
+  @Override
+  public void plannedIn(Set<String> operators) {
+    if (oracle != null) {
+      oracle.plannedIn(operators);
+    }
   }
 
   @Override

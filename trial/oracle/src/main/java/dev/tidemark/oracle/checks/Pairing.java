@@ -66,6 +66,24 @@ public final class Pairing {
     return candidates;
   }
 
+  /** The last epoch whose partners a restart from the newest checkpoint keeps. */
+  int savedEpoch() {
+    return partners == null ? Integer.MIN_VALUE : partners.lastEpoch();
+  }
+
+  /** The time of an as-of partner that every history has which kept an epoch, or the lowest. */
+  long surePartnerTime(long key, long stamp, int savedEpoch) {
+    List<Partner> all = new ArrayList<>();
+    if (partners != null && !interval) {
+      partners.candidates((int) key, stamp, all);
+    }
+    return all.stream()
+        .filter(partner -> partner.firm() && partner.epoch() <= savedEpoch)
+        .mapToLong(Partner::time)
+        .max()
+        .orElse(Long.MIN_VALUE);
+  }
+
   /** The likeliest partner, to describe a row with. */
   Partner anyCandidate(Pane pane) {
     return candidates(pane).stream().findFirst().orElse(Partners.NONE);

@@ -46,11 +46,15 @@ final class PossiblePartners {
         .forEach(all -> all.sort(Comparator.comparingLong(Logged::time).reversed()));
   }
 
-  /** Whether the row in hand is that of a total with one of them. */
-  boolean anyGives(RowShape row, RowFacts total) {
+  /**
+   * Whether the row in hand is that of a total with one of them.
+   *
+   * @param sureTime that of an as-of partner which the row's history had, or the lowest
+   */
+  boolean anyGives(RowShape row, RowFacts total, long sureTime) {
     boolean interval = join.kind() == Contract.JoinKind.INTERVAL;
     total.event = null;
-    boolean mayHaveNone = !interval && !join.dropUnmatched();
+    boolean mayHaveNone = !interval && !join.dropUnmatched() && sureTime == Long.MIN_VALUE;
     // The user's logic may count on a partner.
     if (mayHaveNone || context.contract.logic() == null) {
       int differences = row.compare(total);
@@ -62,7 +66,7 @@ final class PossiblePartners {
       }
     }
     long stamp = total.windowEnd - 1;
-    long from = interval ? stamp + join.fromMillis() : Long.MIN_VALUE;
+    long from = interval ? stamp + join.fromMillis() : sureTime;
     long to = interval ? stamp + join.toMillis() : stamp;
     total.event = event;
     for (Logged partner : newestFirst.getOrDefault(total.key, List.of())) {

@@ -81,7 +81,7 @@ public final class ResultCheck implements RowCheck {
     row = new ResultRow(context, pairing);
     diagnosis = new Diagnosis(context, row, windows, pairing, missedWindows, monitor.ceiling);
     lastTotals = new LastTotals(context, row, windows, pairing, missedWindows.leftOut);
-    undone = new UndoneTotals(context, row, windows, monitor, spill);
+    undone = new UndoneTotals(context, row, windows, pairing, monitor, spill);
     missing = new MissingRows(context, row, windows, pairing);
     account = context.ledger.of(row.output);
     usual = new UsualRows(context, row, windows, pairing);

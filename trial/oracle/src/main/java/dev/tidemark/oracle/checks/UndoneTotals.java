@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class UndoneTotals implements SurvivorListener {
   private record Place(long key, long start, long end) {}
 
-  private record Written(Rows rows, int index, Place place) {}
+  private record Written(Rows rows, int index, Place place, long surePartnerTime) {}
 
   private static final int KEY = 0;
   private static final int START = 1;
@@ -49,6 +49,7 @@ final class UndoneTotals implements SurvivorListener {
   private final CheckContext context;
   private final ResultRow row;
   private final Windows windows;
+  private final Pairing pairing;
   private final JobMonitor monitor;
   private final Spill spill;
   private final Contract.Window rule;
@@ -66,11 +67,18 @@ final class UndoneTotals implements SurvivorListener {
   /** By restart, each total of each pane, as the fields below and then its values. */
   private final List<LongRows> savedTotals = new ArrayList<>();
 
+  private final List<Integer> savedEpochs = new ArrayList<>();
   private final Map<Integer, List<Written>> rowsByRestart = new TreeMap<>();
   private @Nullable PossiblePartners partners;
 
   UndoneTotals(
-      CheckContext context, ResultRow row, Windows windows, JobMonitor monitor, Spill spill) {
+      CheckContext context,
+      ResultRow row,
+      Windows windows,
+      Pairing pairing,
+      JobMonitor monitor,
+      Spill spill) {
+    this.pairing = pairing;
     this.context = context;
     this.row = row;
     this.windows = windows;
@@ -87,6 +95,7 @@ final class UndoneTotals implements SurvivorListener {
     windows.forEach(pane -> save(pane, true, cells, saved));
     windows.forEachSuperseded(pane -> save(pane, false, cells, saved));
     savedTotals.add(saved);
+    savedEpochs.add(pairing.savedEpoch());
   }
 
   private static void save(Pane pane, boolean current, long[] cells, LongRows into) {
@@ -105,16 +114,19 @@ final class UndoneTotals implements SurvivorListener {
 
   /** Takes the row in hand. */
   void add(Rows rows, int index) {
-    Written written =
-        new Written(
-            rows,
-            index,
-            new Place(row.shape.key(), row.shape.windowStart(), row.shape.windowEnd()));
+    Place place = new Place(row.shape.key(), row.shape.windowStart(), row.shape.windowEnd());
     rows.stretch()
         .undoneBy()
         .ifPresent(
-            restart ->
-                rowsByRestart.computeIfAbsent(restart, first -> new ArrayList<>()).add(written));
+            restart -> {
+              long sure =
+                  place.key < 0 || restart >= savedEpochs.size()
+                      ? Long.MIN_VALUE
+                      : pairing.surePartnerTime(place.key, place.end - 1, savedEpochs.get(restart));
+              rowsByRestart
+                  .computeIfAbsent(restart, first -> new ArrayList<>())
+                  .add(new Written(rows, index, place, sure));
+            });
   }
 
   void forEachWrong(ObjIntConsumer<Rows> report) {
@@ -185,8 +197,10 @@ final class UndoneTotals implements SurvivorListener {
     aggregates.merge(into.totals, 0, part.totals, part.firstTotal);
   }
 
-  private boolean isThatOf(RowFacts total) {
-    return partners == null ? row.shape.compare(total) == 0 : partners.anyGives(row.shape, total);
+  private boolean isThatOf(RowFacts total, long surePartnerTime) {
+    return partners == null
+        ? row.shape.compare(total) == 0
+        : partners.anyGives(row.shape, total, surePartnerTime);
   }
 
   @Override
@@ -257,7 +271,8 @@ final class UndoneTotals implements SurvivorListener {
   private void fire(RowFacts total) {
     List<Written> rows = open.get(new Place(total.key, total.windowStart, total.windowEnd));
     if (rows != null && total.count > 0) {
-      rows.removeIf(each -> row.read(each.rows, each.index) && isThatOf(total));
+      rows.removeIf(
+          each -> row.read(each.rows, each.index) && isThatOf(total, each.surePartnerTime));
     }
   }
 }

@@ -14,11 +14,13 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Workload;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ public final class MadeOrder implements OrderTap {
   private final Spec spec;
   private final boolean ordersKeys;
 
+  private final Set<String> planned = new HashSet<>();
   private final LatestValues ranks = new LatestValues();
   private final Map<String, SplitUpdates> updates = new LinkedHashMap<>();
   private final Makers makers = new Makers(() -> !updates.isEmpty());
@@ -85,6 +88,11 @@ public final class MadeOrder implements OrderTap {
   public boolean planned() {
     updates.clear();
     return ordersKeys;
+  }
+
+  @Override
+  public void plannedIn(Set<String> operators) {
+    planned.addAll(operators);
   }
 
   @Override
@@ -177,6 +185,12 @@ public final class MadeOrder implements OrderTap {
           .first(between -> between.stream().allMatch(makers::passesOrderOn))
           .ifPresent(evidence -> findings.add(FindingKind.OUT_OF_ORDER, () -> evidence));
       updates.values().stream()
+          .filter(
+              output ->
+                  planned.isEmpty()
+                      || output
+                          .deleters()
+                          .allMatch(maker -> makers.isAnOperatorOtherThan(planned, maker)))
           .flatMap(output -> output.breach(input).stream())
           .forEach(evidence -> findings.add(FindingKind.LOST, () -> evidence));
     }

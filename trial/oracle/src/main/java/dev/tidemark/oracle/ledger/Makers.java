@@ -6,7 +6,12 @@ import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.Place;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +25,10 @@ import org.jspecify.annotations.Nullable;
 final class Makers {
   private final List<String> ids = new ArrayList<>();
   private final List<String> names = new ArrayList<>();
+
+  /** The names of each keyed operator, in all releases. */
+  private final Map<Integer, Set<String>> operators = new HashMap<>();
+
   private final BitSet withOwnOrder = new BitSet();
   private final BitSet withNoOrder = new BitSet();
   private final LatestValues causeByLane = new LatestValues();
@@ -49,6 +58,7 @@ final class Makers {
 
   OrderTap.Keyed operator(String id, String name) {
     int maker = numberOf(id, "emitted by '" + name + "'");
+    operators.computeIfAbsent(maker, first -> new HashSet<>()).add(name);
     long task = ++tasks;
     return (keyHash, moment, inHand) -> row(maker, keyOf(task, keyHash), moment, inHand);
   }
@@ -69,6 +79,10 @@ final class Makers {
       withOwnOrder.set(maker, before != LatestValues.NONE && before != inHand.lane());
     }
     return new Place(maker, lane, rank, inHand.rank(), passesOrderOn(maker) ? inHand : null);
+  }
+
+  boolean isAnOperatorOtherThan(Set<String> some, int maker) {
+    return operators.containsKey(maker) && Collections.disjoint(some, operators.get(maker));
   }
 
   /** So far. */

@@ -4,9 +4,11 @@ import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.taps.Place;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.workload.Workload;
+import java.util.BitSet;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The rule for one upsert's deletes where the contract predicts none: one record or timer must not
@@ -17,6 +19,7 @@ final class SplitUpdates {
   private final SplitCalls byCause = new SplitCalls();
   private final SplitCalls byRow = new SplitCalls();
   private final SurplusWrites surplus = new SurplusWrites();
+  private final BitSet deleters = new BitSet();
   private boolean countsEvents;
 
   /**
@@ -39,6 +42,7 @@ final class SplitUpdates {
     if (countsEvents) {
       surplus.add(key, keyText, place.call(), stretch, true);
     }
+    deleters.set(place.maker());
     byCause.deleted(key, place.call());
     byRow.deleted(key, place.rank());
   }
@@ -54,6 +58,11 @@ final class SplitUpdates {
     if (countsEvents) {
       surplus.add(key, keyText, place.call(), stretch, false);
     }
+  }
+
+  /** The makers of its tombstones. */
+  IntStream deleters() {
+    return deleters.stream();
   }
 
   Optional<Evidence> breach(Workload input) {

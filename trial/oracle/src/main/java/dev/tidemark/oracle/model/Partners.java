@@ -35,6 +35,7 @@ public final class Partners {
 
   private final PartnerLists lists;
   private long earliestStamp = Long.MIN_VALUE;
+  private int lastEpoch = Integer.MIN_VALUE;
 
   /** The join's input has so many keys, and its events so many values. */
   public Partners(Contract.Join rule, int keys, int values, Lineage lineage, Spill spill) {
@@ -46,6 +47,7 @@ public final class Partners {
 
   /** Flink's interval join takes an event at its watermark, but may have lost its match by then. */
   public Route add(Event event, long watermark, int epoch) {
+    lastEpoch = epoch;
     boolean late = interval ? event.time < watermark : event.time <= watermark;
     if (!late || rule.late().equals(Contract.USED)) {
       int key = (int) event.key;
@@ -106,6 +108,11 @@ public final class Partners {
   public void prefetchToAdd(Lookups lookups) {
     lists.prefetch(lookups);
     lists.prefetchOlder(lookups);
+  }
+
+  /** That of the last partner so far. */
+  public int lastEpoch() {
+    return lastEpoch;
   }
 
   /** Gives the true values of a candidate. */

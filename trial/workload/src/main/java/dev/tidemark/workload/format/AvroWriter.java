@@ -72,6 +72,11 @@ final class AvroWriter implements RecordWriter {
   }
 
   @Override
+  public void begin(long time) {
+    unspoken.begin(time);
+  }
+
+  @Override
   public int write(long[] values, byte[] into) {
     int at = writeFrame(into);
     for (int next = 0; next < steps.length; next++) {

@@ -48,9 +48,9 @@ public final class OpaqueFields {
   }
 
   /** Those of an event, in the order of {@link OpaqueField#of}. */
-  public List<Content> of(int version, long[] values) {
+  public List<Content> of(int version, long time, long[] values) {
     List<Content> contents = new ArrayList<>();
-    byte[] record = fields.isEmpty() ? buffer : write(version, values);
+    byte[] record = fields.isEmpty() ? buffer : write(version, time, values);
     while (contents.size() < fields.size()) {
       contents.add(new Content(contents.size(), version, record));
     }
@@ -62,7 +62,7 @@ public final class OpaqueFields {
     kept = records;
   }
 
-  private byte[] write(int version, long[] values) {
+  private byte[] write(int version, long time, long[] values) {
     if (kept != null) {
       byte[] bare = kept.apply(values);
       int frame =
@@ -77,6 +77,7 @@ public final class OpaqueFields {
             first ->
                 formats.writer(name, input, input.versions().get(version), FineDigits.Kind.NONE));
     buffer = buffer.length < writer.maxLength() ? new byte[writer.maxLength()] : buffer;
+    writer.begin(time);
     return Arrays.copyOf(buffer, writer.write(values, buffer));
   }
 

@@ -57,6 +57,11 @@ final class ProtobufWriter implements RecordWriter {
   }
 
   @Override
+  public void begin(long time) {
+    unspoken.begin(time);
+  }
+
+  @Override
   public int write(long[] values, byte[] into) {
     CodedOutputStream out = CodedOutputStream.newInstance(into);
     try {

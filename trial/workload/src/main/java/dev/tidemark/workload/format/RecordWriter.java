@@ -10,6 +10,9 @@ public interface RecordWriter {
   /** How long a buffer {@link #write} needs. */
   int maxLength();
 
+  /** The next records are of an event with this time. */
+  default void begin(long time) {}
+
   /** Writes the true values, by field, and returns the length. */
   int write(long[] values, byte[] into);
 

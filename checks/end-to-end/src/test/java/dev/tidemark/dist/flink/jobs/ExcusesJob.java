@@ -7,6 +7,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.ProcessFunction;
 import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
+import org.apache.flink.streaming.api.windowing.evictors.CountEvictor;
 import org.apache.flink.util.Collector;
 
 /** A copy of its events, or their sums by a window. It may have any bound on disorder. */
@@ -34,6 +35,13 @@ public final class ExcusesJob {
                   .keyBy(row -> row.key)
                   .window(TumblingEventTimeWindows.of(minute))
                   .reduce(Row::plus);
+          case "evicting" ->
+              events
+                  .keyBy(row -> row.key)
+                  .window(TumblingEventTimeWindows.of(minute))
+                  .evictor(CountEvictor.of(1_000))
+                  .reduce(Row::plus)
+                  .uid("sum");
           case "session" ->
               events
                   .keyBy(row -> row.key)

@@ -1,8 +1,14 @@
 package dev.tidemark.flink.plan;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
 import org.apache.flink.streaming.api.windowing.assigners.MergingWindowAssigner;
@@ -14,8 +20,13 @@ import org.apache.flink.streaming.runtime.operators.windowing.WindowOperator;
  *
  * @param allPlanned whether the job is SQL from its sources to its sinks
  * @param byNode the operators that a planner chose, by their ids in the stream graph
+ * @param around for each of those, its name and the names of all before and after it
  */
-public record Retractions(boolean allPlanned, Map<Integer, Chosen> byNode, boolean mergesSessions) {
+public record Retractions(
+    boolean allPlanned,
+    Map<Integer, Chosen> byNode,
+    Map<Integer, Set<String>> around,
+    boolean mergesSessions) {
   /** Which of an operator's rows may end as a delete that the job cannot avoid. */
   public enum Chosen {
     /** It passes each row on. */
@@ -40,11 +51,30 @@ public record Retractions(boolean allPlanned, Map<Integer, Chosen> byNode, boole
     return new Retractions(
         !byNode.isEmpty() && graph.getStreamNodes().stream().noneMatch(Retractions::converts),
         byNode,
+        byNode.keySet().stream().collect(Collectors.toMap(id -> id, id -> namesAround(graph, id))),
         graph.getStreamNodes().stream()
             .anyMatch(
                 node ->
                     Operators.operator(node) instanceof WindowOperator<?, ?, ?, ?, ?> window
                         && window.getWindowAssigner() instanceof MergingWindowAssigner));
+  }
+
+  private static Set<String> namesAround(StreamGraph graph, int id) {
+    Set<String> names = new HashSet<>();
+    for (boolean before : new boolean[] {true, false}) {
+      Set<Integer> seen = new HashSet<>();
+      Deque<Integer> next = new ArrayDeque<>(List.of(id));
+      while (!next.isEmpty()) {
+        StreamNode node = graph.getStreamNode(next.remove());
+        names.add(node.getOperatorName());
+        (before
+                ? node.getInEdges().stream().map(StreamEdge::getSourceId)
+                : node.getOutEdges().stream().map(StreamEdge::getTargetId))
+            .filter(seen::add)
+            .forEach(next::add);
+      }
+    }
+    return names;
   }
 
   private static Chosen chosenBy(StreamNode node) {

@@ -90,7 +90,9 @@ final class StageOperators {
         && !(operator instanceof WindowOperator<?, ?, ?, ?, ?> flinks
             && flinks.getWindowAssigner().isEventTime()
             && !(operator instanceof EvictingWindowOperator<?, ?, ?, ?>))) {
-      return "it is not Flink's window operator in event time, without an evictor. Describe it by a 'model', or use contract.window with 'lineage: values-only'.";
+      return "it is not Flink's window operator in event time, without an evictor. "
+          + (Operators.isWindow(node) ? "Use" : "Describe it by a 'model', or use")
+          + " contract.window with 'lineage: values-only'.";
     }
     if (stage.window() == null && Operators.isWindow(node)) {
       return "it is a window, and the stage has none.";

@@ -9,6 +9,8 @@ import dev.tidemark.flink.plan.Retractions;
 import dev.tidemark.flink.plan.Retractions.Chosen;
 import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.Place;
+import java.util.Objects;
+import java.util.Set;
 import org.apache.flink.api.common.functions.RichFunction;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
@@ -52,7 +54,12 @@ record PlacedRows<T>(
               .byNode()
               .getOrDefault(operator.getOperatorConfig().getVertexID(), Chosen.NONE);
       if (chosen != Chosen.NONE && !retractions.allPlanned()) {
-        Internals.wrapOutput(operator, output -> new PlannedDeletes<>(output, chosen, order));
+        Set<String> around =
+            Objects.requireNonNull(
+                retractions.around().get(operator.getOperatorConfig().getVertexID()));
+        Internals.wrapOutput(
+            operator,
+            output -> new PlannedDeletes<>(output, chosen, () -> order.plannedIn(around)));
       }
       if (mayHaveKeyedState(operator)) {
         TracedOperator named = TracedOperator.of(operator.getOperatorConfig());

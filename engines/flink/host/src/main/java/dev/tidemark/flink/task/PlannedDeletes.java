@@ -2,7 +2,6 @@ package dev.tidemark.flink.task;
 
 import dev.tidemark.flink.chain.ForwardingOutput;
 import dev.tidemark.flink.plan.Retractions.Chosen;
-import dev.tidemark.taps.OrderTap;
 import org.apache.flink.streaming.api.operators.Output;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.table.data.RowData;
@@ -10,7 +9,8 @@ import org.apache.flink.types.RowKind;
 import org.apache.flink.util.OutputTag;
 
 /** The output of a planned operator. It tells the oracle once the plan itself takes a row back. */
-record PlannedDeletes<T>(@Override Output<StreamRecord<T>> wrapped, Chosen chosen, OrderTap order)
+record PlannedDeletes<T>(
+    @Override Output<StreamRecord<T>> wrapped, Chosen chosen, Runnable onDelete)
     implements ForwardingOutput<T> {
 
   @Override
@@ -18,7 +18,7 @@ record PlannedDeletes<T>(@Override Output<StreamRecord<T>> wrapped, Chosen chose
     if (record.getValue() instanceof RowData row
         && (row.getRowKind() == RowKind.DELETE
             || (row.getRowKind() == RowKind.UPDATE_BEFORE && chosen == Chosen.ALL_RETRACTIONS))) {
-      order.planned();
+      onDelete.run();
     }
     wrapped.collect(record);
   }
