@@ -9,12 +9,14 @@ import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.state.OperatorStateStore;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.SavepointType;
 import org.apache.flink.runtime.checkpoint.SnapshotType;
 import org.apache.flink.runtime.execution.SuppressRestartsException;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
+import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.runtime.state.TestableKeyedStateBackend;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
@@ -50,6 +52,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   private transient RecentTimes recent;
   private transient Handover handover;
   private transient FirstRecords first;
+  private transient HeldRecords<T> held;
   private transient Counter behindRestored;
   private transient long restored;
   private transient long received;
@@ -96,6 +99,21 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     behindRestored = getMetricGroup().counter("numRecordsBehindRestoredWatermark");
     received = NO_WATERMARK;
     sent = NO_WATERMARK;
+    ClassLoader loader = getUserCodeClassloader();
+    held = new HeldRecords<>(store, getOperatorConfig().getTypeSerializerIn(0, loader));
+    held.restore(loader, this::ownsKeyOf);
+    first.resume(held.records);
+  }
+
+  @SuppressWarnings("unchecked") // It is the selector of the guard's only input.
+  private boolean ownsKeyOf(T value) throws Exception {
+    var keys =
+        (KeySelector<T, ?>) getOperatorConfig().getStatePartitioner(0, getUserCodeClassloader());
+    return task().getIndexOfThisSubtask()
+        == KeyGroupRangeAssignment.assignKeyToParallelOperator(
+            keys.getKey(value),
+            task().getMaxNumberOfParallelSubtasks(),
+            task().getNumberOfParallelSubtasks());
   }
 
   /**
@@ -170,6 +188,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
             options.isExactlyOnceMode(),
             first.leaveInDoubt(received) ? SavedWatermark.EARLIER_JOB : job()),
         inputs.names);
+    held.save();
     return super.snapshotState(checkpoint, time, options, streams);
   }
 
@@ -188,7 +207,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   @Override
   public void processElement(StreamRecord<T> record) throws Exception {
-    sendHighest();
     if (record.hasTimestamp()) {
       long time = record.getTimestamp();
       recent.add(time);
@@ -199,7 +217,12 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
         noteBehindRestored(time);
       }
     }
-    output.collect(record);
+    sendHighest();
+    if (first.mustWait(received)) {
+      held.add(record);
+    } else {
+      output.collect(record);
+    }
   }
 
   /** Later tasks have the watermark already, and only a failover takes it back. */
@@ -244,9 +267,19 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     return Math.max(restored, received);
   }
 
+  /** Records that have waited meet the watermark that they would have met at once. */
   private void sendHighest() throws Exception {
-    if (highest() > sent) {
-      sent = highest();
+    if (!held.records.isEmpty() && !first.mustWait(received)) {
+      send(restored);
+      held.records.forEach(output::collect);
+      held.records.clear();
+    }
+    send(highest());
+  }
+
+  private void send(long watermark) throws Exception {
+    if (watermark > sent) {
+      sent = watermark;
       super.processWatermark(new Watermark(sent));
     }
   }

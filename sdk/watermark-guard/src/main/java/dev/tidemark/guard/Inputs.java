@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.functions.FilterFunction;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
@@ -24,10 +25,18 @@ final class Inputs implements Serializable {
   static final ConfigOption<List<String>> UNCHANGED =
       ConfigOptions.key("tidemark.guard.unchanged-sources").stringType().asList().defaultValues();
 
+  /** The digests, as the guard logs them, of edited code that gives events the times it gave. */
+  static final ConfigOption<List<String>> UNCHANGED_TIMES =
+      ConfigOptions.key("tidemark.guard.unchanged-times").stringType().asList().defaultValues();
+
   private static final long serialVersionUID = 1;
 
   /** Begins the names that savepoints of 0.6.0 and 0.7.0 lack, and are trusted without. */
   private static final String DETAIL = "with ";
+
+  private static final String TIMES = DETAIL + "times by code ";
+
+  private final Set<String> vouched = new TreeSet<>();
 
   final Set<String> names = new TreeSet<>();
 
@@ -56,25 +65,53 @@ final class Inputs implements Serializable {
           uid != null && unchanged.contains(uid));
     }
     stream.getTransformation().getTransitivePredecessors().stream()
-        .flatMap(Inputs::strategyOf)
+        .distinct()
         .forEach(inputs::addStamps);
+    stream
+        .getExecutionEnvironment()
+        .getConfiguration()
+        .get(UNCHANGED_TIMES)
+        .forEach(digest -> inputs.vouched.add(TIMES + digest));
     return inputs;
   }
 
-  private static Stream<WatermarkStrategy<?>> strategyOf(Transformation<?> step) {
+  private void addStamps(Transformation<?> step) {
     Object strategy = Fields.field(step, "watermarkStrategy");
-    return strategy instanceof WatermarkStrategy
-        ? Stream.of((WatermarkStrategy<?>) strategy)
-        : Stream.empty();
+    if (strategy == null) {
+      strategy = Subscription.of(step).strategy;
+    }
+    if (!(strategy instanceof WatermarkStrategy)) {
+      return;
+    }
+    List<Object> before =
+        step.getTransitivePredecessors().stream()
+            .distinct()
+            .sorted(Comparator.comparingInt(Transformation::getId))
+            .flatMap(Inputs::functionsOf)
+            .collect(Collectors.toList());
+    String digest = Stamps.of((WatermarkStrategy<?>) strategy, before);
+    if (digest == null) {
+      addUnknown("how a timestamp assigner or decoder that cannot be read stamps events");
+    } else {
+      names.add(TIMES + digest);
+    }
   }
 
-  private void addStamps(WatermarkStrategy<?> strategy) {
-    String digest = Stamps.of(strategy);
-    if (digest == null) {
-      addUnknown("how a timestamp assigner that cannot be read stamps events");
-    } else {
-      names.add(DETAIL + "timestamp assigner " + digest);
+  /** What makes or changes the events in a step. */
+  private static Stream<Object> functionsOf(Transformation<?> step) {
+    if (step.getInputs().isEmpty()) {
+      return Subscription.of(step).decoders.stream();
     }
+    Object factory = Fields.field(step, "operatorFactory");
+    Object operator = Fields.field(factory, "operator");
+    return Stream.of(
+            Fields.field(step, "reducer"),
+            Fields.field(factory, "asyncFunction"),
+            Fields.field(operator, "userFunction"),
+            operator == null || JobCode.isLibrary(operator.getClass()) || Chains.isGuard(step)
+                ? null
+                : operator)
+        .filter(function -> function != null && !(function instanceof FilterFunction));
   }
 
   private void addUnknown(String what) {
@@ -98,6 +135,13 @@ final class Inputs implements Serializable {
     differences.removeIf(name -> names.contains(name) && saved.contains(name));
     if (saved.stream().noneMatch(name -> name.startsWith(DETAIL))) {
       differences.removeIf(name -> name.startsWith(DETAIL));
+    }
+    Set<String> edited =
+        differences.stream()
+            .filter(name -> name.startsWith(TIMES) && names.contains(name))
+            .collect(Collectors.toSet());
+    if (!edited.isEmpty() && vouched.containsAll(edited)) {
+      differences.removeIf(name -> name.startsWith(TIMES));
     }
     return differences;
   }

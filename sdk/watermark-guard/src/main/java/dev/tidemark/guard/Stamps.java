@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.lang.invoke.SerializedLambda;
@@ -12,64 +11,56 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.format.DateTimeFormatter;
-import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.metrics.Metric;
 import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.ClassReader;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.Handle;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.Opcodes;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.Type;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.AbstractInsnNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.ClassNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.FieldInsnNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.IntInsnNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.InvokeDynamicInsnNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.LdcInsnNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.MethodInsnNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.MethodNode;
-import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.VarInsnNode;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A digest of how a strategy stamps events: its assigner's instructions, and the values that it
- * holds. It leaves out the names of classes, lambdas and getters, which change in any release.
+ * A digest of how events get their times: the {@link Slice} of an assigner and of the decoders and
+ * functions before it, and the values that this code reads from them.
  */
 final class Stamps {
-  private static final int CLASS_VERSION_BYTE = 7;
-  private static final Pattern LIBRARIES =
-      Pattern.compile("\\[|(java|scala|kotlin|org/apache|org/joda|com/google|com/fasterxml)/");
-  private static final Pattern PLAIN_TYPES =
-      Pattern.compile(
-          ".|Ljava/(time/.*|math/.*|lang/(String|Long|Integer|Double|Boolean)|util/concurrent/TimeUnit);");
+  private static final Pattern BLIND_ASSIGNERS =
+      Pattern.compile("org\\.apache\\.flink\\..*\\.(RecordTimestamp|IngestionTime)Assigner");
+  private static final Set<String> NO_ENTRIES =
+      Set.of(
+          "equals",
+          "hashCode",
+          "toString",
+          "close",
+          "getProducedType",
+          "serialize",
+          "createWatermarkGenerator",
+          "getCurrentWatermark");
 
-  private final ClassLoader loader;
-  private final List<MethodInsnNode> virtualCalls = new ArrayList<>();
-  private final Set<String> followed = new HashSet<>();
-  private final Set<String> fieldsRead = new HashSet<>();
+  private final JobCode code = new JobCode();
+  private final Slice slice = new Slice(code);
+  private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
 
-  private Stamps(ClassLoader loader) {
-    this.loader = loader;
-  }
+  private Stamps() {}
 
-  /** Null if the assigner cannot be made or read outside a task. */
-  static @Nullable String of(WatermarkStrategy<?> strategy) {
+  /** Null if the assigner cannot be made outside a task, or something cannot be read. */
+  static @Nullable String of(WatermarkStrategy<?> strategy, List<Object> before) {
     try {
       Object assigner = strategy.createTimestampAssigner(UnregisteredMetricsGroup::new);
-      Stamps stamps = new Stamps(assigner.getClass().getClassLoader());
-      if (assigner.getClass().isSynthetic()) {
-        stamps.addLambda(assigner);
-      } else {
-        stamps.addObject(assigner);
-      }
-      return UUID.nameUUIDFromBytes(stamps.text.toByteArray()).toString();
+      boolean blind = BLIND_ASSIGNERS.matcher(assigner.getClass().getName()).matches();
+      return new Stamps().digest(List.of(assigner, blind ? List.of() : before));
     } catch (IOException
         | ReflectiveOperationException
         | RuntimeException
@@ -78,194 +69,149 @@ final class Stamps {
     }
   }
 
-  private void addLambda(Object assigner) throws IOException, ReflectiveOperationException {
-    if (!(assigner instanceof Serializable)) {
-      addLambdasBeside(assigner);
-      return;
-    }
-    Method describe = assigner.getClass().getDeclaredMethod("writeReplace");
-    describe.setAccessible(true);
-    SerializedLambda lambda = (SerializedLambda) describe.invoke(assigner);
-    addCall(lambda.getImplClass(), lambda.getImplMethodName(), lambda.getImplMethodSignature());
-    addValues(assigner);
-  }
-
-  /** Only a serializable lambda names its method, so this takes each that could be the one. */
-  private void addLambdasBeside(Object assigner) throws IOException, ReflectiveOperationException {
-    String name = Type.getInternalName(assigner.getClass());
-    for (MethodNode method : read(name.substring(0, name.indexOf("$$Lambda"))).methods) {
-      for (AbstractInsnNode step : method.instructions) {
-        if (step instanceof InvokeDynamicInsnNode
-            && ((InvokeDynamicInsnNode) step).name.equals("extractTimestamp")) {
-          addStep(step);
-        }
-      }
-    }
-    addValues(assigner);
-  }
-
-  private void addObject(Object assigner) throws IOException, ReflectiveOperationException {
-    Method method = assigner.getClass().getMethod("extractTimestamp", Object.class, long.class);
-    addCall(
-        Type.getInternalName(method.getDeclaringClass()),
-        method.getName(),
-        Type.getMethodDescriptor(method));
-    // Flink's own base classes are not read, so their calls to the job's code are not seen.
-    for (String name : List.of("extractTimestamp", "extractAscendingTimestamp")) {
-      addBody(Type.getInternalName(assigner.getClass()), name, "(Ljava/lang/Object;)J");
-    }
-    addOverrides(assigner);
-    addValues(assigner);
-  }
-
-  /** What the calls so far would run on this object. Each may add further calls. */
-  private void addOverrides(Object receiver) throws IOException, ReflectiveOperationException {
-    String type = Type.getInternalName(receiver.getClass());
-    for (int next = 0; next < virtualCalls.size(); next++) {
-      addBody(type, virtualCalls.get(next).name, virtualCalls.get(next).desc);
-    }
-  }
-
-  private void addValues(Object assigner) throws IOException, ReflectiveOperationException {
-    for (Class<?> type = assigner.getClass(); type != null; type = type.getSuperclass()) {
-      for (Field field : type.getDeclaredFields()) {
-        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) == 0
-            && (type.isSynthetic() || fieldsRead.contains(field.getName()))) {
-          addValue(Fields.field(assigner, field.getName()));
-        }
-      }
-    }
+  /** The code says which values count, and those bring more code. */
+  private String digest(List<Object> functions) throws IOException, ReflectiveOperationException {
+    do {
+      text.reset();
+      addValue(functions);
+    } while (slice.grow());
+    add(SliceText.of(code, slice));
+    return UUID.nameUUIDFromBytes(text.toByteArray()).toString();
   }
 
   private void addValue(@Nullable Object value) throws IOException, ReflectiveOperationException {
     if (value == null || value instanceof DateTimeFormatter) {
-      addText(value);
-    } else if (value instanceof Serializable && value.getClass().isSynthetic()) {
+      add(SliceText.ofValue(value));
+    } else if (!isPlumbing(value) && open.add(value)) {
+      addObject(value);
+      open.remove(value);
+    }
+  }
+
+  private static boolean isPlumbing(Object value) {
+    return value instanceof Metric
+        || value instanceof MetricGroup
+        || value instanceof TypeInformation
+        || value instanceof TypeSerializer;
+  }
+
+  private void addObject(Object value) throws IOException, ReflectiveOperationException {
+    Class<?> type = value.getClass();
+    if (value instanceof Class) {
+      addEntries((Class<?>) value);
+    } else if (type.isSynthetic()) {
       addLambda(value);
-    } else if (!(value instanceof Metric || value instanceof MetricGroup)) {
-      if (value.getClass().getClassLoader() != null) {
-        addOverrides(value);
+    } else if (value instanceof Object[] || (value instanceof List && JobCode.isLibrary(type))) {
+      for (Object item : value instanceof List ? ((List<?>) value).toArray() : (Object[]) value) {
+        addValue(item);
       }
+    } else if (!JobCode.isLibrary(type)) {
+      add(value instanceof Enum ? ((Enum<?>) value).name() : "");
+      addEntries(type);
+      addFields(value);
+    } else if (type.getName().startsWith("org.apache.flink.") && !(value instanceof Enum)) {
+      add(type.getSimpleName());
+      addFields(value);
+    } else {
       try (ObjectOutputStream out = new ObjectOutputStream(text)) {
         out.writeObject(value);
       }
     }
   }
 
-  /** A formatter's own text lacks its zone, and may hold the identity hash of a part. */
-  private void addText(@Nullable Object value) {
-    add(
-        value instanceof DateTimeFormatter
-            ? value.toString().replaceAll("@[0-9a-f]+", "") + ((DateTimeFormatter) value).getZone()
-            : String.valueOf(value));
+  /** What Flink or Kafka can call: the methods of their own types. */
+  private void addEntries(Class<?> type) throws IOException {
+    if (JobCode.isLibrary(type)) {
+      return;
+    }
+    String name = code.nameOf(type);
+    if (code.lineage(name).isEmpty()) {
+      throw new IOException(name + " has no class file");
+    }
+    Set<String> callbacks = callbacks(type).collect(Collectors.toSet());
+    slice.addReceiver(name);
+    code.methods(name)
+        .filter(method -> callbacks.contains(method.name) && !NO_ENTRIES.contains(method.name))
+        .sorted(Comparator.comparing(method -> method.name))
+        .forEach(slice::enter);
   }
 
-  /** A method's instructions the first time, or else its name. A library's always goes by name. */
-  private void addCall(String owner, String name, String signature)
+  private static Stream<String> callbacks(Class<?> type) {
+    boolean calls =
+        type.getName().startsWith("org.apache.flink.")
+            || type.getName().startsWith("org.apache.kafka.")
+            || type.getName().startsWith("java.util.function.");
+    return Stream.concat(
+        calls ? Stream.of(type.getDeclaredMethods()).map(Method::getName) : Stream.empty(),
+        Stream.<Class<?>>concat(
+                Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+            .flatMap(Stamps::callbacks));
+  }
+
+  private void addLambda(Object function) throws IOException, ReflectiveOperationException {
+    String name = code.nameOf(function.getClass());
+    if (!(function instanceof Serializable)) {
+      addLambdasBeside(function, name.substring(0, name.indexOf("$$Lambda")));
+      return;
+    }
+    Method describe = function.getClass().getDeclaredMethod("writeReplace");
+    describe.setAccessible(true);
+    SerializedLambda lambda = (SerializedLambda) describe.invoke(function);
+    String method = lambda.getImplMethodName();
+    var body = code.method(lambda.getImplClass(), method, lambda.getImplMethodSignature());
+    body.ifPresentOrElse(slice::enter, () -> add(method.startsWith("lambda$") ? "lambda" : method));
+    for (int held = 0; held < lambda.getCapturedArgCount(); held++) {
+      Object value = lambda.getCapturedArg(held);
+      if (held == 0 && value != null && !method.startsWith("lambda$")) {
+        code.method(code.nameOf(value.getClass()), method, lambda.getImplMethodSignature())
+            .ifPresent(slice::enter);
+        addValue(value);
+      } else if (body.isEmpty()) {
+        addValue(value);
+      } else if (slice.uses(body.get(), held)) {
+        addHeldByTheJob(value);
+      }
+    }
+  }
+
+  /** Only a serializable lambda names its method, so this takes each that could be the one. */
+  private void addLambdasBeside(Object function, String host)
       throws IOException, ReflectiveOperationException {
-    if (!addBody(owner, name, signature)) {
-      add(name);
+    String made = ")" + Type.getDescriptor(function.getClass().getInterfaces()[0]);
+    code.methods(host)
+        .flatMap(method -> Stream.of(method.instructions.toArray()))
+        .filter(
+            step ->
+                step instanceof InvokeDynamicInsnNode
+                    && ((InvokeDynamicInsnNode) step).desc.endsWith(made))
+        .forEach(step -> slice.callees(step).forEach(slice::enter));
+    addFields(function);
+  }
+
+  private void addFields(Object owner) throws IOException, ReflectiveOperationException {
+    for (Class<?> type = owner.getClass();
+        type != null && type.getClassLoader() != null;
+        type = type.getSuperclass()) {
+      for (Field field : type.getDeclaredFields()) {
+        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) != 0) {
+          continue;
+        }
+        if (JobCode.isLibrary(owner.getClass())) {
+          addValue(Fields.field(owner, field.getName()));
+        } else if (type.isSynthetic() || slice.reads(field.getName())) {
+          addHeldByTheJob(Fields.field(owner, field.getName()));
+        }
+      }
     }
   }
 
-  /** Adds the method that a class has or inherits. False if it has none, or was asked before. */
-  private boolean addBody(String owner, String name, String signature)
+  private void addHeldByTheJob(@Nullable Object value)
       throws IOException, ReflectiveOperationException {
-    if (LIBRARIES.matcher(owner).lookingAt() || !followed.add(owner + "." + name + signature)) {
-      return false;
-    }
-    ClassNode type = read(owner);
-    for (MethodNode method : type.methods) {
-      if (method.name.equals(name)
-          && method.desc.equals(signature)
-          && method.instructions.size() > 0) {
-        for (AbstractInsnNode step : method.instructions) {
-          addStep(step);
-        }
-        return true;
-      }
-    }
-    boolean found = addBody(type.superName, name, signature);
-    for (String parent : type.interfaces) {
-      found = found || addBody(parent, name, signature);
-    }
-    return found;
+    Object asked = value == null ? null : Options.askedFor(value, slice).orElse(null);
+    addValue(asked == null ? value : asked);
   }
 
-  private void addStep(AbstractInsnNode step) throws IOException, ReflectiveOperationException {
-    int code = step.getOpcode();
-    if (step instanceof MethodInsnNode) {
-      MethodInsnNode call = (MethodInsnNode) step;
-      if (code == Opcodes.INVOKEVIRTUAL || code == Opcodes.INVOKEINTERFACE) {
-        virtualCalls.add(call);
-      }
-      addCall(call.owner, call.name, call.desc);
-    } else if (step instanceof InvokeDynamicInsnNode) {
-      for (Object argument : ((InvokeDynamicInsnNode) step).bsmArgs) {
-        if (argument instanceof Handle) {
-          Handle body = (Handle) argument;
-          addCall(body.getOwner(), body.getName(), body.getDesc());
-        } else if (argument instanceof String) {
-          add(argument);
-        }
-      }
-    } else if (step instanceof FieldInsnNode) {
-      addField((FieldInsnNode) step);
-    } else if (step instanceof LdcInsnNode) {
-      add(((LdcInsnNode) step).cst);
-    } else if (step instanceof IntInsnNode) {
-      add(((IntInsnNode) step).operand);
-    } else if (code > 0
-        && !(step instanceof VarInsnNode)
-        && code != Opcodes.CHECKCAST
-        && (code < Opcodes.IRETURN || code > Opcodes.RETURN)) {
-      add("#" + code);
-    }
-  }
-
-  /** The compiler inlines literal numbers and texts, but not computed ones, durations or zones. */
-  private void addField(FieldInsnNode use) throws ReflectiveOperationException {
-    fieldsRead.add(use.name);
-    add(use.name);
-    if (use.getOpcode() == Opcodes.GETSTATIC && PLAIN_TYPES.matcher(use.desc).matches()) {
-      addConstant(loader.loadClass(use.owner.replace('/', '.')), use);
-    }
-  }
-
-  /** A number that is not final is more likely a count than a setting. */
-  private void addConstant(Class<?> owner, FieldInsnNode use) throws IllegalAccessException {
-    for (Field field : owner.getDeclaredFields()) {
-      if (field.getName().equals(use.name)) {
-        if ((Modifier.isFinal(field.getModifiers()) || use.desc.startsWith("Ljava/time/"))
-            && field.trySetAccessible()) {
-          addText(field.get(null));
-        }
-        return;
-      }
-    }
-    for (Class<?> parent : owner.getInterfaces()) {
-      addConstant(parent, use);
-    }
-    if (owner.getSuperclass() != null) {
-      addConstant(owner.getSuperclass(), use);
-    }
-  }
-
-  private void add(Object word) {
+  private void add(String word) {
     text.writeBytes((word + " ").getBytes(UTF_8));
-  }
-
-  private ClassNode read(String owner) throws IOException {
-    try (InputStream file = loader.getResourceAsStream(owner + ".class")) {
-      if (file == null) {
-        throw new IOException(owner + " has no class file");
-      }
-      byte[] bytes = file.readAllBytes();
-      // Flink's ASM refuses a newer Java's number, though the instructions are the same.
-      bytes[CLASS_VERSION_BYTE] = (byte) Opcodes.V11;
-      ClassNode type = new ClassNode();
-      new ClassReader(bytes).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
-      return type;
-    }
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.guard;
 
 import static dev.tidemark.guard.Fields.field;
 
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -13,6 +14,7 @@ import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
 import org.apache.flink.streaming.api.transformations.LegacySourceTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.util.SerializedValue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,12 @@ final class Subscription {
 
   /** Connectors and brokers. */
   final List<String> origins = new ArrayList<>();
+
+  /** What makes events of the bytes. */
+  final List<Object> decoders = new ArrayList<>();
+
+  /** The older Kafka consumer keeps its strategy to itself. */
+  @Nullable Object strategy;
 
   /** Whether a source with the same parts and origins is sure to read the same. */
   boolean complete = true;
@@ -54,6 +62,9 @@ final class Subscription {
 
   private void read(@Nullable Object connector) {
     origins.add(className(connector));
+    Stream.of("deserializationSchema", "deserializer", "readerFormat", "generatorFunction")
+        .flatMap(name -> Stream.ofNullable(field(connector, name)))
+        .forEach(decoders::add);
     switch (className(connector)) {
       case "org.apache.flink.connector.kafka.source.KafkaSource":
         readSubscriber(field(connector, "subscriber"));
@@ -64,6 +75,7 @@ final class Subscription {
         readParts(field(topics, "fixedTopics"));
         readPattern(topics);
         readBrokers(field(connector, "properties"));
+        readStrategy(field(connector, "watermarkStrategy"));
         break;
       case "org.apache.flink.connector.file.src.FileSource":
         readParts(field(connector, "inputPaths"));
@@ -95,6 +107,18 @@ final class Subscription {
       default:
         readPattern(subscriber);
         complete = false;
+    }
+  }
+
+  private void readStrategy(@Nullable Object serialized) {
+    try {
+      if (serialized instanceof SerializedValue) {
+        strategy =
+            ((SerializedValue<?>) serialized)
+                .deserializeValue(Thread.currentThread().getContextClassLoader());
+      }
+    } catch (IOException | ClassNotFoundException unreadable) {
+      complete = false;
     }
   }
 

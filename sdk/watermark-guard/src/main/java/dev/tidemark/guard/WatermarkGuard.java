@@ -1,11 +1,9 @@
 package dev.tidemark.guard;
 
 import java.util.function.Consumer;
-import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 
 /**
  * Keeps the watermark across a restore, which Flink does not. Without it, a window operator starts
@@ -25,10 +23,9 @@ import org.apache.flink.streaming.api.transformations.PartitionTransformation;
  * had run far ahead of the records. It refuses a restore that hands it another operator's state. A
  * new deployment whose records are all behind the watermark restarts once, without it.
  *
- * <p>Barriers are always aligned on the shuffles that the job asks for above the guard, even if its
- * checkpoints are unaligned. A barrier that overtook records would leave each subtask with a
- * different watermark, and after a rescale no single one would be right for all of a subtask's
- * keys.
+ * <p>Barriers are always aligned on the shuffles above the guard, even if its checkpoints are
+ * unaligned. A barrier that overtook records would leave each subtask with a different watermark,
+ * and after a rescale no single one would be right for all of a subtask's keys.
  */
 public final class WatermarkGuard {
   private WatermarkGuard() {}
@@ -55,28 +52,24 @@ public final class WatermarkGuard {
       KeyedStream<T, K> stream, Consumer<SingleOutputStreamOperator<T>> settings) {
     StreamExecutionEnvironment job = stream.getExecutionEnvironment();
     GuardOperator<T> operator = new GuardOperator<>(Inputs.of(stream));
-    operator.whenTranslated(() -> Chains.settle(job));
+    Shuffles shuffles = Shuffles.alignAbove(stream.getTransformation());
+    operator.whenTranslated(
+        () -> {
+          shuffles.requireStillWanted();
+          Chains.settle(job);
+        });
     // Flink keeps only the last of two partitionings in a row. So this adds no shuffle, and the
     // stream's other readers keep their own partitioner.
     SingleOutputStreamOperator<T> guard =
         aligned(stream.keyBy(stream.getKeySelector(), stream.getKeyType()))
             .transform("guard", stream.getType(), operator);
     settings.accept(guard);
-    stream.getTransformation().getInputs().stream()
-        .flatMap(input -> input.getTransitivePredecessors().stream())
-        .forEach(WatermarkGuard::align);
     Chains.prepare(job);
     return aligned(new GuardedStream<>(guard, stream));
   }
 
   private static <T, K> KeyedStream<T, K> aligned(KeyedStream<T, K> shuffle) {
-    align(shuffle.getTransformation());
+    Shuffles.align(shuffle.getTransformation());
     return shuffle;
-  }
-
-  private static void align(Transformation<?> step) {
-    if (step instanceof PartitionTransformation) {
-      ((PartitionTransformation<?>) step).getPartitioner().disableUnalignedCheckpoints();
-    }
   }
 }

@@ -24,6 +24,7 @@ import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
+import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamGraphHasherV2;
 import org.apache.flink.streaming.api.graph.StreamNode;
@@ -185,6 +186,33 @@ class ChainsTest {
     branch.accept(events);
     step(WatermarkGuard.of(keyed(events), "guard"));
     return tasks(flink);
+  }
+
+  @Test
+  void aRebalanceOfFlinksOwnIsAlignedAndNoOtherEdgeChanges() {
+    assertThat(edges(WatermarkGuard::of)).noneMatch(StreamEdge::supportsUnalignedCheckpoints);
+    assertThat(edges(WatermarkGuard::of))
+        .extracting(edge -> edge.getPartitioner().toString())
+        .containsExactlyInAnyOrder("REBALANCE", "REBALANCE", "FORWARD", "HASH", "FORWARD");
+  }
+
+  private static List<StreamEdge> edges(Guard guard) {
+    var flink = new StreamExecutionEnvironment().setParallelism(2);
+    var narrow = flink.fromSequence(0, 9).setParallelism(1);
+    step(guard.apply(keyed(step(step(narrow).union(narrow))), "guard"));
+    List<StreamEdge> edges = new ArrayList<>();
+    flink.getStreamGraph().getStreamNodes().forEach(node -> edges.addAll(node.getInEdges()));
+    return edges;
+  }
+
+  @Test
+  void aParallelismThatIsEvenedOutAfterTheGuardIsRefused() {
+    var flink = new StreamExecutionEnvironment().setParallelism(2);
+    var above = step(flink.fromSequence(0, 9).setParallelism(1));
+    step(WatermarkGuard.of(keyed(above)));
+    above.setParallelism(1);
+
+    assertThatThrownBy(() -> tasks(flink)).hasMessageContaining("before WatermarkGuard.of");
   }
 
   @Test

@@ -294,8 +294,9 @@ class SideBySideIT {
     story.tell(new CountingJob(cluster, folder, GUARDED));
   }
 
-  @Test
-  void oldEventsBeforeACheckpointAreTakenForStragglers() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldEventsBeforeASnapshotAreCountedOnce(boolean rescaled) throws Exception {
     Story story =
         job -> {
           job.parallelism = 1;
@@ -305,13 +306,17 @@ class SideBySideIT {
           job.stop(false);
           job.write(feed, 300, 320);
           job.start();
+          if (rescaled) {
+            job.stop(false);
+            job.parallelism = 3;
+            job.start();
+          }
           job.checkpoint();
           job.write(feed, 320, 600);
           job.awaitRestart();
         };
-    assertThat(lost(GUARDED, story))
-        .as("expected to fail: checkpoint-defeats-guards-restart")
-        .isEqualTo(20);
+    assertThat(lost(GUARDED, story)).isZero();
+    assertThat(CountingJob.timesCounted(310)).isOne();
   }
 
   @Test

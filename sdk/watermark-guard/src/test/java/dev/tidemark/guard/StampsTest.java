@@ -6,7 +6,9 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
 import org.apache.flink.api.common.eventtime.TimestampAssigner;
@@ -22,7 +24,8 @@ class StampsTest {
 
   private static String digest(TimestampAssigner<Long> assigner) {
     return Stamps.of(
-        WatermarkStrategy.<Long>forMonotonousTimestamps().withTimestampAssigner(any -> assigner));
+        WatermarkStrategy.<Long>forMonotonousTimestamps().withTimestampAssigner(any -> assigner),
+        List.of());
   }
 
   private static class Minute {
@@ -141,9 +144,19 @@ class StampsTest {
   }
 
   @Test
-  void anOptionThatIsHeldButNotReadCountsToo() {
+  void onlyTheOptionsThatAreAskedForCount() {
     assertThat(digest(configured(Map.of("batch", "100"))))
-        .as("expected to fail: unread-option-reopens-windows")
-        .isNotEqualTo(digest(configured(Map.of("batch", "200"))));
+        .isEqualTo(digest(configured(Map.of("batch", "200", "new", "1"))))
+        .isNotEqualTo(digest(configured(Map.of("batch", "100", "broker-time", ""))));
+  }
+
+  @Test
+  void allOptionsCountOnceOneIsNotAskedForByALiteralName() {
+    Stream.<Function<Map<String, String>, Assigner>>of(
+            options -> (event, sent) -> options.containsKey("shift-" + event) ? sent : event,
+            options -> (event, sent) -> event - options.size(),
+            options -> (event, sent) -> event - String.valueOf(options).length(),
+            options -> (event, sent) -> event - Stream.of("a").filter(options::containsKey).count())
+        .forEach(by -> assertAllDiffer(by.apply(Map.of("a", "1")), by.apply(Map.of("b", "1"))));
   }
 }

@@ -1,0 +1,171 @@
+package dev.tidemark.guard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import javax.tools.ToolProvider;
+import org.apache.flink.configuration.Configuration;
+import org.apache.flink.streaming.api.datastream.DataStream;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Releases of one job, compiled apart, which all have the same timestamp assigner. */
+class DecodersTest {
+  private static final String JOB =
+      String.join(
+          "\n",
+          "import java.util.*;",
+          "import org.apache.flink.api.common.eventtime.WatermarkStrategy;",
+          "import org.apache.flink.api.common.serialization.AbstractDeserializationSchema;",
+          "import org.apache.flink.connector.base.source.hybrid.HybridSource;",
+          "import org.apache.flink.connector.kafka.source.KafkaSource;",
+          "import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.annotation.*;",
+          "import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;",
+          "import org.apache.flink.streaming.connectors.kafka.FlinkKafkaConsumer;",
+          "public class Job {",
+          "  public static class Payment {",
+          "    @JsonProperty(\"made\") public long time;",
+          "    @JsonProperty(\"cents\") public long amount; /*field*/",
+          "    public Payment() {}",
+          "    Payment(/*parameter*/ long time) { this.time = time; /*store*/ }",
+          "    public void setTime(long millis) { time = millis; }",
+          "    public void setAmount(long cents) { amount = cents; }",
+          "  }",
+          "  interface Unit { long millis(long time); }",
+          "  static class Seconds implements Unit {",
+          "    public long millis(long time) { return time * 1000; }",
+          "  }",
+          "  static class Decoder extends AbstractDeserializationSchema<Payment> {",
+          "    static final Map<String, Long> SKEW = new HashMap<>();",
+          "    static { SKEW.put(\"till\", 5L); }",
+          "    long shift = 7; long fee = 30; transient Unit unit;",
+          "    Map<String, String> options = Map.of(\"lag\", \"1\", \"batch\", \"100\");",
+          "    public void open(InitializationContext context) { unit = new Seconds(); }",
+          "    public Payment deserialize(byte[] bytes) {",
+          "      String[] parts = new String(bytes).split(\",\"); /*local*/",
+          "      long time = unit.millis(Long.parseLong(parts[1])) - shift - SKEW.get(parts[0]);",
+          "      if (parts.length > 8) { time -= Long.parseLong(options.get(\"lag\")); }",
+          "      Payment payment = new Payment(/*argument*/ time);",
+          "      payment.setAmount(Long.parseLong(parts[2]) + fee); /*last*/",
+          "      return payment;",
+          "    }",
+          "  }",
+          "  public static Object define(StreamExecutionEnvironment flink) {",
+          "    var kafka = KafkaSource.<Payment>builder().setBootstrapServers(\"unused:9092\")",
+          "        .setTopics(\"a\").setValueOnlyDeserializer(new Decoder()).build();",
+          "    var older = new FlinkKafkaConsumer<>(\"b\", new Decoder(), new Properties());",
+          "    older.assignTimestampsAndWatermarks(WatermarkStrategy.<Payment>noWatermarks()",
+          "        .withTimestampAssigner((payment, sent) -> sent - 11));",
+          "    return flink.fromSource(HybridSource.builder(kafka).build(),",
+          "            WatermarkStrategy.noWatermarks(), \"in\", kafka.getProducedType())",
+          "        .map(payment -> { /*above*/ return payment; })",
+          "        .assignTimestampsAndWatermarks(WatermarkStrategy.<Payment>noWatermarks()",
+          "            .withTimestampAssigner((payment, none) -> payment.time))",
+          "        .map(payment -> { /*below*/ return payment; })",
+          "        .union(flink.addSource(older));",
+          "  }",
+          "}");
+
+  @TempDir private static Path folder;
+  private static Set<String> saved;
+
+  @BeforeAll
+  static void deploy() throws Exception {
+    saved = release(List.of(), new Configuration()).names;
+  }
+
+  /** Takes pairs of a text and what replaces it. */
+  private static Inputs release(List<String> edits, Configuration settings) throws Exception {
+    String source = JOB;
+    for (int next = 0; next < edits.size(); next += 2) {
+      assertThat(source).contains(edits.get(next));
+      source = source.replace(edits.get(next), edits.get(next + 1));
+    }
+    Path classes = Files.createTempDirectory(folder, "release");
+    Path file = Files.writeString(classes.resolve("Job.java"), source);
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "-proc:none", file.toString()))
+        .isZero();
+    ClassLoader own = Thread.currentThread().getContextClassLoader();
+    try (var loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
+      Thread.currentThread().setContextClassLoader(loader);
+      var define = loader.loadClass("Job").getMethod("define", StreamExecutionEnvironment.class);
+      Inputs inputs =
+          Inputs.of((DataStream<?>) define.invoke(null, new StreamExecutionEnvironment(settings)));
+      assertThat(inputs.unknown).isEmpty();
+      return inputs;
+    } finally {
+      Thread.currentThread().setContextClassLoader(own);
+    }
+  }
+
+  static Stream<List<String>> shifts() {
+    return Stream.of(
+        List.of("parts[1]", "parts[3]"),
+        List.of("shift = 7", "shift = 8"),
+        List.of("5L", "6L"),
+        List.of("* 1000", "* 999"),
+        List.of("length > 8", "length > 9"),
+        List.of("\"lag\", \"1\"", "\"lag\", \"2\""),
+        List.of("\"made\"", "\"sent\""),
+        List.of("time = millis", "time = millis - 1"),
+        List.of("sent - 11", "sent - 12"),
+        List.of("/*store*/", "this.time -= 1;"),
+        List.of("/*last*/", "if (payment.amount < 0) { payment.time -= 60000; }"),
+        List.of("/*above*/", "payment.time -= 60000;"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("shifts")
+  void aReleaseThatMayMoveTimesHasOtherInputs(List<String> edits) throws Exception {
+    assertThat(release(edits, new Configuration()).differences(saved)).isNotEmpty();
+  }
+
+  static Stream<List<String>> otherEdits() {
+    return Stream.of(
+        List.of("Decoder", "Reader", "Payment", "Sale"),
+        List.of("fee = 30", "fee = 40", "\"100\"", "\"200\"", "\"cents\"", "\"amount\""),
+        List.of("parts[2]", "parts.length > 4 ? parts[4] : parts[2]"),
+        List.of(
+            "/*field*/", "public String shop;",
+            "/*parameter*/", "String shop,",
+            "/*store*/", "this.shop = shop;",
+            "/*local*/", "String shop = parts.length > 3 ? parts[3].trim() : null;",
+            "/*argument*/", "shop,"),
+        List.of("/*last*/", "org.slf4j.LoggerFactory.getLogger(\"job\").debug(\"read \" + time);"),
+        List.of("/*above*/", "payment.amount *= 2;", "/*below*/", "payment.time = 0;"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("otherEdits")
+  void oneThatLeavesTheTimesAloneHasTheSame(List<String> edits) throws Exception {
+    assertThat(release(edits, new Configuration()).differences(saved)).isEmpty();
+  }
+
+  @Test
+  void aTeamCanVouchForOneEditAndNotForTheNext() throws Exception {
+    List<String> edit = List.of("time * 1000", "1000 * time");
+    Configuration settings = new Configuration();
+    settings.setString(
+        "tidemark.guard.unchanged-times",
+        release(edit, settings).differences(saved).stream()
+            .filter(name -> !saved.contains(name))
+            .map(name -> name.substring(name.lastIndexOf(' ') + 1))
+            .findFirst()
+            .orElseThrow());
+
+    assertThat(release(edit, settings).differences(saved)).isEmpty();
+    assertThat(release(List.of("* 1000", "* 999"), settings).differences(saved)).isNotEmpty();
+  }
+}
