@@ -76,7 +76,9 @@ final class Shuffles {
                     writer.getName(), reader.getName()));
           }
         });
-    return new PartitionTransformation<>(input, new RebalancePartitioner<>());
+    var rebalance = new PartitionTransformation<>(input, new RebalancePartitioner<>());
+    align(rebalance);
+    return rebalance;
   }
 
   /** One that is left to the cluster may turn out to be the other's. */
