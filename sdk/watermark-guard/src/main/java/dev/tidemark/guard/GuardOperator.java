@@ -4,6 +4,8 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
@@ -26,6 +28,7 @@ import org.apache.flink.streaming.api.operators.OutputTypeConfigurable;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Saves each subtask's watermark, and sends it again before the first record after a restore. Where
@@ -57,6 +60,12 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   private transient long restored;
   private transient long received;
   private transient long sent;
+
+  /** A trial sets these two by name, to know a record that has waited for the event that it is. */
+  transient @Nullable LongSupplier markInHand;
+
+  /** Takes a mark and a time before their record is sent, and returns what to do after it. */
+  transient @Nullable BiFunction<Long, Long, Runnable> takeInHand;
 
   GuardOperator(Inputs inputs) {
     this.inputs = inputs;
@@ -219,7 +228,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
     sendHighest();
     if (first.mustWait(received)) {
-      held.add(record);
+      held.add(record, markInHand == null ? 0 : markInHand.getAsLong());
     } else {
       output.collect(record);
     }
@@ -271,10 +280,16 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   private void sendHighest() throws Exception {
     if (!held.records.isEmpty() && !first.mustWait(received)) {
       send(restored);
-      held.records.forEach(output::collect);
-      held.records.clear();
+      held.release(this::sendHeld);
     }
     send(highest());
+  }
+
+  private void sendHeld(StreamRecord<T> record, long mark) {
+    Runnable afterwards =
+        takeInHand == null ? () -> {} : takeInHand.apply(mark, record.getTimestamp());
+    output.collect(record);
+    afterwards.run();
   }
 
   private void send(long watermark) throws Exception {

@@ -3,6 +3,7 @@ package dev.tidemark.guard;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ObjLongConsumer;
 import org.apache.flink.api.common.state.ListState;
 import org.apache.flink.api.common.state.ListStateDescriptor;
 import org.apache.flink.api.common.state.OperatorStateStore;
@@ -21,6 +22,7 @@ import org.apache.flink.util.function.FunctionWithException;
 final class HeldRecords<T> {
   final List<StreamRecord<T>> records = new ArrayList<>();
 
+  private final List<Long> marks = new ArrayList<>();
   private final ListState<byte[]> state;
   private final TypeSerializer<T> serializer;
 
@@ -36,11 +38,13 @@ final class HeldRecords<T> {
       DataInputDeserializer in = new DataInputDeserializer(saved);
       TypeSerializer<T> reader = reader(in, loader);
       for (int left = in.readInt(); left > 0; left--) {
+        long mark = in.readLong();
         T value = reader.deserialize(in);
         StreamRecord<T> record =
             in.readBoolean() ? new StreamRecord<>(value, in.readLong()) : new StreamRecord<>(value);
         if (isOwn.apply(value)) {
           records.add(record);
+          marks.add(mark);
         }
       }
     }
@@ -66,8 +70,17 @@ final class HeldRecords<T> {
   }
 
   /** Flink may reuse the record and its value. */
-  void add(StreamRecord<T> record) {
+  void add(StreamRecord<T> record, long mark) {
     records.add(record.copy(serializer.copy(record.getValue())));
+    marks.add(mark);
+  }
+
+  void release(ObjLongConsumer<StreamRecord<T>> output) {
+    for (int next = 0; next < records.size(); next++) {
+      output.accept(records.get(next), marks.get(next));
+    }
+    records.clear();
+    marks.clear();
   }
 
   void save() throws Exception {
@@ -78,7 +91,9 @@ final class HeldRecords<T> {
     DataOutputSerializer out = new DataOutputSerializer(1024);
     TypeSerializerSnapshot.writeVersionedSnapshot(out, serializer.snapshotConfiguration());
     out.writeInt(records.size());
-    for (StreamRecord<T> record : records) {
+    for (int next = 0; next < records.size(); next++) {
+      StreamRecord<T> record = records.get(next);
+      out.writeLong(marks.get(next));
       serializer.serialize(record.getValue(), out);
       out.writeBoolean(record.hasTimestamp());
       if (record.hasTimestamp()) {

@@ -1,6 +1,8 @@
 package dev.tidemark.flink.internals;
 
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -12,13 +14,25 @@ public final class GuardInternals {
 
   /** What keeps a guard from trusting its watermark in the next deployment. */
   public static Set<String> unknownInputs(@Nullable Object operator) {
-    if (operator == null
-        || !operator.getClass().getName().equals(OPERATOR)
-        || Stream.of(operator.getClass().getDeclaredFields())
-            .noneMatch(field -> field.getType().getName().equals("dev.tidemark.guard.Inputs"))) {
+    if (operator == null || !has(operator, "Inputs")) {
       return Set.of();
     }
     Object inputs = Reflection.get(operator, "inputs");
     return Reflection.get(inputs, "unknown");
+  }
+
+  /** Has a guard keep the lineage of each record that it holds back, also in its snapshots. */
+  public static void markHeldRecords(
+      Object operator, LongSupplier markInHand, BiFunction<Long, Long, Runnable> takeInHand) {
+    if (has(operator, "HeldRecords")) {
+      Reflection.set(operator, "markInHand", markInHand);
+      Reflection.set(operator, "takeInHand", takeInHand);
+    }
+  }
+
+  private static boolean has(Object operator, String part) {
+    return operator.getClass().getName().equals(OPERATOR)
+        && Stream.of(operator.getClass().getDeclaredFields())
+            .anyMatch(field -> field.getType().getName().equals("dev.tidemark.guard." + part));
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.flink.lineage;
 
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.doubt.TracedOperator;
+import dev.tidemark.flink.internals.GuardInternals;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.retrace.Retracing;
 import dev.tidemark.taps.Stretch;
@@ -19,6 +20,14 @@ public final class UnkeyedOperators {
   public static void trace(StreamTask<?, ?> task, Map<Integer, Tracing> rules, Register register) {
     for (AbstractStreamOperator<?> operator : Internals.operatorsOf(task)) {
       register.doubts().retracing().attach(task, operator, new InTask(RunningTask.current()));
+      GuardInternals.markHeldRecords(
+          operator,
+          register::lineage,
+          (lineage, time) -> {
+            Runnable resume = register.keep();
+            register.set(lineage, time, false);
+            return resume;
+          });
       StreamConfig config = operator.getOperatorConfig();
       Tracing rule = rules.get(config.getVertexID());
       if (rule == Tracing.PARTIALS) {
