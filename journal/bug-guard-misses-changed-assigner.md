@@ -10,6 +10,6 @@ Status: fixed.
 **Fix.** It looks in that class's parents too, and follows each virtual call into the assigner and the objects that it holds. It takes the values of final numbers and texts, and the code of a held lambda.
 Calls are matched by name and signature alone: a false match only adds code to the digest.
 
-**Cost.** Reading a constant initializes its class in the client. Static objects and collections still go by their name, so a change there is like [one outside the assigner](bug-guard-misses-shift-outside-the-assigner.md).
+**Cost.** Reading a constant initializes its class in the client. Static objects and collections [came later](bug-guard-misses-shift-outside-the-assigner.md).
 
 **Test.** `StampsTest`.

@@ -8,9 +8,9 @@ Status: fixed.
 
 **Fix.** The guard aligns each shuffle that the job asks for above it. That changes no id and no chain. With eight rescales in each small trial, a job with a `rebalance()` above its guard passes 48 of 48, and fails 10 with that shuffle left unaligned.
 
-**What it cannot reach.** Flink makes a rebalance of its own where two operators differ in parallelism. That edge exists only in the stream graph, which no operator is shown. Such a job loses what it would with no guard,
-trials fail it, and the manual's cure is to write `rebalance()` there.
+Flink makes a rebalance of its own where two operators differ in parallelism. That edge exists only in the stream graph, which no operator is shown, and we first took it for out of reach.
+The guard now writes the same rebalance into the job, and aligns it. A job that evens the two out after it has added the guard is refused, since Flink would have chained them.
 
 **Cost.** Backpressure anywhere above the guard delays checkpoints.
 
-**Test.** `ChainsTest.onlyTheShufflesAboveTheGuardAreAligned`, and `GuardedJobsIT` in trials.
+**Test.** `ChainsTest`, and `GuardedJobsIT` in trials.

@@ -1,10 +1,13 @@
-# The guard gives up its watermark when an option changes that the assigner does not read
+# The guard gave up its watermark when an option changed that the assigner does not read
 
-Status: open.
+Status: fixed.
 
-**Found by** a model, testing the guard on real Flink. An assigner's lambda holds all of the job's options and reads one. A deployment that changes another restores no watermark,
-so a too-late event can reopen a window, as in plain Flink. The guard of 0.7.0 kept it shut. No event is lost.
+**Found by** a model, testing the guard on real Flink. An assigner's lambda held all of the job's options and read one. A deployment that changed another restored no watermark, so a too-late event could reopen a window.
 
-**Why it is open.** `Stamps` cannot tell which keys of a map the code asks for, and a wrong guess would drop events. Give the assigner only the values that it needs.
+**Cause.** The whole map was part of the digest.
 
-**Test.** `StampsTest`, expected to fail.
+**Fix.** If the code does nothing with a map, `Properties`, a `ParameterTool` or a `Configuration` but ask for literal names, only those entries count.
+
+**Cost.** After one computed name, or any other use, all entries count as before: a wrong guess would drop events.
+
+**Test.** `StampsTest`.

@@ -47,7 +47,7 @@ public final class IdleAssignerJob {
     flink.execute();
   }
 
-  /** Out of the guard's reach, like the rebalance that Flink adds by itself. */
+  /** Stays unaligned, as it would with no guard. */
   private static final class Unaligned extends RebalancePartitioner<Payment> {
     private static final long serialVersionUID = 1;
 

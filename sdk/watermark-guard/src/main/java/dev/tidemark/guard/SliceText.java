@@ -37,6 +37,8 @@ final class SliceText {
       Pattern.compile(
           ".|Ljava/(time/.*|math/.*|lang/(String|Long|Integer|Double|Boolean)|util/concurrent/TimeUnit);");
 
+  private static final Pattern AVRO_SCHEMA = Pattern.compile("\"type\"\\s*:\\s*\"record\"");
+
   private final JobCode code;
   private final Slice slice;
   private final Map<MethodNode, Integer> spelled = new HashMap<>();
@@ -59,6 +61,9 @@ final class SliceText {
 
   /** A formatter's own text lacks its zone, and may hold the identity hash of a part. */
   static String ofValue(@Nullable Object value) {
+    if (value instanceof String && AVRO_SCHEMA.matcher((String) value).find()) {
+      return "a schema";
+    }
     return value instanceof DateTimeFormatter
         ? value.toString().replaceAll("@[0-9a-f]+", "") + ((DateTimeFormatter) value).getZone()
         : String.valueOf(value);
@@ -148,7 +153,7 @@ final class SliceText {
       addField((FieldInsnNode) step);
     } else if (step instanceof LdcInsnNode) {
       Object constant = ((LdcInsnNode) step).cst;
-      add(constant instanceof Type ? "class" : constant);
+      add(constant instanceof Type ? "class" : ofValue(constant));
     } else if (step instanceof IntInsnNode) {
       add(((IntInsnNode) step).operand);
     } else if (step instanceof IincInsnNode) {

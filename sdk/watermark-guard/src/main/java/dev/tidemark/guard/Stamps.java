@@ -80,7 +80,7 @@ final class Stamps {
   }
 
   private void addValue(@Nullable Object value) throws IOException, ReflectiveOperationException {
-    if (value == null || value instanceof DateTimeFormatter) {
+    if (value == null || value instanceof String || value instanceof DateTimeFormatter) {
       add(SliceText.ofValue(value));
     } else if (!isPlumbing(value) && open.add(value)) {
       addObject(value);
@@ -193,7 +193,8 @@ final class Stamps {
         type != null && type.getClassLoader() != null;
         type = type.getSuperclass()) {
       for (Field field : type.getDeclaredFields()) {
-        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) != 0) {
+        if ((field.getModifiers() & (Modifier.STATIC | Modifier.TRANSIENT)) != 0
+            || isSchema(field)) {
           continue;
         }
         if (JobCode.isLibrary(owner.getClass())) {
@@ -203,6 +204,12 @@ final class Stamps {
         }
       }
     }
+  }
+
+  /** A reader's schema changes with each new field, and Avro hands the others on as they were. */
+  private static boolean isSchema(Field field) {
+    return field.getType().getName().equals("org.apache.avro.Schema")
+        || (field.getType() == String.class && field.getName().matches("(?i).*schema.*"));
   }
 
   private void addHeldByTheJob(@Nullable Object value)

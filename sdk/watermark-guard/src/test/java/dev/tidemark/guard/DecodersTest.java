@@ -156,6 +156,25 @@ class DecodersTest {
   }
 
   @Test
+  void aSchemaThatPointsTheTimeElsewhereIsNotSeen() throws Exception {
+    assertThat(readingBy("v1").differences(readingBy("v10").names))
+        .as("expected to fail: guard-misses-shift-outside-the-code")
+        .isEmpty();
+  }
+
+  private static Inputs readingBy(String schema) throws Exception {
+    return release(
+        List.of(
+            "long shift = 7",
+            "String schema; long shift = 7",
+            "parts[1]",
+            "parts[schema.length()]",
+            "var kafka",
+            "decoder.schema = \"" + schema + "\"; var kafka"),
+        new Configuration());
+  }
+
+  @Test
   void aTeamCanVouchForOneEditAndNotForTheNext() throws Exception {
     List<String> edit = List.of("time * 1000", "1000 * time");
     Configuration settings = new Configuration();
