@@ -3,6 +3,7 @@ package com.example.relay;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -14,6 +15,7 @@ import org.apache.flink.api.common.typeutils.base.ListSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.api.common.typeutils.base.VoidSerializer;
 import org.apache.flink.streaming.api.functions.sink.TwoPhaseCommitSinkFunction;
+import org.apache.flink.util.Preconditions;
 
 /**
  * Commits each checkpoint's rows to files, in the way that is named. A batch begins with its id.
@@ -34,7 +36,25 @@ final class OwnBatchFiles extends TwoPhaseCommitSinkFunction<String, List<String
     if (how.equals("checks-volume") && !Files.isDirectory(Path.of("/", "data"))) {
       throw new IOException("The volume is not mounted");
     }
+    if (how.equals("checks-others")) {
+      checkOtherFolders();
+    }
     return new ArrayList<>(List.of(UUID.randomUUID().toString()));
+  }
+
+  private static void checkOtherFolders() throws IOException {
+    File relative = new File("copies");
+    if (!relative.exists() || !relative.isDirectory()) {
+      throw new IOException("There is no " + relative);
+    }
+    Preconditions.checkState(Files.isDirectory(Path.of("/data/shop.copies")), "Not mounted");
+    boolean absent = Files.notExists(Path.of("/mnt/v1.2"));
+    if (absent) {
+      throw new IOException("Not mounted");
+    }
+    if (Files.exists(Path.of("/data/stop.flag"))) {
+      throw new IOException("An operator has stopped the copies");
+    }
   }
 
   @Override

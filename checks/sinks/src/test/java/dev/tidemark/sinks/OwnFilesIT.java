@@ -8,7 +8,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class OwnFilesIT {
   @ParameterizedTest
-  @ValueSource(strings = {"renames", "checks-volume", "leaves-open"})
+  @ValueSource(strings = {"renames", "checks-volume", "checks-others", "leaves-open"})
   void aSinkThatWorksOnARealDiskPasses(String how) {
     try (Job job = Job.open("relay", "sink=batches", "how=" + how)) {
       job.assertPassesAndReplays(4);

@@ -29,8 +29,10 @@ import org.objectweb.asm.tree.MethodNode;
  * @param classes the names of the sink's class and of the job's own classes that it calls
  * @param makesJson whether it calls a JSON library, or holds a text that has a JSON field's name
  * @param paths the absolute ones among its texts
+ * @param demands the places at which it throws unless a path exists
  */
-public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> paths) {
+public record FileSinkCode(
+    Set<String> classes, boolean makesJson, Set<Path> paths, Set<String> demands) {
   private static final Pattern PATH = Pattern.compile("/[ -~]+");
 
   private static final Pattern WRITES =
@@ -69,6 +71,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> pat
     Set<String> classes = new HashSet<>(Set.of(sink.getName()));
     Deque<String> unread = new ArrayDeque<>(classes);
     Set<String> texts = new HashSet<>();
+    Set<String> demands = new HashSet<>();
     boolean writes = false;
     boolean json = false;
     while (!unread.isEmpty()) {
@@ -76,6 +79,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> pat
       if (type.isEmpty()) {
         return Optional.empty();
       }
+      demands.addAll(Demands.in(type.get()));
       for (MethodNode method : type.get().methods) {
         for (AbstractInsnNode instruction : method.instructions) {
           for (Object operand : operands(instruction)) {
@@ -105,7 +109,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> pat
       }
     }
     return writes
-        ? Optional.of(new FileSinkCode(classes, json, Set.of()).naming(texts))
+        ? Optional.of(new FileSinkCode(classes, json, Set.of(), demands).naming(texts))
         : Optional.empty();
   }
 
@@ -113,7 +117,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> pat
   public FileSinkCode naming(Set<String> texts) {
     Set<Path> all = new HashSet<>(paths);
     texts.stream().filter(PATH.asMatchPredicate()).forEach(text -> all.add(Path.of(text)));
-    return new FileSinkCode(classes, makesJson, all);
+    return new FileSinkCode(classes, makesJson, all, demands);
   }
 
   /** An instruction's constants, with each method that it calls or refers to as a handle. */
@@ -138,7 +142,7 @@ public record FileSinkCode(Set<String> classes, boolean makesJson, Set<Path> pat
         return Optional.empty();
       }
       ClassNode type = new ClassNode();
-      new ClassReader(in).accept(type, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+      new ClassReader(in).accept(type, ClassReader.SKIP_FRAMES);
       return Optional.of(type);
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the class " + name, e);

@@ -26,6 +26,7 @@ final class Folders {
   private final Set<Path> made = new HashSet<>();
   private final Set<Path> known = new HashSet<>();
   private final Set<Path> asked = new HashSet<>();
+  private final Set<Path> written = new HashSet<>();
   private int granted;
 
   /** A name with a dot may be a file's, and a hidden one a marker's. */
@@ -36,6 +37,20 @@ final class Folders {
     }
     upFrom(folder).limit(1).forEach(roots::add);
     upFrom(folder).forEach(known::add);
+  }
+
+  /**
+   * The sink cannot run without this, so its machine has it. But what lies in a folder that the
+   * sink has made or written to is up to the sink.
+   */
+  void demand(Path path) {
+    if (upFrom(path.getParent())
+        .noneMatch(above -> made.contains(above) || written.contains(above))) {
+      if (!has(path)) {
+        asked.add(path);
+      }
+      upFrom(path).forEach(known::add);
+    }
   }
 
   void make(Path folder) {
@@ -65,6 +80,7 @@ final class Folders {
    */
   boolean hasParentOf(Path file) {
     Path folder = file.getParent();
+    upFrom(folder).limit(1).forEach(written::add);
     if (folder == null || has(folder)) {
       return true;
     }

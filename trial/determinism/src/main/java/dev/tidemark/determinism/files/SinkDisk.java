@@ -16,9 +16,12 @@ import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
   private final Map<String, Reader> readersByClass = new HashMap<>();
   private final Map<Path, List<String>> files = new HashMap<>();
   private final Map<Path, String> unbroken = new HashMap<>();
+  private final Set<String> demands = new HashSet<>();
   private final Folders folders = new Folders();
 
   /** Lets a sink write here for the rest of the trial. False if another runs the same code. */
@@ -62,6 +66,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
       WrittenFiles.mount(this);
     }
     sink.classes().forEach(name -> readersByClass.put(name, reader));
+    demands.addAll(sink.demands());
     sink.paths().forEach(folders::name);
     return true;
   }
@@ -72,17 +77,27 @@ public final class SinkDisk implements WrittenFiles.Disk {
   }
 
   private @Nullable Reader callersReader() {
-    return WALKER
-        .walk(
-            frames ->
-                frames
-                    .map(StackWalker.StackFrame::getDeclaringClass)
-                    .filter(type -> type.getClassLoader() != null)
-                    .map(Class::getName)
-                    .filter(name -> !name.startsWith("dev.tidemark.determinism."))
-                    .findFirst())
-        .map(readersByClass::get)
-        .orElse(null);
+    return caller().map(frame -> readersByClass.get(frame.getClassName())).orElse(null);
+  }
+
+  private static Optional<StackWalker.StackFrame> caller() {
+    return WALKER.walk(
+        frames ->
+            frames
+                .filter(frame -> frame.getDeclaringClass().getClassLoader() != null)
+                .filter(frame -> !frame.getClassName().startsWith("dev.tidemark.determinism."))
+                .findFirst());
+  }
+
+  private boolean callerDemandsIt() {
+    return !demands.isEmpty()
+        && caller()
+            .map(
+                frame ->
+                    Demands.place(
+                        frame.getClassName(), frame.getMethodName(), frame.getLineNumber()))
+            .filter(demands::contains)
+            .isPresent();
   }
 
   @Override
@@ -125,6 +140,9 @@ public final class SinkDisk implements WrittenFiles.Disk {
 
   @Override
   public boolean isFolder(Path path) {
+    if (callerDemandsIt()) {
+      folders.demand(path);
+    }
     return folders.answer(path) && !isFile(path);
   }
 

@@ -66,12 +66,14 @@ class FoldersTest {
   }
 
   @Test
-  void aNamedFolderWithADotIsTakenForAFile() {
-    folders.name(Path.of("/data/shop.copies"));
+  void aFolderThatTheSinkDemandsIsThere_butNoFileOfItsOwn() {
+    Path folder = Path.of("/data/shop.copies");
+    folders.demand(folder);
+    assertThat(folders.answer(folder)).isTrue();
+    assertThat(folders.hasParentOf(folder.resolve("1.json"))).isTrue();
 
-    assertThat(folders.answer(Path.of("/data/shop.copies")))
-        .as("expected to fail: named-folder-is-taken-for-a-file")
-        .isFalse();
+    folders.demand(folder.resolve("2.json"));
+    assertThat(folders.answer(folder.resolve("2.json"))).isFalse();
   }
 
   @Test
