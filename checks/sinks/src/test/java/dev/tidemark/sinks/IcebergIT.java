@@ -26,6 +26,22 @@ class IcebergIT {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"rest", "none"})
+  void anUpgradeToAnotherWarehouseDoesNotPass(String catalog) {
+    String moves = "pipeline.consumers={old: {to: 'hdfs://lake'}, new: {to: 'hdfs://%s'}}";
+    try (Job job =
+        Job.open(
+            "iceberg", "catalog=" + catalog, "workload.events=1000", moves.formatted("lake-dev"))) {
+      job.assertInconclusive("a reader of one table misses some");
+    }
+    try (Job job =
+        Job.open(
+            "iceberg", "catalog=" + catalog, "workload.events=1000", moves.formatted("lake/"))) {
+      Job.assertPass(job.run(1));
+    }
+  }
+
   @Test
   void anUpsertPasses() {
     try (Job job = Job.open("iceberg", Job.UPSERT, Job.KEY)) {

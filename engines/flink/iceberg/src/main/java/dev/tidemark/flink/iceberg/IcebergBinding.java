@@ -11,6 +11,7 @@ import dev.tidemark.flink.bind.SpecTables;
 import dev.tidemark.flink.files.FileSinkBinding;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Spec;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
@@ -158,6 +159,16 @@ public final class IcebergBinding implements Binding {
   @Override
   public void report(Hazards hazards) {
     CatalogRules.RULES.report("The Iceberg catalog", warehouse.settings, hazards);
+    warehouse.places.forEach(
+        (table, places) -> {
+          if (places.size() > 1) {
+            hazards.notModelled(
+                Assumption.SETTINGS,
+                table + ".path",
+                "The rows of %s go to %s, so a reader of one table misses some."
+                    .formatted(table, String.join(" and to ", places)));
+          }
+        });
   }
 
   @Override

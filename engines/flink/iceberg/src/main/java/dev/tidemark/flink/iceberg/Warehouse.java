@@ -18,6 +18,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -43,6 +44,9 @@ public final class Warehouse {
    * not show it.
    */
   final Map<String, Set<List<String>>> equalityColumns = new TreeMap<>();
+
+  /** Where the job looks for each table, by its last name. A trial has all in one place. */
+  final Map<String, Set<String>> places = new TreeMap<>();
 
   private final Spec spec;
   private final ClassLoader userCode;
@@ -74,6 +78,21 @@ public final class Warehouse {
         && properties.getOrDefault("lock-impl", LOCK_OF_ONE_JVM).endsWith(LOCK_OF_ONE_JVM)) {
       settings.put(CatalogRules.WITHOUT_RENAME, "true");
     }
+  }
+
+  /** To a metastore, a warehouse says only where new tables go. */
+  public void tableOpened(String table, Map<String, String> catalog, boolean renames) {
+    String folder =
+        catalog
+            .getOrDefault("warehouse", "")
+            .replaceAll("/+$", "")
+            .replaceAll("(?<![:/])//+", "/")
+            .replaceFirst("^s3[an]:", "s3:");
+    String server = catalog.getOrDefault("uri", "").replaceAll("/+$", "");
+    String path = folder.endsWith("/" + table) ? folder : folder + "/" + table.replace('.', '/');
+    places
+        .computeIfAbsent(table.substring(table.lastIndexOf('.') + 1), first -> new TreeSet<>())
+        .add(renames ? path : (server + " " + (server.startsWith("http") ? path : table)).strip());
   }
 
   /** The spec's definition of a table, which is there before the job starts. */

@@ -61,6 +61,7 @@ public abstract class SimulatedCatalog extends BaseMetastoreCatalog
 
   @Override
   protected TableOperations newTableOps(TableIdentifier table) {
+    IcebergBinding.warehouse().tableOpened(table.toString(), properties, renames);
     return new SimulatedOperations(table.toString());
   }
 
