@@ -43,7 +43,6 @@ final class RealKafka implements AutoCloseable {
       controller.listener.names=CONTROLLER
       log.dirs=%3$s
       log.retention.ms=-1
-      log.message.timestamp.after.max.ms=9223372036854775807
       offsets.topic.replication.factor=1
       offsets.topic.num.partitions=1
       transaction.state.log.replication.factor=1

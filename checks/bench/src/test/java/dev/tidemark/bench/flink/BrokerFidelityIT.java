@@ -2,6 +2,7 @@ package dev.tidemark.bench.flink;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.RunningTask;
@@ -19,6 +20,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.errors.InvalidTimestampException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -110,6 +113,36 @@ class BrokerFidelityIT {
     usual.set(far, wide.get(far));
 
     assertThat(usual).contains("far goes to 11", "partitions: 7").isEqualTo(simulated);
+  }
+
+  @Test
+  void bothRefuseBadSettingsAndCallsOnAClosedProducer() throws Exception {
+    Object simulated =
+        runOnOverlay(
+            new FakeWorld(),
+            0,
+            MisuseScript.class,
+            String.class,
+            "misused",
+            "pipeline.bindings.misused=results");
+
+    assertThat(MisuseScript.run(create("misused", 1).address(), "misused"))
+        .anyMatch(note -> note.endsWith("after producer has been closed"))
+        .isEqualTo(simulated);
+  }
+
+  /** A trial asks for this limit under {@code assume.settings}. */
+  @Test
+  void aStockBrokerRefusesARecordThatIsOverAnHourAhead() throws Exception {
+    try (var producer = create("ahead", 1).producer()) {
+      long now = System.currentTimeMillis();
+      producer.send(new ProducerRecord<>("ahead", 0, now + 3_000_000, null, new byte[1])).get();
+
+      assertThatThrownBy(
+              producer.send(new ProducerRecord<>("ahead", 0, now + 4_800_000, null, new byte[1]))
+                  ::get)
+          .hasCauseInstanceOf(InvalidTimestampException.class);
+    }
   }
 
   private static RealKafka create(String topic, int partitions) throws Exception {

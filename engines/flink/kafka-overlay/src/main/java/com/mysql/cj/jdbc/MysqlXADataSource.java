@@ -31,6 +31,8 @@ public class MysqlXADataSource implements XADataSource, Serializable {
 
   public void setServerName(String host) {}
 
+  public void setPort(int port) {}
+
   public void setPortNumber(int port) {}
 
   public void setDatabaseName(String database) {}

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.statement.Statement;
 import net.sf.jsqlparser.statement.create.table.CheckConstraint;
@@ -69,6 +70,13 @@ final class Definition {
     for (TableOption option : orNone(create.getTableOptions())) {
       option(option);
     }
+    // The parser gives an option that it does not know word by word.
+    String others =
+        orNone(create.getTableOptions()).stream()
+            .filter(option -> option.getKind() == TableOption.Kind.OTHER)
+            .map(Definition::lower)
+            .collect(Collectors.joining(" "));
+    Errors.require(others.matches("(row_format[ =]+\\w+)?"), others);
     for (ColumnDefinition column : create.getColumnDefinitions()) {
       column(column);
     }
@@ -98,8 +106,7 @@ final class Definition {
           characterSet = characterSet.contains("_") ? characterSet : lower(option.getValue());
       case COLLATE -> characterSet = lower(option.getValue());
       case AUTO_INCREMENT -> firstId = Long.parseLong(option.getValue());
-      case COMMENT -> {}
-      case OTHER -> Errors.require(lower(option).startsWith("row_format"), option);
+      case COMMENT, OTHER -> {}
     }
   }
 

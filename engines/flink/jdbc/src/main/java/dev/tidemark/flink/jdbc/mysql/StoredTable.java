@@ -2,6 +2,9 @@ package dev.tidemark.flink.jdbc.mysql;
 
 import dev.tidemark.flink.jdbc.tables.Change;
 import dev.tidemark.flink.jdbc.tables.Table;
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.math.RoundingMode;
 import java.sql.SQLException;
 import java.time.LocalDateTime;
 import java.time.format.DateTimeFormatter;
@@ -17,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A table's newest rows, committed or not. A row is known by its identity, and never changes. */
 final class StoredTable {
+  /** MySQL keeps all of a float, but sends a query only so much. */
+  private static final MathContext SENT_DIGITS = new MathContext(6, RoundingMode.HALF_EVEN);
+
   /** A value of a unique key, which is also what a transaction locks. */
   record Entry(String table, Table.Key key, List<Object> values) {}
 
@@ -33,6 +39,7 @@ final class StoredTable {
     table = new Table(output, fields, definition.name, columns, definition.keys);
     table.showsFlagsAsNumbers =
         place -> Boolean.FALSE.equals(definition.columns.get(place).holdsFlags);
+    table.sendsFloat = held -> new BigDecimal(held.doubleValue(), SENT_DIGITS).floatValue();
     nextId = definition.firstId;
   }
 

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,9 @@ public final class Table {
 
   /** By a column's place. MySQL keeps booleans and small numbers in one type. */
   public IntPredicate showsFlagsAsNumbers = place -> false;
+
+  /** What a query gets for a number of single precision. */
+  public UnaryOperator<Float> sendsFloat = held -> held;
 
   private final JsonRows json;
 
@@ -99,6 +103,8 @@ public final class Table {
     for (int i = 0; i < row.length; i++) {
       if (row[i] instanceof Boolean flag && showsFlagsAsNumbers.test(i)) {
         shown[i] = flag ? 1 : 0;
+      } else if (row[i] instanceof Float single) {
+        shown[i] = sendsFloat.apply(single);
       }
     }
     return json(shown);

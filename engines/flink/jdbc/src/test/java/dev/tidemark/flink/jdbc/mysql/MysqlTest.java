@@ -43,6 +43,29 @@ class MysqlTest {
   }
 
   @Test
+  void aReaderGetsSixDigitsOfAFloat() throws SQLException {
+    run(connect("a float, b float"), "INSERT INTO t VALUES (12345.67, 0.1)");
+    assertThat(database.world.rows()).containsExactly("{\"a\":12345.7,\"b\":0.1}");
+  }
+
+  @Test
+  void aTablesOptionsMayHaveSpaces() throws SQLException {
+    String options =
+        "ENGINE = InnoDB AUTO_INCREMENT = 7 DEFAULT CHARSET = utf8mb4 COLLATE = utf8mb4_bin ROW_FORMAT = Dynamic COMMENT = 'a'";
+    assertThat(new Definition("CREATE TABLE t (id int) " + options).firstId).isEqualTo(7);
+    assertThat(
+            new Definition(
+                    "CREATE TABLE t (id int) "
+                        + options.replace("DEFAULT CHARSET", "CHARACTER SET"))
+                .firstId)
+        .isEqualTo(7);
+    assertThat(
+            new Definition("CREATE TABLE t (id int) " + options.replace("CHARSET", "CHARACTER SET"))
+                .firstId)
+        .isEqualTo(7);
+  }
+
+  @Test
   void noTwoStatementsShareAMicrosecond() throws SQLException {
     Connection mysql = connect("id int, paid datetime(6) UNIQUE");
     run(mysql, "INSERT INTO t VALUES (1, NOW(6))");

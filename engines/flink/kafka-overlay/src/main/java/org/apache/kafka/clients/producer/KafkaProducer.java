@@ -317,14 +317,15 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
   private TransactionManager transactions() {
     requireOpen();
     if (transactionManager == null) {
-      throw new IllegalStateException("The producer has no transactional.id.");
+      throw new IllegalStateException(
+          "Transactional method invoked on a non-transactional producer.");
     }
     return transactionManager;
   }
 
   private void requireOpen() {
     if (closed) {
-      throw new IllegalStateException("The producer has been closed.");
+      throw new IllegalStateException("Cannot perform operation after producer has been closed");
     }
   }
 
@@ -335,6 +336,9 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
 
   @Override
   public void close(Duration timeout) {
+    if (timeout.isNegative()) {
+      throw new IllegalArgumentException("The timeout cannot be negative.");
+    }
     closeAfter(timeout);
   }
 

@@ -94,8 +94,10 @@ record ProducerSettings(Map<String, Object> config) {
         && parsed.get("request.timeout.ms") instanceof Number request
         && number("delivery.timeout.ms", Long.MAX_VALUE)
             < Math.min(Integer.MAX_VALUE, linger.longValue() + request.longValue())) {
-      throw new ConfigException(
-          "delivery.timeout.ms should be equal to or larger than linger.ms + request.timeout.ms");
+      throw new KafkaException(
+          "Failed to construct kafka producer",
+          new ConfigException(
+              "delivery.timeout.ms should be equal to or larger than linger.ms + request.timeout.ms"));
     }
     if (config.get("transactional.id") != null
         || Boolean.parseBoolean(text("enable.idempotence", ""))) {
