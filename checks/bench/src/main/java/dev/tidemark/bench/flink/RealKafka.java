@@ -114,7 +114,24 @@ final class RealKafka implements AutoCloseable {
   }
 
   void create(String topic, int count) throws ExecutionException, InterruptedException {
-    admin.createTopics(List.of(new NewTopic(topic, count, (short) 1))).all().get();
+    create(topic, count, Map.of());
+  }
+
+  /**
+   * For a trial's events and their rows, whose dates may lie in the future. Every other topic is
+   * stock.
+   */
+  void createForDrawnTimes(String topic, int count)
+      throws ExecutionException, InterruptedException {
+    create(topic, count, Map.of("message.timestamp.after.max.ms", String.valueOf(Long.MAX_VALUE)));
+  }
+
+  private void create(String topic, int count, Map<String, String> settings)
+      throws ExecutionException, InterruptedException {
+    admin
+        .createTopics(List.of(new NewTopic(topic, count, (short) 1).configs(settings)))
+        .all()
+        .get();
     for (int partition = 0; partition < count; partition++) {
       partitions.add(new TopicPartition(topic, partition));
     }

@@ -38,10 +38,10 @@ final class RealWorld {
     kafka = new RealKafka(folder);
     flink = new RealFlink();
     for (int input = 0; input < inputs.size(); input++) {
-      kafka.create(inputs.get(input), first.workload().partitions(input));
+      kafka.createForDrawnTimes(inputs.get(input), first.workload().partitions(input));
     }
     for (String output : spec.contract().outputs().keySet()) {
-      kafka.create(output, 1);
+      kafka.createForDrawnTimes(output, 1);
     }
     registry = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     registry.createContext("/", this::answer);

@@ -126,10 +126,10 @@ public final class SameRows implements Recording {
 
   private void runForReal(RealKafka kafka, RealFlink flink) throws Exception {
     for (Map.Entry<String, Integer> topic : partitions.entrySet()) {
-      kafka.create(topic.getKey(), topic.getValue());
+      kafka.createForDrawnTimes(topic.getKey(), topic.getValue());
     }
     for (String output : loaded.spec().contract().outputs().keySet()) {
-      kafka.create(prefix + output, 1);
+      kafka.createForDrawnTimes(prefix + output, 1);
     }
     kafka.send(input::forEach);
     PipelineSpec pipeline = loaded.spec().pipeline();
