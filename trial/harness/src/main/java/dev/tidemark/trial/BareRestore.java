@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.FaultKind;
@@ -131,11 +132,21 @@ record BareRestore(Executor own, FormerTerms terms) {
     commit.sandbox().use(Machines.of(commit.spec(), seed));
     Execution.Setup setup =
         new Execution.Setup(
-            PLAN, commit.spec(), seed, code -> commit.scenarios().create(seed, code));
+            PLAN, commit.spec(), seed, code -> commit.scenarios().create(seed, orDeployed(code)));
     return repeatable(
         new Executor(commit, seed, own.progress, own.lookBackMillis)
             .execute(setup, shown, (scenario, findings, scratch, hindsight) -> new Unjudged())
             .verdict());
+  }
+
+  /** The former terms may name a codec that this commit has deleted. */
+  private static ClassLoader orDeployed(ClassLoader code) {
+    return new ClassLoader(code) {
+      @Override
+      protected Class<?> findClass(String name) throws ClassNotFoundException {
+        return Sandbox.previousRelease().loadClass(name);
+      }
+    };
   }
 
   /** An execution that ended where its machine did says nothing of a job, and ends the trial. */

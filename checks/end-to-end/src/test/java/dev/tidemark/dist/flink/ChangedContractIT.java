@@ -51,14 +51,6 @@ class ChangedContractIT {
   }
 
   @Test
-  void aRemovedInputLeavesStateThatMustBeSkipped() throws Exception {
-    LoadedSpec deployed = load("relaying", RELAYING);
-
-    assertFails(run(deployed, load("first")), "holds state");
-    assertUpgrades(run(deployed, load("first", SKIP_UNCLAIMED)));
-  }
-
-  @Test
   void rowsAreJudgedAcrossTheUpgradeHoweverTheContractIsSpelled() throws Exception {
     assertThat(run(load("first"), load("window-uid", SKIP_UNCLAIMED, AMOUNT + "0 + sum( amount )")))
         .anyMatch(verdict -> verdict.outcome() == FAIL);
@@ -79,13 +71,23 @@ class ChangedContractIT {
   }
 
   @Test
-  void anInputThatNoJarOfTheCommitCanWriteLeavesTheUpgradeUndecided() throws Exception {
-    LoadedSpec deployed =
-        load("relaying", RELAYING[0], RELAYING[1], "contract.inputs.notes.codec=a.Deleted");
+  void aRemovedInputWhoseCodecIsGoneLeavesStateThatMustBeSkipped() throws Exception {
+    String codec =
+        "contract.inputs.notes.codec=dev.tidemark.dist.flink.jobs.ReleasedJob$Tally$Notes";
+    LoadedSpec deployed = load("relaying-coded", RELAYING[0], RELAYING[1], codec);
 
-    assertThat(run(deployed, load("first", SKIP_UNCLAIMED)))
+    assertFails(run(deployed, load("first")), "holds state");
+    assertUpgrades(run(deployed, load("first", SKIP_UNCLAIMED)));
+  }
+
+  @Test
+  void releasesThatRefuseEachOthersRecordsLeaveTheUpgradeUndecided() throws Exception {
+    String amounts = "contract.inputs.events.fields.amount=long ";
+
+    assertThat(run(load("credits", amounts + "1..9"), load("debits", amounts + "-9..-1")))
         .as("expected to fail: releases-with-no-common-world")
-        .allMatch(
+        .noneMatch(ChangedContractIT::restored)
+        .anyMatch(
             verdict -> String.valueOf(verdict.reason()).contains("the upgrade cannot be tested"));
   }
 

@@ -87,6 +87,21 @@ public final class Releases {
   private static final String RELAY =
       "var notes = Topics.read(flink, \"notes\", false); notes.getTransformation().setUid(\"notes\"); Topics.write(notes, \"copies\").uid(\"copies\");";
 
+  private static final String CODEC =
+      """
+      public static class Notes implements dev.tidemark.api.contract.Codec {
+        public byte[] encode(String input, String version, java.util.Map<String, Object> note) {
+          return "{'key':'%s','time':%s,'amount':1}".replace((char) 39, '"').formatted(note.get("key"), note.get("time")).getBytes();
+        }
+      }
+      """;
+
+  private static Map<String, String> refusing(String amount) {
+    return Map.of(
+        "sum.amount +=",
+        "if (row.amount " + amount + ") throw new IllegalStateException(); sum.amount +=");
+  }
+
   private static Map<String, String> byCard(String constant) {
     return Map.of(
         "events.keyBy(row -> row.key), ", "events.keyBy(Card::of), ",
@@ -156,6 +171,9 @@ public final class Releases {
               "longer-uid",
               Map.of("ofMinutes(1)", "ofMinutes(2)", "uid(\"minute\")", "uid(\"by-minute\")")),
           Map.entry("relaying", Map.of("/*after*/", RELAY)),
+          Map.entry("relaying-coded", Map.of("/*after*/", RELAY, "/*field*/", CODEC)),
+          Map.entry("credits", refusing("< 0")),
+          Map.entry("debits", refusing("> 0")),
           Map.entry(
               "relaying-uid", Map.of("/*after*/", RELAY, "uid(\"minute\")", "uid(\"by-minute\")")),
           Map.entry("chained", Map.of(".uid(\"minute\")", ".map(Row::copy).setParallelism(3)")),
