@@ -28,7 +28,11 @@ final class CommitWatch {
   void run(Raft raft, LeaderHandover handover, Halt halt) {
     while (halt.rest(TICK_MILLIS)) {
       if (isOverdue(
-          raft.leads(), raft.committedIndex(), raft.syncedIndex(), raft.lastPosition().index())) {
+          raft.leads(),
+          raft.committedIndex(),
+          raft.syncedIndex(),
+          raft.lastPosition().index(),
+          raft.followersWith(awaitedIndex) > raft.members().size() / 2)) {
         try {
           if (handover.othersCanElect() && raft.leads() && raft.committedIndex() < awaitedIndex) {
             LOG.warn(
@@ -44,8 +48,13 @@ final class CommitWatch {
     }
   }
 
-  /** One tick. Says whether an entry has waited too long for its commit. */
-  boolean isOverdue(boolean leads, long committedIndex, long syncedIndex, long lastIndex) {
+  /**
+   * One tick. Says whether an entry has waited too long for its commit.
+   *
+   * @param othersHaveIt whether a majority without this node has synced that entry
+   */
+  boolean isOverdue(
+      boolean leads, long committedIndex, long syncedIndex, long lastIndex, boolean othersHaveIt) {
     calmMillis += TICK_MILLIS;
     if (!leads || committedIndex >= awaitedIndex) {
       awaitedIndex = leads ? lastIndex : -1;
@@ -53,8 +62,12 @@ final class CommitWatch {
       patienceMillis = calmMillis >= CALM_MILLIS ? FIRST_PATIENCE_MILLIS : patienceMillis;
       return false;
     }
-    // The others' disks may be as slow as this one, and busy with an earlier write.
-    waitedMillis += syncedIndex < awaitedIndex ? -TICK_MILLIS : TICK_MILLIS;
+    if (othersHaveIt) {
+      waitedMillis = Math.max(0, waitedMillis) + TICK_MILLIS;
+    } else {
+      // The others' disks may be as slow as this one, and busy with an earlier write.
+      waitedMillis += syncedIndex < awaitedIndex ? -TICK_MILLIS : TICK_MILLIS;
+    }
     return waitedMillis > 0 && waitedMillis % patienceMillis == 0;
   }
 

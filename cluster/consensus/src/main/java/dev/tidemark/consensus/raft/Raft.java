@@ -268,9 +268,13 @@ public final class Raft implements AutoCloseable {
   }
 
   public long followersWithWholeLog() {
+    return followersWith(lastPosition().index());
+  }
+
+  /** How many have synced this entry. */
+  public long followersWith(long index) {
     long[] matched = division.getInfo().getFollowerMatchIndices();
-    long last = lastPosition().index();
-    return matched == null ? 0 : Arrays.stream(matched).filter(index -> index >= last).count();
+    return matched == null ? 0 : Arrays.stream(matched).filter(each -> each >= index).count();
   }
 
   /** The listener runs under Ratis's locks. */

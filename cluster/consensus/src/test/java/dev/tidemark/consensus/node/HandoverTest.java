@@ -8,6 +8,7 @@ import dev.tidemark.consensus.UnavailableException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -72,12 +73,12 @@ class HandoverTest {
     List<Integer> patience = new ArrayList<>();
     for (int calmTicks : new int[] {1, 1, 1, 3_000}) {
       for (int tick = 0; tick < calmTicks; tick++) {
-        assertThat(watch.isOverdue(tick > 0, tick, tick + 10, tick + 10)).isFalse();
+        assertThat(watch.isOverdue(tick > 0, tick, tick + 10, tick + 10, false)).isFalse();
       }
-      watch.isOverdue(false, 0, 0, 0);
+      watch.isOverdue(false, 0, 0, 0, false);
       int ticks = 0;
       // Commits that only crawl are no better than none.
-      while (!watch.isOverdue(true, ticks, 1_000, 1_000)) {
+      while (!watch.isOverdue(true, ticks, 1_000, 1_000, false)) {
         ticks++;
       }
       watch.gaveWay();
@@ -90,7 +91,14 @@ class HandoverTest {
   void aLeaderStaysWhileACommitTakesTwiceAsLongAsItsOwnSync() {
     CommitWatch watch = new CommitWatch();
     for (int tick = 0; tick < 200; tick++) {
-      assertThat(watch.isOverdue(true, 0, tick < 100 ? 0 : 1, 1)).isFalse();
+      assertThat(watch.isOverdue(true, 0, tick < 100 ? 0 : 1, 1, false)).isFalse();
     }
+  }
+
+  @Test
+  void aLeaderWhoseOwnDiskHangsGivesWay() {
+    CommitWatch watch = new CommitWatch();
+    assertThat(IntStream.range(0, 50).filter(tick -> watch.isOverdue(true, 0, 0, 1, tick > 3)))
+        .containsExactly(28);
   }
 }
