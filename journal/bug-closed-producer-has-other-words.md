@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** The stand-in had words of its own, took a negative time-out in `close`, and threw one `ConfigException` that Kafka wraps.
 
-**Fix.** It gives Kafka's answers. The tests' broker no longer has its limit on timestamps turned off.
+**Fix.** It gives Kafka's answers. The tests' broker keeps its limit on timestamps. Only the topics that replay a trial's drawn dates lift it.
 
 **Cost.** None. Bad settings are compared by the exception's class alone.
 

@@ -15,4 +15,5 @@ Three false passes had one cause: the job in the trial was not the user's. This 
 | A sink is replaced, or a lookup stubbed | Only where the spec asks | `assume.sink-guarantee`, `pipeline.stubs` |
 | Sinks write to the trial's folders and brokers | They are simulated | Their real places are compared |
 | Pools and compaction run in place | A trial has one thread | `assume.harmless-pools` |
+| HikariCP hands connections over through a queue | [It would spin](bug-hikari-pool-spins.md) | The borrower gets the same connection |
 | An endless source ends | A trial must | File and Iceberg writers are not told, and outputs owe rows before the end |

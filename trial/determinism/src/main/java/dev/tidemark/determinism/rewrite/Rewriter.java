@@ -52,7 +52,7 @@ public final class Rewriter {
   }
 
   public static Result pipeline(byte[] compiled, Plans plans) {
-    byte[] classFile = NewerClasses.loadable(compiled);
+    byte[] classFile = HikariHandOff.queued(NewerClasses.loadable(compiled));
     ClassReader reader = new ClassReader(classFile);
     if (Plans.isLogging(reader.getClassName().replace('/', '.'))) {
       return new Result(trusted(classFile, plans), NONE, false);
