@@ -15,6 +15,7 @@ A model tried each of these. The real runs shared one machine at a load of 110 t
 | Flink's Jackson keeps `overrideDefaultStreamReadConstraints`, or counts `SimpleModule`s across trials | Three trials in one JVM, with Flink 2.3's jar | No longer: each found the default limit, and `SimpleModule-1` |
 | A kept plan hides a hazard that only planning meets | Read | Not a bug. A plan is kept only if planning runs none of the job's code (`Script.hasOnePlan`), and was not refused |
 | A huge message from `main` is blamed on the machine | `RunawayIT`, with 21 million characters | No longer: it is cut, and the job is refused |
+| Under a user id with no name, `initdb` fails | A local replay of `flink-jdbc` as user 12345 | True, and left. There is no verdict, and the error names the user id. An isolated runner has a user of its own |
 | The best workers are counted across harness versions | `SickWorkersTest.aRunEndsIfTheLargerMachinesHaveOnlyAnotherHarness` | True, and left. The larger machines may yet start that harness, so the small ones' lack must not be saved. The run ends after five minutes with the reason |
 
 ## One sick worker of three

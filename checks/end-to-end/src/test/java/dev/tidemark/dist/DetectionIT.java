@@ -106,11 +106,21 @@ class DetectionIT {
     String bug = "--set=pipeline.options.bug=late-both-routes";
     String err =
         tidemark
-            .run("soak", bug, "--shapes=4", "--trials=2", "--seed=1", "--runners=1")
+            .run(
+                "soak",
+                bug,
+                "--shapes=4",
+                "--trials=2",
+                "--seed=1",
+                "--runners=1",
+                "--runner-option=-Xlog:gc:file=" + tidemark.folder.resolve("jvm-%p.log"))
             .expect(1)
             .err();
     String replay = err.lines().filter(line -> line.contains(" replay ")).findFirst().orElseThrow();
     assertThat(tidemark.paste(replay).expect(1).out()).contains("late-misrouted");
+    assertThat(tidemark.folder.toFile().list((folder, name) -> name.startsWith("jvm-")))
+        .as("expected to fail: variants-share-a-runner")
+        .hasSize(1);
   }
 
   @Test
