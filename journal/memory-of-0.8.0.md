@@ -8,7 +8,7 @@ The manual gave two figures: 3 GiB for a runner, and 512 MiB for "a standard tri
 | A team's alerts, its SQL totals, and its throttle under three contracts | 512 | The trial passes |
 | That team's exposure job | 512 | Out of memory |
 | `flink-desks` | 512, and 768 | Out of memory |
-| `flink-desks` without shortcuts (seed 16) | 3,072 | The trial passes |
+| Both of those, without shortcuts (seed 16) | 3,072 | The trial passes |
 
 `flink-changelog` did not end in eight minutes. Its spec has only 60 owners, so at that size we expect each change of one to rewrite hundreds of rows. `flink-jdbc` and `field-reports` were not run.
 
