@@ -30,7 +30,12 @@ Only seed 1 of eight small jobs was replayed in shrinking heaps: 1,024, 64, 48, 
 | SQL on a recording | 40 | "Could not be loaded", exit 3 |
 | A chain of two scripts | 48 if right, 40 if wrong | Inconclusive if right, exit 3 if wrong |
 
-So a heap too small to load the job is reported as bad input, and not as inconclusive.
+That exit 3 [is now 2](bug-heap-too-small-to-load-is-bad-input.md).
+
+**Again, after the later fixes to clocks, hashes and counters.** The 200 seeds ran on two shared JVMs and alone, and no byte differed: 118 passed, 78 failed and 4 were inconclusive. Seven were of SQL jobs and eight of JDBC, by their names.
+Nor did a byte differ in 8 seeds of a right and a wrong recording and chain.
+
+There was time to replay only 17 of those 208 in small heaps: 6 that pass and 11 that fail, with JDBC, recordings and chains among them, but no SQL job. With 48 MiB all had the same outcome and digests. With 32 MiB 13 did, and 4 were inconclusive.
 
 **Cost.** Four commits of `flink-json` in a row, scaled down to 8 trials of 5,000 events, on a worker with one runner and two cores. This was measured once, with both releases side by side on a busy machine, so it is rough.
 
