@@ -214,6 +214,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Generated jobs in other shapes](generated-shapes.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
+- [What a standard trial needs in 0.8.0](memory-of-0.8.0.md)
 - [A query's conditions are drawn for, and then observed](met-conditions.md)
 - [Which notes beside a pass can hide a wrong job](notes-beside-a-pass.md)
 - [Old reproducers that no longer run, and their tests](old-repros-and-their-tests.md)
@@ -225,39 +226,35 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Rougher inputs, which leave saved cases alone](rough-inputs.md)
 - [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
 - [What the fixes of 0.8.0 cost](what-0.8.0-costs.md)
+- [Faults that no trial has, and why no job is refused for them](what-no-trial-has.md)
 - [Where the host alters a job](what-the-host-alters.md)
+- [What the oracle cannot decide](what-the-oracle-cannot-decide.md)
 
 ## Bugs that are open
 
-- [The guard's restart does not bring back old events that came before a checkpoint](bug-checkpoint-defeats-guards-restart.md)
-- [A wrong threshold passes behind a log if ordinary generated events meet it](bug-common-threshold-passes-behind-a-log.md)
-- [With two of five dead, a `replace` that was cut short cannot be repeated](bug-cut-replace-of-five-cannot-be-repeated.md)
+- [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
+- [A run of under seven trials can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
-- [The guard drops a few events if a new decoder moves their times back](bug-guard-misses-shift-outside-the-assigner.md)
-- [On a small disk, a restart while the release is stored stops runs for ten minutes](bug-half-kept-release-blocks-all-runs.md)
-- [A hostile job can signal its worker's processes](bug-job-can-signal-its-worker.md)
-- [A job that is wrong exactly on a limit passes, if its model keeps one total over all keys](bug-limit-on-all-keys-total-passes.md)
-- [A sink that checks its volume fails if the folder's name has a dot](bug-named-folder-is-taken-for-a-file.md)
+- [The guard drops a few events if a schema or a file moves their times back](bug-guard-misses-shift-outside-the-code.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
-- [Some races are beyond what is sampled](bug-races-beyond-the-sample.md)
+- [A race on a known library's static field passes](bug-races-in-a-librarys-statics.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
-- [A recursion across a library's classes can pass warm and overflow cold](bug-recursion-across-library-classes.md)
-- [A right commit is inconclusive if no inputs and tables serve both releases](bug-releases-with-no-common-world.md)
+- [An upgrade is inconclusive if neither release runs on the other's records](bug-releases-with-no-common-world.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
+- [A wrong short timer can hide behind a long one](bug-short-timer-hides-behind-a-long-one.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
-- [A script that skips empty keys is inconclusive](bug-test-for-an-empty-key-is-never-met.md)
-- [Two tasks on one machine can see its clock go back by a millisecond](bug-tick-turns-a-machines-clock-back.md)
-- [The guard gives up its watermark when an option changes that the assigner does not read](bug-unread-option-reopens-windows.md)
-- [Commits of 0.7.0 with an "@" in their names are taken for sizes of one](bug-upgrade-merges-earlier-at-labels.md)
-- [An upsert with a list may fail for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
-- [An unlocked static passes if its use lies between two locked blocks](bug-use-between-two-locked-blocks-passes.md)
+- [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
+- [A wrong limit passes behind a top-N of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
+- [`bugs` and `soak` run several variants of a job in one runner](bug-variants-share-a-runner.md)
 
 ## Bugs that were fixed in 0.8.0
 
 - [In a chain, a transaction that later aborted held back no rows](bug-aborted-transaction-holds-back-no-rows.md)
+- [`cluster add` beside a dead member stalls if the newcomer restarts](bug-add-beside-a-dead-member-stalls.md)
 - [A guarded job that added a topic was told to add its guard](bug-added-topic-is-told-to-add-its-guard.md)
 - [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
 - [An alarm now and then names no event](bug-alarm-loses-its-event.md)
+- [Any team can take the name of a pipeline's mutants](bug-any-team-claims-mutants.md)
 - [Any wait flushed all of a producer's records](bug-any-wait-flushes-the-producer.md)
 - [An asynchronous appender broke replay](bug-async-logging-breaks-replay.md)
 - [Asynchronous state never expired](bug-async-state-ttl-ignored.md)
@@ -265,6 +262,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A recorded amount of 32230.93 was played as 1.50](bug-avro-decimals-misread.md)
 - [A table's own Avro schema and encoding were ignored](bug-avro-options-of-table-ignored.md)
 - [The guard gave a sound job's watermark up before sessions](bug-backlog-refutes-a-sessions-watermark.md)
+- [A backup to a full disk blames the coordinator](bug-backup-blames-coordinator-for-local-disk.md)
 - [A backup on a dead connection waits twelve hours](bug-backup-waits-twelve-hours.md)
 - [A command that could not be parsed left green reports](bug-bad-flag-leaves-green-reports.md)
 - [No well-formed record had a bad value](bug-bad-time-in-sound-json-passes.md)
@@ -272,6 +270,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A mirror that writes in batches fails as a split update](bug-batched-mirror-fails-as-split-update.md)
 - [Pairs of another key counted for a join's bound](bug-bound-counted-by-input-key.md)
 - [An output that was bound to a topic was still a topic itself](bug-bound-topic-keeps-its-old-name.md)
+- [A wrong threshold passed behind a top-N](bug-boundary-behind-a-top-n-passes.md)
 - [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
 - [A mended case failed under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
 - [A saved case replayed the old script after it was mended](bug-case-keeps-the-old-script.md)
@@ -286,20 +285,26 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A chain passed although its writer had renamed the column that its reader sums](bug-chain-renamed-column-passes.md)
 - [State that was lost quietly went unseen if the contract changed too](bug-changed-contract-hides-lost-state.md)
 - [The deployed jar was held to the new commit's model](bug-changed-model-fails-the-deployed-jar.md)
+- [The guard's restart did not bring back old events that came before a checkpoint](bug-checkpoint-defeats-guards-restart.md)
 - [Clean rechecks lengthened a run's tail](bug-clean-rechecks-lengthen-the-tail.md)
 - [Processing time never moved within a call](bug-clock-never-ticks-within-a-call.md)
+- [A misused producer did not fail as Kafka's does](bug-closed-producer-has-other-words.md)
 - [`cluster up` gave its workers an option that is gone](bug-cluster-up-keeps-removed-flag.md)
 - [Rows that were minutes late passed if timers were rounded to seconds](bug-coalesced-hold-passes.md)
 - [A column that only some rows had passed](bug-column-missing-from-some-rows.md)
+- [A wrong threshold passed behind a log if ordinary generated events met it](bug-common-threshold-passes-behind-a-log.md)
 - [Rows that are not in their schema's format pass under compare](bug-compare-passes-unreadable-rows.md)
 - [A query took any computed event time for an alias](bug-computed-event-time-misread.md)
 - [A query's `CONCAT_WS` left a separator before a last null](bug-concat-ws-trailing-null.md)
 - [`confirm` accepted a drafted tolerance with all the other lines](bug-confirm-accepts-a-tolerance.md)
 - [The shipped containers ran jobs with no isolation](bug-containers-run-jobs-unisolated.md)
+- [Four counters told a job what its runner had run before](bug-counters-outlive-a-trial.md)
 - [A crash loop was blamed on a fault's exception](bug-crash-loop-blames-a-faults-exception.md)
+- [Killed commands left secrets behind, and errors blamed the wrong thing](bug-credential-leftovers-and-messages.md)
 - [An empty text in CSV files failed a right script](bug-csv-empty-string-fails.md)
 - [A sink of CREATE TABLE AS was not held to contract.ddl](bug-ctas-sink-is-not-held-to-ddl.md)
 - [A leader that is cut off denies a commit](bug-cut-off-leader-denies-a-commit.md)
+- [With two of five dead, a `replace` that was cut short cannot be repeated](bug-cut-replace-of-five-cannot-be-repeated.md)
 - [A restore that was killed cannot be repeated](bug-cut-up-restore-cannot-be-repeated.md)
 - [A daily log file shifted the job's random numbers](bug-daily-log-file-breaks-replay.md)
 - [A damaged Avro record is a sound one of an older version](bug-damaged-avro-is-an-older-version.md)
@@ -309,21 +314,27 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
 - [A migration in contract.ddl was ignored](bug-ddl-file-ignores-later-statements.md)
 - [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
+- [A commit that deleted a removed input's codec was inconclusive](bug-deleted-codec-bars-the-upgrade.md)
 - [Deleting a draft's remark forgets a saved failure](bug-deleted-remark-forgets-saved-failure.md)
 - [A deployed revision loses its other sizes](bug-deployed-commit-loses-other-sizes.md)
 - [A gate upgraded from whichever size sorted first](bug-deployed-picks-first-size-by-name.md)
 - [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
+- [A leader without a majority lists the workers, and what they run](bug-deposed-leader-lists-workers.md)
+- [Failures that all differed could raise no alarm](bug-differing-failures-raise-no-alarm.md)
 - [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
 - [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
 - [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
+- [An election forgets a finding that waits for its witness](bug-election-forgets-withheld-finding.md)
 - [An empty loop that waited for a send never ended](bug-empty-loop-on-a-send-hangs.md)
 - [An endless job with no `finish()` failed at the input's end](bug-end-of-input-fails-endless-job.md)
 - [A column of epoch seconds failed its own query](bug-epoch-column-fails-own-query.md)
 - [One test for equality shrank a column to three values](bug-equality-test-shrinks-column.md)
 - [The run of a job that does not replay was abandoned](bug-erratic-jobs-run-is-abandoned.md)
+- [An error sends a name of 7 MB back](bug-errors-echo-huge-names.md)
+- [A window with an evictor was told to use a model, which is refused](bug-evictor-is-told-to-use-a-model.md)
 - [A data folder that already exists stays readable to all](bug-existing-data-folder-stays-readable.md)
 - [`explain` blamed `hashCode` for a wrong key](bug-explain-blames-hashcode-for-wrong-key.md)
 - [Exports lacked the records' keys](bug-exports-lack-record-keys.md)
@@ -338,6 +349,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A generated text was too long for its column](bug-filler-text-too-long.md)
 - [A filter inside the window's function failed under stages](bug-filter-in-window-function-fails-under-stages.md)
 - [A filter inside the window's function fails](bug-filter-in-window-function-fails.md)
+- [A finding that comes after its seed's pass is dropped](bug-finding-behind-a-pass-is-dropped.md)
 - [One pipeline's time zone reached another's verdict](bug-flinks-commons-leak-between-pipelines.md)
 - [Flink 1.20's Commons Text did not link](bug-flinks-commons-text-does-not-link.md)
 - [Tasks got the date parser that main made in 2003](bug-flinks-date-format-keeps-mains-century.md)
@@ -357,6 +369,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
 - [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
 - [The guard missed ordinary changes of a timestamp assigner](bug-guard-misses-changed-assigner.md)
+- [The guard dropped a few events if a new decoder moved their times back](bug-guard-misses-shift-outside-the-assigner.md)
 - [The guard missed a shift back in time that left some records ahead](bug-guard-misses-small-shift-of-time.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
 - [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
@@ -366,12 +379,18 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A guard with no window after it could stop a sound job](bug-guard-without-window-stops-sound-job.md)
 - [A guarded job lost events in a rescale from an unaligned checkpoint](bug-guarded-job-loses-events-in-unaligned-rescale.md)
 - [A right copy failed on a text that ends in half an emoji](bug-half-an-emoji-fails.md)
+- [A watermark that waited whole half hours too long passed under a query and `compare`](bug-half-hour-lag-passes.md)
+- [On a small disk, a restart while the release is stored stops runs for ten minutes](bug-half-kept-release-blocks-all-runs.md)
 - [A pipeline's mutants stayed with its old team](bug-handover-leaves-mutants-with-old-team.md)
+- [A jar with too short a bound on disorder passed under a query](bug-hasty-watermark-of-a-jar-passes.md)
 - [A header's name was misread beside binary bytes](bug-header-name-misread-beside-binary.md)
 - [A deduplication in a plain `HashSet` passed with hourly windows](bug-heap-dedup-passes-with-hourly-windows.md)
+- [A heap too small to load a job gave the exit code of a wrong spec](bug-heap-too-small-to-load-is-bad-input.md)
 - [A held record with the id 0 could not be followed](bug-held-record-with-id-zero.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
 - [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
+- [A sink on HikariCP spun until the watchdog ended it](bug-hikari-pool-spins.md)
+- [Held rows passed under a query of sessions, running totals or as-of joins](bug-hold-passes-under-other-queries.md)
 - [A changelog into Iceberg never passed](bug-iceberg-changelog-never-passes.md)
 - [A repeated Iceberg commit that changed nothing failed](bug-iceberg-idempotent-upsert-fails.md)
 - [The wait at a trial's end made held rows late](bug-idle-wait-at-the-end-makes-rows-late.md)
@@ -384,6 +403,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An interval as long as the zone's offset was taken for a change of zone](bug-interval-taken-for-zone-offset.md)
 - [A JDBC address could name another schema](bug-jdbc-schema-in-url-ignored.md)
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
+- [A hostile job could signal its worker's processes](bug-job-can-signal-its-worker.md)
 - [An isolated job could read other teams' jars](bug-job-sees-other-teams-jars.md)
 - [A join that never matched counted as proved](bug-join-never-finds-partner.md)
 - [JSON in UTF-16, or with a member twice, passes](bug-json-in-utf16-passes.md)
@@ -396,13 +416,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
 - [A job whose rows Kafka 4 refuses passed](bug-kafka-4-refuses-future-timestamps.md)
 - [With `--known`, an unchanged job was called worse](bug-known-calls-unchanged-job-worse.md)
+- [Some equal collections and annotations still hashed apart](bug-large-collections-hash-apart.md)
 - [Late rows with negated amounts pass](bug-late-output-values-not-compared.md)
 - [A late copy of `team set` undid a later one](bug-late-team-set-undoes-a-later-one.md)
 - [A join that releases several records at once never passes](bug-latest-join-that-waits-never-passes.md)
 - [A leader behind a slow link keeps the lead](bug-leader-behind-slow-link-keeps-the-lead.md)
+- [A leader whose disk hangs keeps the lead for 20 s](bug-leader-with-hung-disk-keeps-the-lead.md)
 - [A leak that spared the first seed passed a wrong job](bug-leak-spares-first-seed.md)
 - [A failure that a leak caused was dropped with no alarm](bug-leaks-failure-raises-no-alarm.md)
+- [A length of time in a formula, or behind a subquery's name, was no target](bug-length-in-a-formula-passes.md)
 - [A library's deep recursion could pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
+- [A job that was wrong exactly on a limit passed, if its model kept one total over all keys](bug-limit-on-all-keys-total-passes.md)
 - [A pipeline behind a link was skipped](bug-linked-pipeline-is-skipped.md)
 - [A listed kind of finding hid a new bug](bug-listed-kind-hides-new-bug.md)
 - [With `--known`, a bug in another output hid behind a listed one](bug-listed-output-hides-another.md)
@@ -425,6 +449,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Late rows passed behind `filter: unknown`](bug-max-delay-ignored-behind-unknown-filter.md)
 - [A second output took away a `max-delay`](bug-max-delay-ignored-beside-second-output.md)
 - [A member that has restarted can still count as stopped](bug-may-stop-outlives-restart.md)
+- [An assigner after a shuffle passed, though a rescale from an unaligned checkpoint makes it drop events](bug-merged-backlogs-pass.md)
 - [Mini-batches beside a window fail as bad watermarks](bug-mini-batch-fails-as-bad-watermark.md)
 - [Rows that come 15 minutes before their model's timer pass](bug-model-early-timer-passes.md)
 - [A mirror that reorders its changelog passes under a model](bug-model-is-given-reordered-changelog.md)
@@ -432,14 +457,19 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A closed MySQL statement still wrote](bug-mysql-closed-statement-still-writes.md)
 - [A duplicate's message named another key than MySQL does](bug-mysql-duplicate-names-another-key.md)
 - [MySQL's errors were not of the driver's classes](bug-mysql-exceptions-are-not-the-drivers.md)
+- [A MySQL float passed with digits that no reader gets](bug-mysql-float-shows-all-digits.md)
 - [An XA sink that would wait on InnoDB's gap locks passed](bug-mysql-gap-locks-pass.md)
+- [A MySQL table with a row format was refused](bug-mysql-row-format-is-refused.md)
 - [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
 - [A number in MySQL's `tinyint(1)` was read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
 - [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
 - [A file with no extension existed before the sink made it, and could not be appended to](bug-named-file-is-taken-for-a-folder.md)
+- [A sink that checks its volume failed if the folder's name had a dot](bug-named-folder-is-taken-for-a-file.md)
 - [Files in a staging folder that the sink names counted as committed](bug-named-staging-folder-counts-as-committed.md)
 - [A namesake was compared in the place of the written table](bug-namesake-table-escapes-ddl.md)
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
+- [Needless deletes hid behind needed ones](bug-needless-deletes-hide-behind-others.md)
+- [A new label escapes the seeds that its content could not end](bug-new-label-escapes-unfinished-seeds.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
 - [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
 - [A wrong threshold passed if a log's records came to it](bug-nothing-is-aimed-behind-a-log.md)
@@ -452,6 +482,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An older version's compatible rows fail](bug-older-output-schema-fails.md)
 - [One member's file cut a restored cluster's retention](bug-one-file-shortens-restored-retention.md)
 - [One future timestamp held back the rest of its partition](bug-one-future-stamp-holds-its-partition.md)
+- [One late record in a recording excused every row under a query](bug-one-late-record-excuses-all-rows.md)
 - [One old timestamp drew every fault away from a recording](bug-one-old-stamp-draws-faults-away.md)
 - [An open tie in a frame failed a right script](bug-open-tie-in-over-fails.md)
 - [A replay on another JDK raised an alarm, and did not say why](bug-other-jdk-does-not-replay.md)
@@ -460,6 +491,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [No kill fell inside the commit of a job's own file sink](bug-own-file-commit-is-never-cut.md)
 - [Closing a stream ended its last line, and flushing hid it](bug-own-file-lines-end-with-the-stream.md)
 - [A job's own file sink wrote into folders that did not exist](bug-own-file-sink-needs-no-folder.md)
+- [An operator with its own parallelism was never rescaled](bug-own-parallelism-never-rescaled.md)
 - [The dashboard said four things that were not so](bug-pages-say-what-is-not-so.md)
 - [A leader that was paused refuses a new token](bug-paused-leader-refuses-new-token.md)
 - [The dashboard was green for a broken commit](bug-pipelines-page-is-green-for-broken-commit.md)
@@ -471,13 +503,17 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A test for null made another table's column null](bug-query-null-test-spreads-by-name.md)
 - [Decimals in Base64 or with a comma were read as bytes](bug-quoted-decimals-taken-for-bytes.md)
 - [`'now()'` in quotes read the machine's clock](bug-quoted-now-reads-machines-clock.md)
+- [Races past the sampled objects passed](bug-races-beyond-the-sample.md)
 - [Some racy static fields were taken for safe](bug-racy-statics-taken-for-safe.md)
+- [A cache under a read-write lock was taken for racy, and races under one passed](bug-read-write-locks-are-misread.md)
 - [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
+- [A rebuild passes at one size, though its commit failed at another](bug-rebuild-hides-failure-at-other-size.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
 - [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
 - [A field that no recorded record had barred no pass under compare](bug-recording-lacks-field-under-compare.md)
 - [On a recording, a job that dropped every record passed](bug-recording-passes-job-that-writes-nothing.md)
+- [A recursion across a library's classes could pass warm and overflow cold](bug-recursion-across-library-classes.md)
 - [A deep recursion through streams passed](bug-recursion-through-streams-passes.md)
 - [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
 - [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
@@ -504,6 +540,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
 - [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
+- [A roll-up with no fields, or by the clock, counted a total twice](bug-roll-up-without-fields-counts-twice.md)
+- [A rolled-back row with a stale partner, or none, passed](bug-rolled-back-row-with-stale-partner-passes.md)
 - [A query's `ROW` became the address of an array](bug-row-column-in-query.md)
 - [Options that choose rows counted as tuning](bug-row-selecting-options-count-as-tuning.md)
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
@@ -512,6 +550,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A second guard kept the watermark that the first had refuted](bug-second-guard-keeps-refuted-watermark.md)
 - [A shared date format that few turns use passed most trials](bug-seldom-used-format-passes.md)
 - [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
+- [An assigner that rightly shifts time back by some minutes was taken for a lagging watermark](bug-shifted-time-fails-as-lag.md)
 - [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
 - [A short run could have no rescale](bug-short-run-has-no-rescale.md)
 - [Very short runs were charged to no team](bug-short-runs-are-not-charged.md)
@@ -527,6 +566,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A trial made its own sparse input late](bug-sparse-input-always-late.md)
 - [A sorter that releases all that is due fails as a stage](bug-stage-model-draining-timer-fails.md)
 - [Combined updates fail under stages](bug-stages-combined-updates-fail.md)
+- [A join under `stages` counted as proved though no record found a partner](bug-stages-join-owes-no-partner.md)
 - [Totals that come half an hour late pass under stages](bug-stages-late-firing-passes.md)
 - [A window that writes every final total twice passes under stages](bug-stages-repeated-firing-passes.md)
 - [A window's side output fails at the next stage](bug-stages-window-side-output-fails.md)
@@ -535,8 +575,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`strength` planted mistakes in the model's helper](bug-strength-mutates-models-helper.md)
 - [`strength` scored a job whose run could not pass](bug-strength-scores-job-that-cannot-pass.md)
 - [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
+- [A script that skipped empty keys was inconclusive](bug-test-for-an-empty-key-is-never-met.md)
 - [A test of a text that never held was not even listed](bug-text-function-test-unlisted.md)
 - [No generated text was empty or had a separator](bug-text-is-never-empty-or-tabbed.md)
+- [Code that two tasks share could see the clock go back](bug-tick-turns-a-machines-clock-back.md)
 - [A query meant Flink 2.3 for a script on an older release](bug-time-cast-fails-before-flink-2.3.md)
 - [A top-N whose limit cut no row counted as proved](bug-top-n-limit-never-reached.md)
 - [A transaction's flush threw for a job that ignored its records' errors](bug-transactional-flush-throws-for-the-job.md)
@@ -545,21 +587,28 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Iceberg beside a Kafka connector was taken for a stale build](bug-two-copies-of-zstd-are-rival-builds.md)
 - [A formatter or a metric in an assigner turned the guard off](bug-unchanged-assigner-reopens-windows.md)
 - [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
+- [An unkeyed process function made wrong rows inconclusive](bug-unkeyed-function-excuses-wrong-rows.md)
 - [Without `--commit`, one size of a build cancelled another](bug-unlabelled-sizes-supersede-each-other.md)
 - [A newer schema's records were played as damaged](bug-unlisted-schema-id-counts-as-unreadable.md)
 - [A transaction that was never prepared outlived its task](bug-unprepared-transaction-survives.md)
+- [The guard gave up its watermark when an option changed that the assigner does not read](bug-unread-option-reopens-windows.md)
 - [Rows that no consumer can read pass](bug-unreadable-output-schema-passes.md)
 - [A job that was wrong exactly on a limit passed, if its model left the limit to a library](bug-unseen-limit-of-a-model-passes.md)
 - [A right chain failed once its writer dropped a column that nobody used](bug-unused-column-fails-chain.md)
+- [Commits of 0.7.0 with an "@" in their names are taken for sizes of one](bug-upgrade-merges-earlier-at-labels.md)
 - [An upgrade that adds a shuffle fails under two stages](bug-upgrade-of-two-stages-fails.md)
 - [The deployed release ran at the new commit's parallelism](bug-upgrade-runs-deployed-at-new-parallelism.md)
 - [A build with another stamp was taken for the deployed one](bug-upgrade-skipped-for-stamp-that-job-reads.md)
 - [An output that was split over two folders passed](bug-upgrade-to-another-folder-passes.md)
 - [An upgrade to another Kafka cluster passed](bug-upgrade-to-another-kafka-cluster-passes.md)
+- [An upgrade to another Iceberg warehouse passed](bug-upgrade-to-another-warehouse-passes.md)
 - [With two consumers, the upgrade was a rollback](bug-upgrade-with-consumers-is-a-rollback.md)
 - [An upsert kept a row that had left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
+- [An upsert with a list failed for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 - [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
+- [An unlocked static passed if its use lay between two locked blocks](bug-use-between-two-locked-blocks-passes.md)
 - [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
+- [A watermark that waited less than a minute too long passed under a query and `compare`](bug-watermark-seconds-behind-passes.md)
 - [A wider Avro decimal misread each amount, and agreed](bug-widened-avro-decimal-passes.md)
 - [A source could not widen FLOAT to DOUBLE](bug-widened-source-is-barred.md)
 - [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)
