@@ -177,6 +177,21 @@ class ConditionsTest {
   }
 
   @Test
+  void aTotalMeetsARoundingWhoseStepsAreWiderThanItsTerms() {
+    Trial trial =
+        Trial.of(
+            "SELECT k, SUM(qty) / 100000 AS tier FROM o GROUP BY k",
+            "contract.inputs.o.fields.qty=long 1..5000",
+            "workload.events=20000",
+            "workload.keys=500");
+    for (int seed = 0; seed < 3; seed++) {
+      assertThat(trial.scenarios.create(seed, getClass().getClassLoader()).formulas().targets())
+          .isNotEmpty()
+          .allMatch(Target::met);
+    }
+  }
+
+  @Test
   void aKeyGetsTheNumbersThatAreLookedUp() throws SQLException {
     Trial trial =
         Trial.of(

@@ -10,10 +10,42 @@ import java.util.stream.IntStream;
 
 /** The same records in the same batches, at another pace. */
 public final class Paces {
+  private static final int SILENCES_IN_A_TIMEOUT = 3;
+
   private Paces() {}
 
   /** So much faster, and so much more even, that no partition is silent until it goes idle. */
   public static Workload neverIdle(Workload events, Contract contract) {
+    return endingSoon(withShortSilences(events, contract), contract);
+  }
+
+  /**
+   * A job upstream may end long after its last commit. Only that wait is cut, since a faster pace
+   * would leave empty partitions no time to go idle.
+   */
+  private static Workload endingSoon(Workload events, Contract contract) {
+    long lastMillis =
+        IntStream.range(0, contract.inputs().size())
+            .boxed()
+            .flatMapToLong(
+                input ->
+                    IntStream.range(0, events.partitions(input))
+                        .filter(each -> events.length(input, each) > 0)
+                        .mapToLong(
+                            each ->
+                                events.appendedAtMillis(
+                                    input, each, events.length(input, each) - 1)))
+            .max()
+            .orElse(0);
+    if ((events.durationMillis() - lastMillis) / SILENCES_IN_A_TIMEOUT
+        < contract.harmlessSilenceMillis()) {
+      return events;
+    }
+    long endMillis = lastMillis + (SILENCES_IN_A_TIMEOUT - 1) * contract.harmlessSilenceMillis();
+    return retimed(events, contract.inputs().size(), () -> millis -> Math.min(millis, endMillis));
+  }
+
+  private static Workload withShortSilences(Workload events, Contract contract) {
     if (longestSilence(events, contract, millis -> millis) < contract.harmlessSilenceMillis()) {
       return events;
     }

@@ -87,6 +87,13 @@ final class Attempt {
       }
       turnAll(goal);
     }
+    // No one term of a total may be enough to reach a rounding's next step.
+    if (headcounts.isEmpty()
+        && !record.lastWindows().isEmpty()
+        && goal.boundary().kind() != Boundary.Kind.EQUALITY
+        && !goal.aim().mayBeInexact()) {
+      turnAll(goal, true);
+    }
     return exists()
         && goal.isMetBy(record)
         && (!goal.aim().mayBeInexact()
@@ -114,12 +121,16 @@ final class Attempt {
   }
 
   private void turnAll(Goal goal) {
+    turnAll(goal, goal.boundary().kind() == Boundary.Kind.EQUALITY);
+  }
+
+  private void turnAll(Goal goal, boolean byDistance) {
     Int2IntOpenHashMap idle = new Int2IntOpenHashMap();
     for (Knob knob : goal.isMetBy(record) ? List.<Knob>of() : knobs()) {
       if (drafts.work < mostWork && idle.get(knob.kind()) < IDLE_TURNS && !goal.isMetBy(record)) {
         boolean moves =
-            goal.boundary().kind() == Boundary.Kind.EQUALITY
-                ? Roots.find(knob, () -> exists() ? goal.miss(record) : Double.NaN, dice)
+            byDistance
+                ? Roots.find(knob, () -> exists() ? goal.distance(record) : Double.NaN, dice)
                 : new Halves(new FormulaRounding(goal, record), this::exists, dice).find(knob);
         idle.addTo(knob.kind(), moves ? -IDLE_TURNS : 1);
       }

@@ -1,6 +1,7 @@
 package dev.tidemark.workload.aim;
 
 import dev.tidemark.spec.expression.Boundary;
+import dev.tidemark.spec.expression.Type;
 
 /**
  * One case of a boundary that some records of each trial should have.
@@ -29,6 +30,24 @@ record Goal(Aim aim, Case which, long gap) {
   /** How far a comparison is off, or NaN. */
   double miss(Computed record) {
     return boundary().gap(record.left(boundary()), record.right(boundary())) - (double) gap;
+  }
+
+  /** The {@link #miss} of a comparison, or how far a rounding is beyond its nearest step. */
+  double distance(Computed record) {
+    Boundary boundary = boundary();
+    if (boundary.kind() == Boundary.Kind.EQUALITY) {
+      return miss(record);
+    }
+    long dividend = boundary.dividend(record.left(boundary), record.right(boundary));
+    if (dividend == Type.NULL) {
+      return Double.NaN;
+    }
+    double divisor = (double) boundary.divisor(record.right(boundary));
+    // A small total is near 0, but its terms' ranges seldom let it get there.
+    double beyond =
+        Math.abs((double) dividend)
+            - (boundary.kind() == Boundary.Kind.TIE ? divisor / 2 : divisor);
+    return beyond < 0 ? beyond : Math.IEEEremainder(beyond, divisor);
   }
 
   boolean isMetBy(Computed record) {

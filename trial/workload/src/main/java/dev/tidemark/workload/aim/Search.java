@@ -153,12 +153,13 @@ final class Search {
     }
     List<Computed> cheapest =
         byCost(Stream.generate(() -> live.get(dice.below(live.size()))).limit(SAMPLE).distinct());
-    if (boundary.kind() != Boundary.Kind.EQUALITY) {
+    // Any record can meet a rounding, unless its steps are wider than a field's range.
+    if (boundary.kind() != Boundary.Kind.EQUALITY && failures == 0) {
       return cheapest;
     }
     List<Computed> nearest =
         live.stream()
-            .map(record -> new Candidate(record, (long) Math.abs(goal.miss(record))))
+            .map(record -> new Candidate(record, (long) Math.abs(goal.distance(record))))
             .sorted(Comparator.comparingLong(Candidate::cost))
             .map(Candidate::record)
             .limit(SAMPLE)
