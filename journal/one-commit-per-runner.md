@@ -13,8 +13,7 @@ So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, 
 
 **Taking turns.** A small run that overtakes a large one would cost the large one its compiled code. So a slot parks one runner while memory is free. Three commits that alternate on one slot start a JVM at each turn.
 
-**The exception.** `bugs` and `soak` run one job's jars under many settings, and save nothing. They and the generator's sweep share runners, through `Slot.forVariants`.
-`strength` [no longer does](bug-mutants-share-a-runner.md).
+**The exception.** The generator's sweep shares runners, through `Slot.forVariants`. [`strength`](bug-mutants-share-a-runner.md), [`bugs` and `soak`](bug-variants-share-a-runner.md) no longer do.
 
 **Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bug-flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
 

@@ -119,8 +119,8 @@ class DetectionIT {
     String replay = err.lines().filter(line -> line.contains(" replay ")).findFirst().orElseThrow();
     assertThat(tidemark.paste(replay).expect(1).out()).contains("late-misrouted");
     assertThat(tidemark.folder.toFile().list((folder, name) -> name.startsWith("jvm-")))
-        .as("expected to fail: variants-share-a-runner")
-        .hasSize(1);
+        .as("a JVM for each shape")
+        .hasSize(4);
   }
 
   @Test

@@ -57,7 +57,7 @@ final class TrialPool {
       Launcher launcher =
           options.launcher(scratch.resolve("runners"), 1, count).withLifespan(Lifespan.LASTING);
       Queue<Stretch> stretches = cut(all, count * STRETCHES_PER_RUNNER);
-      List<Slot> slots = Stream.generate(() -> Slot.forVariants(launcher)).limit(count).toList();
+      List<Slot> slots = Stream.generate(() -> new Slot(launcher)).limit(count).toList();
       ExecutorService threads = Executors.newFixedThreadPool(count);
       try {
         CompletionService<Slot> finished = new ExecutorCompletionService<>(threads);
