@@ -6,8 +6,8 @@ Status: fixed.
 
 **Cause.** A spec has no type for a float, and copied columns are now compared though nobody has listed them. `init` also took that failure for a sign that the window needs `rows: any`.
 
-**Fix.** Such a column may be the double rounded to a float. A listed one still needs a `tolerance`. `init` no longer weakens a window for a wrong value.
+**Fix.** `init` drafts a `tolerance` for it. At first any such column could be a float, which [let a wrong job pass](bug-double-cut-to-float-passes.md). `init` no longer weakens a window for a wrong value.
 
-**Not changed.** The same report had a job that masks a field. It still fails its draft, which says that the field is copied: nothing tells it from a job that spoils the field. The finding now names the cure.
+**A sibling.** The same report had a job that masks a field, which has [its own page](bug-draft-fails-job-that-maps-before-window.md).
 
-**Test.** `CopiedColumnsTest.aCopiedDoubleMayHavePassedThroughAFloat`.
+**Test.** `CopiedColumnsTest.aCopiedDoubleMayHavePassedThroughAFloat_onlyWithATolerance`.

@@ -216,7 +216,10 @@ final class OutputReader {
     RowSpelling spelling =
         new RowSpelling(
             output.at("times").map(time -> time.as(RowSpelling.Time.class)),
-            output.at("key-in-value").asBoolean());
+            output.at("key-in-value").asBoolean(),
+            graph != null && output.at("format").given() && !output.at("fields").given()
+                ? true
+                : null);
     if (!spelling.times().isEmpty() && !output.at("query").given()) {
       throw output
           .at("times")

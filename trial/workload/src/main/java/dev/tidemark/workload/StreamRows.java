@@ -39,8 +39,8 @@ public final class StreamRows extends UnreadRows {
   private final long[] resolutions;
   private final OpaqueCells opaque;
 
-  /** Nothing then says in which format its rows are, so one that cannot be read has no fields. */
-  private final boolean requiresNone;
+  /** With no format stated and no field owed, a row that cannot be read just has no fields. */
+  private final boolean anyFormat;
 
   StreamRows(
       String name,
@@ -51,7 +51,11 @@ public final class StreamRows extends UnreadRows {
       BoundaryWatch watch) {
     this.opaque = opaque;
     this.formula = formula;
-    requiresNone = Cell.requiresNone(output.fields()) && RecordFields.formulas(output).isEmpty();
+    anyFormat =
+        output.spellingOrUsual().formatStated() == null
+            && output.wire().schema() == null
+            && Cell.requiresNone(output.fields())
+            && RecordFields.formulas(output).isEmpty();
     cells = formula.cells();
     texts = formats.texts();
     row = new Row(cells, formula.ignored(), output.tolerance(), texts);
@@ -84,10 +88,10 @@ public final class StreamRows extends UnreadRows {
     opaque.read(bytes, offset, length);
     boolean readable =
         RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope);
-    if (!readable && requiresNone) {
+    if (!readable && anyFormat) {
       row.clear();
     }
-    return readable || requiresNone;
+    return readable || anyFormat;
   }
 
   @Override
@@ -148,32 +152,29 @@ public final class StreamRows extends UnreadRows {
     return value == null || formula.mayBeNull(cell, value);
   }
 
-  /** A spec has no type for a float, so a column that nobody has listed may be one. */
-  private boolean isNarrowed(int cell, long expected) {
-    return formula.mayLack(cell)
-        && Boxing.box(expected, cells.get(cell).value().type(), texts) instanceof Double wide
-        && row.actual(cell) instanceof Number written
-        && written.floatValue() == wide.floatValue();
-  }
-
   private boolean differs(int cell, long[] expected) {
     return !row.agrees(cell, expected[registers[cell]])
         && !(formula.mayLack(cell) && row.lacks(cell))
         && !(formula.mayLack(cell)
             && row.actual(cell) == null
             && mayBeNull(cell, expected[registers[cell]]))
-        && !isNarrowed(cell, expected[registers[cell]])
         && !isRespelled(cell, expected[registers[cell]]);
   }
 
   private boolean isRespelled(int cell, long expected) {
     Style usual = formula.usualStyle(cell);
-    if (usual == null) {
+    if (usual == null && !formula.mayLack(cell)) {
       return false;
     }
     Object written = row.actual(cell);
     Object value = Boxing.box(expected, cells.get(cell).value().type(), texts);
-    return written != null && value != null && AnySpelling.means(written, value, usual);
+    if (written == null || value == null) {
+      return false;
+    }
+    // JSON's writers often quote a long, which JavaScript would round.
+    return usual == null
+        ? value instanceof Long && written.equals(value.toString())
+        : AnySpelling.means(written, value, usual);
   }
 
   /** The same for a record and for each row that agrees with it. */

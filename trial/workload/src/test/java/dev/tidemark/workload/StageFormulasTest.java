@@ -88,6 +88,15 @@ class StageFormulasTest {
           {"t": 1700000000123456}                     | true
           {"t": "2023-11-14T23:13:20.123+01:00"}      | true
           {"t": "2023-11-14 22:13:20.123"}            | true
+          {"t": "2023-11-14T22:13:20.123+0000"}       | true
+          {"t": "2023-11-15 03:43:20.123 +0530"}      | true
+          {"t": "2023-11-14 21:13:20.123-01"}         | true
+          {"t": "2023/11/14 22:13:20,123 UTC"}        | true
+          {"t": "20231114T221320.123Z"}               | true
+          {"t": "2023-11-14T22:13:20.123+0100"}       | false
+          {"t": "2023-11-14T22:13:20+0000"}           | false
+          {"x": "7"}                                  | true
+          {"x": "8"}                                  | false
           7,7,1700000000123                           | true
           {"account": 7, "x": -7, "t": 1700000000123} | false
           {"account": 7, "x": null}                   | false
@@ -145,6 +154,24 @@ class StageFormulasTest {
 
     assertThat(rows.read(bytes, 0, bytes.length)).isTrue();
     assertThat(rows.firstDifference(record) < 0).isEqualTo(right);
+  }
+
+  @Test
+  void aCopyMustBeInTheFormatThatItsOutputStates() {
+    for (String format : List.of("json", "confluent-avro")) {
+      for (String stream : List.of("kept", "once", "hour.late")) {
+        Scenario scenario =
+            scenario(
+                "contract.stages.kept={from: trades, filter: x > 0}",
+                "contract.stages.once={from: kept, deduplicate-by: x}",
+                "contract.stages.hour={from: trades, key: account, window: {tumbling: 1h}}",
+                "contract.outputs.copy={from: %s, format: %s}".formatted(stream, format),
+                "contract.outputs.rest.from=hour.late");
+        byte[] bytes = "a.Trade@1b2c3d".getBytes(UTF_8);
+
+        assertThat(scenario.rows().get(1).read(bytes, 0, bytes.length)).as(stream).isFalse();
+      }
+    }
   }
 
   @Test

@@ -10,12 +10,14 @@ import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.CalledHazards;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +40,8 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static final int TRIALS = 3;
   private static final Pattern VARYING =
       Pattern.compile("rows of '(\\S+)' differ even between runs .*which differ in (.*?)\\. They");
+  private static final Pattern CHANGED =
+      Pattern.compile("with a wrong '([^']+)'\\. If the job means to change it");
   private static final String SMALL = "workload.events=4000";
   private static final String CONFIRMED = "assume.unconfirmed-draft=true";
 
@@ -103,13 +107,21 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
               .collect(Collectors.partitioningBy(each -> STAND_INS.contains(each.assumption())));
       yaml += assumptions(hazards.getOrDefault(true, List.of()));
       yaml = strictest(yaml, job, slot);
+      List<Verdict> verdicts =
+          yaml.contains(SpecOptions.FILL_IN)
+              ? List.of()
+              : tried(Subject.of(load(yaml, job, SMALL, CONFIRMED)), slot);
+      // An output with a schema has no way to ignore all its other fields.
+      if (form == StarterSpec.Form.STAGES
+          && survey.inputs().get(0).topic.end().message() == null
+          && ignoresChanged(verdicts, ignored)) {
+        return of(form, ignored, job, survey, slot);
+      }
       return new Draft(
           yaml,
           spec.leftOut(),
           HazardList.of(hazards.getOrDefault(false, List.of()), Assume.DEFAULT, Console.style()),
-          yaml.contains(SpecOptions.FILL_IN)
-              ? Optional.empty()
-              : obstacle(Subject.of(load(yaml, job, SMALL, CONFIRMED)), slot));
+          obstacle(verdicts));
     } catch (BadInputException refusal) {
       if (!job.hasSeveralJobs && String.valueOf(refusal.getMessage()).contains("as pipeline.job")) {
         job.hasSeveralJobs = true;
@@ -159,11 +171,38 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     return hazards.isEmpty() ? "" : "assume:\n" + yaml;
   }
 
-  private static Optional<String> obstacle(Subject draft, Slot slot)
+  /** Adds the columns that have the name of an input's field, and another value. */
+  private static boolean ignoresChanged(
+      List<Verdict> verdicts, Map<String, Map<String, String>> ignored) {
+    int before = ignored.size();
+    for (Verdict verdict : verdicts) {
+      for (Finding finding : verdict.findings()) {
+        Matcher changed = CHANGED.matcher(finding.message());
+        if (finding.output() != null && changed.find()) {
+          ignored.putIfAbsent(finding.output(), new TreeMap<>(Map.of(changed.group(1), "ignored")));
+        }
+      }
+    }
+    return ignored.size() > before;
+  }
+
+  /** Up to the first that fails. */
+  private static List<Verdict> tried(Subject draft, Slot slot)
       throws IOException, InterruptedException {
-    Optional<String> obstacle = Optional.empty();
+    List<Verdict> verdicts = new ArrayList<>();
     for (long seed = 1; seed <= TRIALS; seed++) {
       Verdict verdict = slot.run(draft, seed);
+      verdicts.add(verdict);
+      if (verdict.outcome() == Outcome.FAIL || verdict.ending() == Ending.Kind.CRASH_LOOP) {
+        break;
+      }
+    }
+    return verdicts;
+  }
+
+  private static Optional<String> obstacle(List<Verdict> verdicts) {
+    Optional<String> obstacle = Optional.empty();
+    for (Verdict verdict : verdicts) {
       if (verdict.ending() == Ending.Kind.CRASH_LOOP) {
         return Optional.of(
             "The job keeps throwing. If production has no such records, describe their fields or write a generator. "

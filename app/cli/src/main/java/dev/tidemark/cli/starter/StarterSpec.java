@@ -6,6 +6,7 @@ import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.sim.spi.JobSketch.Rows;
 import dev.tidemark.sim.spi.JobSketch.Trait;
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.DraftMark;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +37,7 @@ final class StarterSpec {
   private final List<DraftedInput> inputs;
   private final boolean compare;
 
-  /** Under {@code compare}, the {@code fields} of each output that has any. */
+  /** The fields of each output that trials have shown to vary, or to be no copies. */
   private final Map<String, Map<String, String>> ignored;
 
   /** Null under {@code compare}, and for a contract of one window. */
@@ -219,6 +221,7 @@ final class StarterSpec {
         topic.writeFormat(yaml);
       }
       guarantee(output);
+      changedCopies(topic);
       return;
     }
     if (!compare && !holdsResults && !isWrittenBy(topic, first(job, Rows.LATE))) {
@@ -252,6 +255,28 @@ final class StarterSpec {
       yaml.line(3, "fields:", "formulas: key, window.start, count(), sum(FIELD), ..., or ignored");
       Set<String> fields = topic.fieldNames().isEmpty() ? Set.of("FIELD") : topic.fieldNames();
       fields.forEach(field -> yaml.line(4, quoted(field) + ": " + FILL_IN));
+    }
+  }
+
+  /** Without these lines, each column must equal its stream's field of the same name. */
+  private void changedCopies(Topic topic) {
+    if (Stream.concat(Stream.of(topic), inputs.stream().map(input -> input.topic))
+        .flatMap(each -> each.end().fields().values().stream())
+        .anyMatch("float"::equalsIgnoreCase)) {
+      yaml.confirm(3, "tolerance: 2e-7", "are a float's seven digits enough?");
+    }
+    Map<String, String> changed = ignored.get(topic.name());
+    if (changed != null) {
+      Map<String, String> fields = new LinkedHashMap<>(changed);
+      fields.put(Cell.OTHERS, Cell.IGNORED);
+      String names = String.join(", ", changed.keySet());
+      leftOut.add(
+          "the values in %s, since the job changes %s on the way there. Give its `fields` their formulas."
+              .formatted(topic.name(), names));
+      yaml.weaken(
+          3,
+          "fields: " + Yaml.inline(fields),
+          "is the job meant to change " + names + "? If not, delete this");
     }
   }
 

@@ -26,9 +26,14 @@ class CopiedColumnsTest {
       """;
 
   @ParameterizedTest
-  @CsvSource({"0, false", "0.01, true"})
-  void aCopiedDoubleMayHavePassedThroughAFloat(float error, boolean fails) {
-    ScriptedJob job = new ScriptedJob(SPEC.replace("y: long", "y: double"), 1);
+  @CsvSource({"0, 0, true", "0, 2e-7, false", "0.01, 2e-7, true"})
+  void aCopiedDoubleMayHavePassedThroughAFloat_onlyWithATolerance(
+      float error, String tolerance, boolean fails) {
+    ScriptedJob job =
+        new ScriptedJob(
+            SPEC.replace("y: long", "y: double")
+                .replace("from: all", "from: all, tolerance: " + tolerance),
+            1);
     job.forEach(
         0,
         event -> {
