@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The log as one task reads it. It holds no records: each is made when it is read. */
@@ -99,8 +100,11 @@ final class SourceLog implements Log, LogOffsets {
 
   @Override
   public OptionalLong firstSince(String topic, int partition, long epochMillis) {
+    return firstSince(topic, partition, epochMillis, appended(topic, partition));
+  }
+
+  private OptionalLong firstSince(String topic, int partition, long epochMillis, int end) {
     Workload workload = world.scenario.workload();
-    int end = appended(topic, partition);
     for (int index = 0; index < end; index++) {
       long timestamp = workload.timestamp(EventIds.of(input(topic), partition, index));
       // Kafka has no negative timestamps, so no such record is known to be too old.
@@ -109,6 +113,25 @@ final class SourceLog implements Log, LogOffsets {
       }
     }
     return OptionalLong.empty();
+  }
+
+  @Override
+  public OptionalLong recordedSince(String topic, int partition, long epochMillis) {
+    Workload workload = world.scenario.workload();
+    int input = input(topic);
+    long millis = epochMillis - workload.epochMillis();
+    if (!world.spec.logsOrNone().recorded().containsKey(topic)
+        || millis <= 0
+        || IntStream.range(0, partitions(topic))
+            .allMatch(
+                each ->
+                    workload.appendedBy(input, each, millis - 1) == workload.length(input, each))) {
+      return OptionalLong.empty();
+    }
+    int length = workload.length(input, partition);
+    return OptionalLong.of(
+        firstSince(topic, partition, epochMillis, length)
+            .orElse(layout(topic, partition).endAfter(length)));
   }
 
   @Override

@@ -81,7 +81,7 @@ final class JsonLines implements Line.Source {
       throw new IOException("it is not UTF-8 text; save the file as UTF-8");
     }
     return enveloped
-        ? kcat.read(object, isText ? UTF_8 : ISO_8859_1)
+        ? kcat.read(object, bytes, isText ? UTF_8 : ISO_8859_1)
         : Line.bare(bytes, object, null);
   }
 

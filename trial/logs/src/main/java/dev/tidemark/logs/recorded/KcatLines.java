@@ -7,6 +7,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.EventIds;
+import dev.tidemark.workload.format.SpelledJson;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
@@ -66,7 +67,7 @@ final class KcatLines {
   /**
    * @param charset gives back the bytes of its strings
    */
-  Line read(JsonNode line, Charset charset) throws IOException {
+  Line read(JsonNode line, byte[] written, Charset charset) throws IOException {
     Optional<String> stranger = stranger(line);
     if (stranger.isPresent()) {
       throw new IOException(
@@ -85,9 +86,10 @@ final class KcatLines {
     }
     requireOneLog(line, (int) partition);
     JsonNode payload = line.path(PAYLOAD);
+    boolean decoded = payload.isObject() && !isBase64(payload);
     return new Line(
-        bytes(payload, charset),
-        payload.isObject() && !isBase64(payload) ? payload : null,
+        decoded ? SpelledJson.member(written, PAYLOAD).getBytes(charset) : bytes(payload, charset),
+        decoded ? payload : null,
         null,
         (int) partition,
         number(line, "ts"),

@@ -3,6 +3,7 @@ package dev.tidemark.logs.recorded;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.api.contract.Codec;
 import dev.tidemark.logs.store.Frames;
@@ -137,7 +138,29 @@ final class LineReader {
       if (misfit.kind != Misfit.Kind.UNREADABLE || !routesUnreadable) {
         throw misfit;
       }
+      refuseIfSomeReadIt(line.payload());
       return rows.addUnreadable(asItIs(line), time);
+    }
+  }
+
+  /** Flink's JSON format reads a list as so many rows, and most readers stop after one object. */
+  private void refuseIfSomeReadIt(byte @Nullable [] payload) {
+    if (payload == null || wire.format() != Wire.Format.JSON) {
+      return;
+    }
+    JsonNode first;
+    try {
+      first =
+          RecordReader.JSON
+              .without(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+              .readTree(payload);
+    } catch (IOException nobodyDoes) {
+      return;
+    }
+    if (first.isObject() || first.path(0).isObject()) {
+      throw new Misfit(
+          Misfit.Kind.UNJUDGED,
+          "its value is a list of objects, or an object with more behind it, which only some jobs read. Give each object a line, or mark this one \"unreadable\": true");
     }
   }
 

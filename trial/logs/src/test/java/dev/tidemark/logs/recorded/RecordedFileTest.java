@@ -514,4 +514,23 @@ class RecordedFileTest {
     assertThat(RecordedFile.read(loaded.spec(), "trades", archives, pages).facts().lacking())
         .hasSize(lacking ? 1 : 0);
   }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.00000012", "1e3", "-0.0", "-0", "1.50"})
+  void aNumberInATextFieldIsAsItWasWritten(String number) throws IOException {
+    String bare = FIRST.replace("}", ", \"note\": " + number + "}");
+    for (String line : List.of(bare, "{\"payload\": " + bare + "}")) {
+      assertThat(values(JSON, line.getBytes(UTF_8)).get(0)).contains("note=" + number + ",");
+    }
+  }
+
+  @Test
+  void aListOfRowsIsUnreadableOnlyIfItsLineSaysSo() throws IOException {
+    String input = "{fields: {n: long}, unreadable: dropped}";
+    String lines = "{\"n\": 1}\n{\"payload\": \"[{\\\"n\\\": 2}]\"%s}";
+    assertThatThrownBy(() -> values(input, lines.formatted("").getBytes(UTF_8)))
+        .hasMessageContainingAll("line 2", "list of objects");
+    assertThat(values(input, lines.formatted(", \"unreadable\": true").getBytes(UTF_8)))
+        .containsExactly("{n=1}", "unreadable");
+  }
 }

@@ -21,6 +21,12 @@ public interface LogOffsets {
   OptionalLong firstSince(String topic, int partition, long epochMillis);
 
   /**
+   * Where a reader starts that asks for a time within a recording. Empty for any other time or
+   * input.
+   */
+  OptionalLong recordedSince(String topic, int partition, long epochMillis);
+
+  /**
    * Says that the task aligns its watermarks, and whether it has paused a partition just now.
    * Records that it leaves unread no longer wake it, and such times count as backpressure.
    */

@@ -5,12 +5,14 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * The values that a script or a query tests a column for. Random ones would pass no such filter.
  */
 record Constants(Set<String> texts, LongSummaryStatistics numbers) {
+  /** One of these ends a list of tested texts, and stands for all the others. */
+  static final List<String> FILLERS = List.of("other", "x", "y", "z");
+
   private static final int WIDEST_CODES = 20;
   private static final List<String> NORMALIZERS = List.of("LOWER", "UPPER", "TRIM");
 
@@ -55,7 +57,7 @@ record Constants(Set<String> texts, LongSummaryStatistics numbers) {
   /** Those of a string, and one that fits and is none of them. Otherwise empty. */
   List<String> symbols(ColumnType type) {
     List<String> symbols = new ArrayList<>(texts);
-    Stream.of("other", "x", "y", "z")
+    FILLERS.stream()
         .filter(
             filler -> filler.length() <= type.size(Integer.MAX_VALUE) && !texts.contains(filler))
         .findFirst()

@@ -22,6 +22,15 @@ record StatedSchema(Schema schema) {
     }
   }
 
+  /** One spelling for each schema. What is none stays as it is. */
+  static String spelled(String text) {
+    try {
+      return new Schema.Parser().parse(text).toString();
+    } catch (AvroRuntimeException refusedElsewhere) {
+      return text;
+    }
+  }
+
   /** To the DDL an enum is any text. */
   void fillSymbols(Draft fields, Table table) {
     for (String column : table.leaves().keySet()) {

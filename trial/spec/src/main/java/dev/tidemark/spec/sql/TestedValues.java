@@ -30,6 +30,11 @@ final class TestedValues {
         .forEach(
             (column, type) -> {
               Draft field = input.at("fields").at(column);
+              // An Avro enum has no other spellings.
+              if (table.formatOption("schema").isEmpty()
+                  && !input.at("key").texts().contains(column)) {
+                Respellings.addTo(field, column, type, statements);
+              }
               if (!field.given()
                   || described.contains(column)
                   || table.primaryKey.contains(column)

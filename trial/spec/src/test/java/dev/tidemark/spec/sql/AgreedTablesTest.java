@@ -150,6 +150,16 @@ class AgreedTablesTest {
           false | starrocks | sink.properties.where
           false | doris | sink.enable-delete
           false | elasticsearch-7 | sink.delivery-guarantee
+          false | kafka | sink.partitioner
+          false | kafka | scan.startup.timestamp-millis
+          false | kafka | scan.startup.specific-offsets
+          false | kafka | scan.bounded.timestamp-millis
+          false | kafka | properties.partitioner.ignore.keys
+          false | kafka | avro-confluent.properties.use.latest.version
+          false | upsert-kafka | sink.of-a-later-release
+          true  | kafka | properties.isolation.level
+          true  | kafka | properties.security.protocol
+          true  | kafka | scan.topic-partition-discovery.interval
           true  | filesystem | sink.rolling-policy.file-size
           true  | filesystem | scan.watermark.idle-timeout
           true  | jdbc | scan.fetch-size
@@ -352,5 +362,32 @@ class AgreedTablesTest {
     Files.writeString(folder.resolve("shops.csv"), "1,Oslo,0.0125\n");
     String yaml = "pipeline: {sql: job.sql, environment: {STAGE: md}}\ncontract: {ddl: tables.sql}";
     return SpecFile.parse(yaml, folder, List.of()).pipeline();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "url, http://free:1/api/prod",
+    "uri, mongodb://free:free@free/prod",
+    "endpoint, https://free/v1?queue=prod&token=free",
+    "urls, http://free/prod;http://free:2/prod"
+  })
+  void ofAnotherAddressThePathMayNotChange(String option, String address) {
+    String right = source("INT", "'connector' = 'http', '%s' = '%s'".formatted(option, address));
+    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of());
+    assertThat(copy).doesNotContain("free");
+    assertThat(agrees(right.replace("free", "other").replace("http:", "https:"), copy)).isTrue();
+    assertThat(agrees(right.replace("prod", "staging"), copy)).isFalse();
+  }
+
+  @Test
+  void aSchemaIsTheSameHoweverItIsLaidOut() {
+    String right =
+        source(
+            "INT",
+            """
+ 'connector' = 'kafka', 'format' = 'avro-confluent', 'avro-confluent.schema' =
+ '{"type": "record", "name": "Trade", "fields": [{"name": "v", "type": "int"}]}'""");
+    assertThat(agrees(right.replace(": ", ":\n"), right)).isTrue();
+    assertThat(agrees(right.replace("Trade", "Order"), right)).isFalse();
   }
 }

@@ -41,8 +41,6 @@ public final class RecordReader {
               DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
-  private static final ObjectReader MEMBERS = JSON.forType(Object.class);
-
   /**
    * What one record says.
    *
@@ -190,7 +188,7 @@ public final class RecordReader {
     try {
       return field.read(
           keyIsAnObject && key != null
-              ? object(MEMBERS.readValue(key)).get(field.column())
+              ? object(SpelledJson.read(key)).get(field.column())
               : text(key));
     } catch (IOException e) {
       throw new Misfit(Misfit.Kind.MALFORMED, "its key is no JSON object");
@@ -211,7 +209,7 @@ public final class RecordReader {
         return protobuf.read(value);
       }
       return object(
-          writer == null ? MEMBERS.readValue(value) : AvroValues.read(writer, value, 0, false));
+          writer == null ? SpelledJson.read(value) : AvroValues.read(writer, value, 0, false));
     } catch (IOException | RuntimeException e) {
       String why =
           e instanceof JsonProcessingException json ? json.getOriginalMessage() : e.getMessage();

@@ -97,6 +97,10 @@ public final class Seeker {
 
   private LogSplit chosenSplit(String topic, int partition, boolean enumeratorSeesEmptyLog) {
     LogSplit split = new LogSplit(topic, input(topic), partition, 0);
+    OptionalLong recorded = recordedStart(split);
+    if (recorded.isPresent()) {
+      return split.at(skipped(split, recorded.getAsLong()));
+    }
     long choice =
         start.enumerated()
             ? memory.chosen.computeIfAbsent(
@@ -107,6 +111,21 @@ public final class Seeker {
       return split.at(skipTo(split, choice));
     }
     return split.at(start.enumerated() ? choice : seek(split.at(choice)));
+  }
+
+  /** A recording has production's calendar, and was all written before any job could ask for it. */
+  private OptionalLong recordedStart(LogSplit split) {
+    if (memory.times.moves(split.topic())) {
+      return OptionalLong.empty();
+    }
+    return StartingTimes.askedBy(start.chooser(), split.topic()).stream()
+        .flatMapToLong(
+            time ->
+                host
+                    .offsets()
+                    .recordedSince(split.input(), split.partition(), time.epochMillis())
+                    .stream())
+        .findFirst();
   }
 
   /**
@@ -141,7 +160,10 @@ public final class Seeker {
 
   private long skipTo(LogSplit split, long wanted) {
     long end = host.offsets().end(split.input(), split.partition());
-    long offset = wanted > end ? reset(end) : wanted;
+    return skipped(split, wanted > end ? reset(end) : wanted);
+  }
+
+  private long skipped(LogSplit split, long offset) {
     if (offset > 0) {
       host.offsets().skipped(split.input(), split.partition(), offset);
     }

@@ -45,6 +45,10 @@ final class StartingTimes {
     }
   }
 
+  boolean moves(String topic) {
+    return lookBackMillisByTopic.containsKey(topic);
+  }
+
   void lookBack(Map<String, Long> millisByTopic) {
     lookBackMillisByTopic.putAll(millisByTopic);
   }
