@@ -1,6 +1,7 @@
 package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
@@ -51,6 +52,15 @@ class SqlInputsIT {
     require(Outcome.FAIL, right.replace("UPPER", ""), right, drafted);
     require(Outcome.FAIL, right.replace("TRIM", "RTRIM"), right, drafted);
     require(Outcome.PASS, right, right, drafted);
+  }
+
+  @Test
+  void aRecordedMinusZeroIsRefusedOnlyWhereItsSignShows() throws IOException {
+    record();
+    String spelled = ALL.replace("id", "d");
+    assertThatThrownBy(() -> require(Outcome.PASS, spelled, spelled, RECORDED))
+        .hasMessageContaining("its 'd' is -0.0");
+    require(Outcome.PASS, ALL + " WHERE d >= 0", ALL + " WHERE d >= 0", RECORDED);
   }
 
   private void record() throws IOException {

@@ -20,6 +20,9 @@ public final class UsedFields {
   private static final Pattern EVERY_COLUMN =
       Pattern.compile("(?i)(\\bSELECT|\\bDISTINCT|\\bALL|[,.])\\s*\\*|\\bNATURAL\\b");
 
+  private static final Pattern CAST =
+      Pattern.compile("(?is)CAST\\s*\\((.*?)\\bAS\\s+(STRING|VARCHAR|CHAR)?");
+
   private final String rules;
 
   /** All that can use a field, unless some of it is code. */
@@ -49,6 +52,12 @@ public final class UsedFields {
   /** Whether a query, a formula or a stage has its name. */
   public boolean isNamed(String field) {
     return has(rules, field, "\\w");
+  }
+
+  boolean isCastToText(String field) {
+    return CAST.matcher(rules)
+        .results()
+        .anyMatch(cast -> cast.group(2) != null && has(cast.group(1), field, "\\w"));
   }
 
   /** Nothing shows which fields a model reads, or a jar that is only compared with itself. */

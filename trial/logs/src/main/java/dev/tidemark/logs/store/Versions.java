@@ -41,7 +41,10 @@ public final class Versions {
   public Versions(Spec spec, String name) {
     input = requireNonNull(spec.contract().inputs().get(name));
     used = new UsedFields(spec, name);
-    readers = input.versions().stream().map(version -> new RecordReader(input, version)).toList();
+    readers =
+        input.versions().stream()
+            .map(version -> new RecordReader(input, version, used::isCastToText))
+            .toList();
     schemas =
         input.versions().stream()
             .map(each -> Optional.ofNullable(each.wire().avroSchema()).map(Columns::parse))

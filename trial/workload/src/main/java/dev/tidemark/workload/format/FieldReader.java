@@ -39,6 +39,7 @@ final class FieldReader {
   private final Field field;
   private final @Nullable DateTimeFormatter calendar;
   private boolean fine;
+  private boolean minusZero;
 
   FieldReader(Contract.Input input, Mapping mapping) {
     this.mapping = mapping;
@@ -78,8 +79,14 @@ final class FieldReader {
     return fine;
   }
 
+  /** Whether the last value was -0.0, which a true value holds as 0. */
+  boolean wasMinusZero() {
+    return minusZero;
+  }
+
   @Nullable Object read(@Nullable Object written) {
     fine = false;
+    minusZero = false;
     if (written == null) {
       return null;
     }
@@ -125,6 +132,7 @@ final class FieldReader {
         written instanceof Number number
             ? number.doubleValue()
             : new BigDecimal(written.toString()).doubleValue();
+    minusZero = value == 0 && written.toString().startsWith("-");
     return Type.bits((mapping.single() ? (float) value : value) * mapping.per() / mapping.times());
   }
 

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -58,11 +59,16 @@ public final class RecordReader {
   private final List<FieldReader> inValue;
   private final List<FieldReader> inKey;
   private final List<FieldReader> inHeaders;
+  private final List<Boolean> madeText;
   private final boolean keyIsAnObject;
   private final @Nullable Object[] defaults;
   private final @Nullable ProtobufReader protobuf;
 
-  public RecordReader(Contract.Input input, Contract.Version version) {
+  /**
+   * @param madeText whether a query turns the field of a name into a text
+   */
+  public RecordReader(Contract.Input input, Contract.Version version, Predicate<String> madeText) {
+    this.madeText = input.fields().stream().map(Field::name).map(madeText::test).toList();
     this.input = input;
     this.version = version;
     columns = version.wire().columns();
@@ -121,6 +127,12 @@ public final class RecordReader {
 
       written = written == Absent.MEMBER ? inItsPlace(members, field.column(), writer) : written;
       values[field.slot] = field.read(written == Absent.PARENT ? null : written);
+      if (field.wasMinusZero() && madeText.get(field.slot)) {
+        throw new Misfit(
+            Misfit.Kind.UNJUDGED,
+            "its '%s' is -0.0, and a query that casts it to a text would lose the sign. Write 0.0 there"
+                .formatted(field.column()));
+      }
       fine |= field.wasFine();
       read.set(field.slot);
     }
