@@ -278,11 +278,24 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   /** Records that have waited meet the watermark that they would have met at once. */
   private void sendHighest() throws Exception {
-    if (!held.records.isEmpty() && !first.mustWait(received)) {
+    if (!first.mustWait(received)) {
+      release();
+    }
+    send(highest());
+  }
+
+  /** An idle source ends with no last watermark. */
+  @Override
+  public void finish() throws Exception {
+    release();
+    super.finish();
+  }
+
+  private void release() throws Exception {
+    if (!held.records.isEmpty()) {
       send(restored);
       held.release(this::sendHeld);
     }
-    send(highest());
   }
 
   private void sendHeld(StreamRecord<T> record, long mark) {

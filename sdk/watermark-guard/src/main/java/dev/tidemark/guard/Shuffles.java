@@ -45,6 +45,11 @@ final class Shuffles {
   }
 
   private void writeOut(Transformation<?> reader) {
+    // What readFile deals out to its readers are splits, and not events.
+    if (Fields.className(Fields.field(reader, "operatorFactory"))
+        .endsWith(".ContinuousFileReaderOperatorFactory")) {
+      return;
+    }
     for (String name : List.of("input", "input1", "input2", "regularInput")) {
       Object input = Fields.field(reader, name);
       if (reader instanceof PhysicalTransformation && input instanceof Transformation) {

@@ -122,7 +122,8 @@ class InputFidelityIT {
   private static JobID submit(String mistake) throws Exception {
     String topic = mistake + "payments";
     kafka.create(topic, 1);
-    kafka.create(mistake + "paid", 1);
+    // A row has its event's time, and one of those is a day ahead.
+    kafka.createForDrawnTimes(mistake + "paid", 1);
     long now = System.currentTimeMillis();
     try (var upstream = kafka.producer(Map.of("transactional.id", topic))) {
       upstream.initTransactions();

@@ -24,5 +24,9 @@ class OwnParallelismIT {
     assertThat(run.of(LongStream.range(0, 4), "step=own-width-unkeyed", FAULTS).verdicts())
         .map(Verdict::outcome)
         .contains(Outcome.FAIL);
+    assertThat(run.of(LongStream.range(0, 12), "step=unkeyed-before-capped", FAULTS).verdicts())
+        .as("beside an operator that cannot grow")
+        .map(Verdict::outcome)
+        .contains(Outcome.FAIL);
   }
 }

@@ -257,8 +257,9 @@ public final class Planner {
 
   /**
    * Whether a width of some operators' own is part of the job's logic: that of one task, of sources
-   * and lookups, whose watermarks a rescale upsets, or of the job's own partitioner. Chains of one
-   * width may forward to each other, so they stay alike.
+   * and lookups, whose watermarks a rescale upsets, or of the job's own partitioner. One with
+   * little room to grow would keep all others from growing. Chains of one width may forward to each
+   * other, so they stay alike.
    */
   private boolean isPinned(int parallelism) {
     return parallelism == 1
@@ -267,6 +268,7 @@ public final class Planner {
             .anyMatch(
                 chain ->
                     chain.inputs.isEmpty()
+                        || chain.keyGroups() < 2 * parallelism
                         || chain.inputs.stream()
                             .anyMatch(
                                 edge -> edge.getPartitioner() instanceof CustomPartitionerWrapper)
