@@ -24,6 +24,35 @@ One old form failed, that of `RunawayIT`, and no row showed a new wrong verdict.
 | The fault suite's `RunRules` | Any ended run of a failed commit must fail, unless refused | Stricter, and it is the manual's rule |
 | Its `Doors` | A token alone does not open `gone` | As strict. Nothing tried a member's key with a lesser token; **`MayStopTest` now does** |
 
+## Changed later for 0.8.0
+
+Another model, which had changed none of these either, read them in their final form. It ran none, and changed none.
+
+| Check | The change | Judgement |
+|---|---|---|
+| The fault suite's `VerdictRules` | An exception, or a result of a seed with a provisional finding, may stay unconfirmed | Looser, as the second witness requires. Any other conclusion may not wait. It does not bound the wait; only the simulation's `Corroborations` does |
+| Its `Event` and `Calls` | Record whether a result was provisional or thrown | Harmless. Both come from what was sent, and not from the answer |
+| Its `CheckerTest` | Two arguments | As strict. But no case tries the new exception in `VerdictRules` |
+| The simulation's `pom.xml`, `Sweep` and `LogMember` | The version; seeds of ten digits; `fillVacancy` is not modelled | No check changed |
+| `WorkerNode` | Any runner that was used counts as shared | Stricter: fewer executions count as clean |
+| `Promises` | No finding may be saved against a right job | Stricter there. **It still accepts** a throwing job's abandoned run, with one sound worker of several known. That is [an open bug](bug-sick-machine-is-believed-alone.md), with a test that is expected to fail |
+| `GraphAgreesWithNaiveJobTest` | A dropped row takes its updates along | Right, since a later update would mend the loss. Over 80% of graphs must draw no finding. The row above still holds |
+| `RunawayIT` | `drift` for `leak`; two more cases | As strict, with three trials and three alarms. `leak` keeps its own case |
+| `UnrulyPipeline` | A leak drops about 60 records, for one | A coarser leak, so that two executions do not agree by chance. The assertions are the same, but no longer try a difference of one record |
+| `LatenessTest` | Before sessions, a record counts from 15 minutes behind, and not at 10 | Pins both sides of a deliberate limit. **It accepts** [a smaller shift](bug-guard-misses-shift-outside-the-assigner.md). The stricter rule [broke a sound job](bug-backlog-refutes-a-sessions-watermark.md) |
+| `BindingsIT` | Three right jobs vouch for their source | A cost to right jobs, which the changelog names. `GuardedJobsIT` asserts that a run is inconclusive without it |
+| `WatermarkLagIT`, `LateRowsIT` | One case of each assumes a topic that takes future stamps | Right: [Kafka 4 refuses those rows](bug-kafka-4-refuses-future-timestamps.md). The wrong twins' assertions are the same |
+| The job of `InputFidelityIT` | Drops a record with a word for its time | Right. Its contract drops unreadable records, and the old job took that time for 0. The expected payments are the same |
+| `TaskClocksTest` | A first read may be 1 ms ahead | Right, since [a tick is the machine's](bug-tick-turns-a-machines-clock-back.md). The old form demanded a clock that goes back. All three pairs must occur, in order, and another task's sleep would still show |
+| `LostHistoriesTest` | No partner fails if the checkpoint had one | Stricter. The old form asserted a false pass |
+| `KeptReleaseTest` | No longer measures the packed copy as it shrinks | There is no such copy now. It demands the very chunks of the packed archive. Nothing asserts that no file is written |
+| `ReplacementTest`, `RevisionsTest` | An argument each; more cases | Stricter |
+| `FleetSimulation` | Applies contests, and may tell uptime | Nearer to the coordinator. No assertion changed |
+| `UnseenLimitsTest`, `SideBySideIT` | Cases that were expected to fail are turned round | Stricter: the limit is met or owed, and no event is lost, for 20 |
+| `RecordedBugsIT` | Inconclusive, for a pass | Stricter in its outcome. It dropped the only direct assertion on `Proof.lacksValues` |
+| `RealWorld`, `SameRows` | Their topics take future stamps | Stricter. The whole broker used to |
+| `ChangedContractIT` | A removed input's codec is gone too; the open bug has another case | Both assertions remain, on a harder job. The removed input with no codec of its own is no longer tried here. The open bug's reason is asked of one trial, for all, but none may restore |
+
 ## Changed for 0.7.0: trials
 
 | Check | The change | Judgement |
