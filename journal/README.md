@@ -210,8 +210,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Checks that were loosened](checks-that-were-loosened.md)
 - [A finding is confirmed before it is saved](confirming-findings.md)
 - [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
+- [The long fault runs of 0.8.0](fault-runs-of-0.8.0.md)
 - [Gating a team's job, with and without a known problem](gating-a-teams-job.md)
 - [Generated jobs in other shapes](generated-shapes.md)
+- [A `GROUP BY` into PostgreSQL that ends with a rolled-back row](group-by-ends-rolled-back.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
 - [What a standard trial needs in 0.8.0](memory-of-0.8.0.md)
@@ -245,7 +247,6 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
 - [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
 - [A wrong limit passes behind a top-N of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
-- [`bugs` and `soak` run several variants of a job in one runner](bug-variants-share-a-runner.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -272,6 +273,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An output that was bound to a topic was still a topic itself](bug-bound-topic-keeps-its-old-name.md)
 - [A wrong threshold passed behind a top-N](bug-boundary-behind-a-top-n-passes.md)
 - [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
+- [Late rows that are not JSON passed under `format: json`](bug-broken-json-in-copied-output-passes.md)
+- [An operator that could not grow kept all others from growing](bug-capped-operator-stops-all-scale-ups.md)
 - [A mended case failed under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
 - [A saved case replayed the old script after it was mended](bug-case-keeps-the-old-script.md)
 - [A saved case passed while its bug was still there](bug-case-passes-with-its-bug.md)
@@ -283,6 +286,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A right chain over lines of text failed](bug-chain-of-text-lines-fails.md)
 - [Two scripts that shared no topic passed as a chain](bug-chain-passes-on-another-topic.md)
 - [A chain passed although its writer had renamed the column that its reader sums](bug-chain-renamed-column-passes.md)
+- [A right chained job's runs without faults differed in their last rows](bug-chained-log-idles-before-its-end.md)
 - [State that was lost quietly went unseen if the contract changed too](bug-changed-contract-hides-lost-state.md)
 - [The deployed jar was held to the new commit's model](bug-changed-model-fails-the-deployed-jar.md)
 - [The guard's restart did not bring back old events that came before a checkpoint](bug-checkpoint-defeats-guards-restart.md)
@@ -313,6 +317,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The dashboard's token read the default team's jars](bug-dashboard-token-reads-default-teams-jars.md)
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
 - [A migration in contract.ddl was ignored](bug-ddl-file-ignores-later-statements.md)
+- [Another partitioner, or another path in a URL, passed](bug-ddl-options-not-compared.md)
 - [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
 - [A commit that deleted a removed input's codec was inconclusive](bug-deleted-codec-bars-the-upgrade.md)
 - [Deleting a draft's remark forgets a saved failure](bug-deleted-remark-forgets-saved-failure.md)
@@ -321,12 +326,15 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
 - [A leader without a majority lists the workers, and what they run](bug-deposed-leader-lists-workers.md)
 - [Failures that all differed could raise no alarm](bug-differing-failures-raise-no-alarm.md)
+- [A price that was cut to a float passed](bug-double-cut-to-float-passes.md)
 - [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
+- [A job that cleans a field before its window failed its own draft](bug-draft-fails-job-that-maps-before-window.md)
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
 - [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
 - [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
+- [A script that forgot UPPER and TRIM passed](bug-dropped-upper-passes.md)
 - [An election forgets a finding that waits for its witness](bug-election-forgets-withheld-finding.md)
 - [An empty loop that waited for a send never ended](bug-empty-loop-on-a-send-hangs.md)
 - [An endless job with no `finish()` failed at the input's end](bug-end-of-input-fails-endless-job.md)
@@ -372,6 +380,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The guard dropped a few events if a new decoder moved their times back](bug-guard-misses-shift-outside-the-assigner.md)
 - [The guard missed a shift back in time that left some records ahead](bug-guard-misses-small-shift-of-time.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
+- [A guarded job with `readFile` was refused](bug-guard-parts-file-monitor-from-reader.md)
 - [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
 - [With sessions, a fixed job id or at-least-once checkpoints, the guard dropped a deployment's old events](bug-guard-stop-is-off-for-some-jobs.md)
 - [The guard stopped a job whose window would have counted every record](bug-guard-stops-job-that-drops-nothing.md)
@@ -387,6 +396,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A deduplication in a plain `HashSet` passed with hourly windows](bug-heap-dedup-passes-with-hourly-windows.md)
 - [A heap too small to load a job gave the exit code of a wrong spec](bug-heap-too-small-to-load-is-bad-input.md)
 - [A held record with the id 0 could not be followed](bug-held-record-with-id-zero.md)
+- [The guard lost the records that it held if an idle job ended](bug-held-records-lost-when-idle-job-ends.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
 - [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
 - [A sink on HikariCP spun until the watchdog ended it](bug-hikari-pool-spins.md)
@@ -401,6 +411,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
 - [A test of an inquest's alarm rested on the order of trials](bug-inquest-test-rests-on-order.md)
 - [An interval as long as the zone's offset was taken for a change of zone](bug-interval-taken-for-zone-offset.md)
+- [A copied time with the offset +0000 failed](bug-iso-offset-without-colon-fails.md)
 - [A JDBC address could name another schema](bug-jdbc-schema-in-url-ignored.md)
 - [No trial batched the upserts of a JDBC sink](bug-jdbc-upserts-are-never-batched.md)
 - [A hostile job could signal its worker's processes](bug-job-can-signal-its-worker.md)
@@ -510,6 +521,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A rebuild passes at one size, though its commit failed at another](bug-rebuild-hides-failure-at-other-size.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
 - [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
+- [Three kinds of sound JSON in a recording failed a right script](bug-recorded-json-misread.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
 - [A field that no recorded record had barred no pass under compare](bug-recording-lacks-field-under-compare.md)
 - [On a recording, a job that dropped every record passed](bug-recording-passes-job-that-writes-nothing.md)
@@ -570,6 +582,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Totals that come half an hour late pass under stages](bug-stages-late-firing-passes.md)
 - [A window that writes every final total twice passes under stages](bug-stages-repeated-firing-passes.md)
 - [A window's side output fails at the next stage](bug-stages-window-side-output-fails.md)
+- [A source that started in the middle of a recording read all of it](bug-start-timestamp-is-ignored.md)
 - [A story left out the event that was doubled](bug-story-leaves-out-its-event.md)
 - [`strength` counted a changed uid as killed, though the gate passed it](bug-strength-counts-uid-as-killed.md)
 - [`strength` planted mistakes in the model's helper](bug-strength-mutates-models-helper.md)
@@ -607,8 +620,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An upsert with a list failed for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 - [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
 - [An unlocked static passed if its use lay between two locked blocks](bug-use-between-two-locked-blocks-passes.md)
+- [`bugs` and `soak` ran several variants of a job in one runner](bug-variants-share-a-runner.md)
 - [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
 - [A watermark that waited less than a minute too long passed under a query and `compare`](bug-watermark-seconds-behind-passes.md)
+- [The query of `flink-sql` often missed its own rounding](bug-wide-rounding-of-a-total-is-missed.md)
 - [A wider Avro decimal misread each amount, and agreed](bug-widened-avro-decimal-passes.md)
 - [A source could not widen FLOAT to DOUBLE](bug-widened-source-is-barred.md)
 - [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)
