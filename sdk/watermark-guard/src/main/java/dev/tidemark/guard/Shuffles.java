@@ -46,8 +46,9 @@ final class Shuffles {
 
   private void writeOut(Transformation<?> reader) {
     // What readFile deals out to its readers are splits, and not events.
-    if (Fields.className(Fields.field(reader, "operatorFactory"))
-        .endsWith(".ContinuousFileReaderOperatorFactory")) {
+    Object factory = Fields.field(reader, "operatorFactory");
+    if (factory != null
+        && factory.getClass().getName().endsWith(".ContinuousFileReaderOperatorFactory")) {
       return;
     }
     for (String name : List.of("input", "input1", "input2", "regularInput")) {
