@@ -234,6 +234,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
+- [Two builds stay joined after a trial reads the stamp in which they differ](bug-builds-stay-joined-after-stamp-is-read.md)
 - [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
 - [A run of under seven trials can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
@@ -247,6 +248,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
 - [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
 - [A wrong limit passes behind a top-N of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
+- [The upgrade splits some sizes of a commit of 0.7.0](bug-upgrade-splits-sizes-of-earlier-labels.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -348,6 +350,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Exports lacked the records' keys](bug-exports-lack-record-keys.md)
 - [A failed commit passed in the middle of an upgrade](bug-failed-commit-passes-mid-upgrade.md)
 - [Content that had failed ran out of runs](bug-failed-content-runs-out-of-runs.md)
+- [A rebuild that failed passes under a new label](bug-failed-rebuild-passes-under-new-label.md)
 - [A failed run turned green when the size that had failed expired](bug-failed-run-turns-green-when-other-size-expires.md)
 - [A failure from before the upgrade did not reach a new label](bug-failure-from-before-upgrade-is-not-shared.md)
 - [Right watermarks fail before a ChangelogNormalize](bug-false-bad-watermark.md)
@@ -551,6 +554,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
+- [A right build inherits the failure of one whose stamp was read](bug-right-build-inherits-failure-of-read-stamp.md)
 - [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A roll-up with no fields, or by the clock, counted a total twice](bug-roll-up-without-fields-counts-twice.md)
 - [A rolled-back row with a stale partner, or none, passed](bug-rolled-back-row-with-stale-partner-passes.md)
