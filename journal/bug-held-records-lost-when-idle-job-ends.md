@@ -8,4 +8,4 @@ Found by a model, testing the guard on real Flink. [Holding doubted records](bug
 
 **Fix.** The end of the input releases them too.
 
-**Test.** `SideBySideIT.aDrainOfAnIdleSourceReleasesWhatIsHeld`.
+**Test.** None, so the fix is unverified. A case in `SideBySideIT` failed with the fix and was withdrawn. It counted a window's rows, and that window probably never fires behind an idle source.

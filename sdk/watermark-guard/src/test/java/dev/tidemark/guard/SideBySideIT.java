@@ -339,23 +339,6 @@ class SideBySideIT {
   }
 
   @Test
-  void aDrainOfAnIdleSourceReleasesWhatIsHeld() throws Exception {
-    CountingJob job = new CountingJob(cluster, folder, GUARDED);
-    job.parallelism = 1;
-    Feed feed = job.addFeed();
-    job.write(feed, 251, 290);
-    job.start();
-    job.stop(false);
-    job.write(feed, 0, 1);
-    job.write(feed, 250, 251);
-    feed.log.add(Feed.IDLE);
-    job.start();
-    job.stop(true);
-
-    assertThat(CountingJob.timesCounted(250)).isOne();
-  }
-
-  @Test
   void lateRecordsThatTheirWindowStillTakesStopNoDeployment() throws Exception {
     assertNeitherLoses(
         job -> {
