@@ -234,21 +234,26 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-- [Two builds stay joined after a trial reads the stamp in which they differ](bug-builds-stay-joined-after-stamp-is-read.md)
+- [A job that reads a static map of a million objects nearly hangs](bug-census-stalls-large-static-table.md)
 - [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
 - [A run of under seven trials can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
+- [The guard drops events if a decoder that only Jackson calls moves their times back](bug-guard-misses-decoder-that-a-library-calls.md)
 - [The guard drops a few events if a schema or a file moves their times back](bug-guard-misses-shift-outside-the-code.md)
+- [The guard keeps a job from starting if its decoder calls a large library, such as fastjson2](bug-guard-stalls-main-on-third-party-library.md)
+- [A job that hashes a very large immutable set for each record nearly hangs](bug-kept-hash-is-walked-for-each-record.md)
+- [A static under a lock that is taken twice is called racy](bug-lock-taken-twice-is-no-lock.md)
+- [A harmless change to a decoder makes the guard reopen windows, and fails the upgrade](bug-ordinary-commit-fails-guarded-upgrade.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
 - [A race on a known library's static field passes](bug-races-in-a-librarys-statics.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
 - [An upgrade is inconclusive if neither release runs on the other's records](bug-releases-with-no-common-world.md)
+- [The guard restores no watermark in any deployment if a decoder holds a `SimpleDateFormat`](bug-same-jar-reopens-windows-with-date-format.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
 - [A wrong short timer can hide behind a long one](bug-short-timer-hides-behind-a-long-one.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
 - [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
 - [A wrong limit passes behind a top-N of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
-- [The upgrade splits some sizes of a commit of 0.7.0](bug-upgrade-splits-sizes-of-earlier-labels.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -350,7 +355,6 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Exports lacked the records' keys](bug-exports-lack-record-keys.md)
 - [A failed commit passed in the middle of an upgrade](bug-failed-commit-passes-mid-upgrade.md)
 - [Content that had failed ran out of runs](bug-failed-content-runs-out-of-runs.md)
-- [A rebuild that failed passes under a new label](bug-failed-rebuild-passes-under-new-label.md)
 - [A failed run turned green when the size that had failed expired](bug-failed-run-turns-green-when-other-size-expires.md)
 - [A failure from before the upgrade did not reach a new label](bug-failure-from-before-upgrade-is-not-shared.md)
 - [Right watermarks fail before a ChangelogNormalize](bug-false-bad-watermark.md)
@@ -554,7 +558,6 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
-- [A right build inherits the failure of one whose stamp was read](bug-right-build-inherits-failure-of-read-stamp.md)
 - [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A roll-up with no fields, or by the clock, counted a total twice](bug-roll-up-without-fields-counts-twice.md)
 - [A rolled-back row with a stale partner, or none, passed](bug-rolled-back-row-with-stale-partner-passes.md)

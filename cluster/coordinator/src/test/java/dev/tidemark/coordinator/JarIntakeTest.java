@@ -23,7 +23,6 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.StampFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -327,17 +326,11 @@ class JarIntakeTest {
   }
 
   private static RunStatus submitAt(String size, Map<String, String> entries) throws IOException {
-    return submitAt("sizes", "sized", size, entries);
-  }
-
-  private static RunStatus submitAt(
-      String pipeline, String revision, String size, Map<String, String> entries)
-      throws IOException {
-    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of(revision);
+    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of("sized");
     return client.submit(
         new Submission(
-            pipeline,
-            revision + "@" + size,
+            "sizes",
+            "sized@" + size,
             TestCluster.HARNESS,
             "{\"size\":\"" + size + "\"}",
             List.of(),
@@ -363,42 +356,5 @@ class JarIntakeTest {
         .map(run -> client.cancel(run.run()).outcome())
         .containsExactly(
             RunStatus.Result.FAIL, RunStatus.Result.FAIL, RunStatus.Result.INCONCLUSIVE);
-  }
-
-  @Test
-  void aRebuildThatFailedOnTheFirstJarFailsUnderANewLabel() throws IOException {
-    RunStatus failed = submitAt("retried", "c1", "nightly", builtOn("Monday"));
-    cluster.worker("retried", 1).report(failed, Stubs.fail(0, FindingKind.LOST));
-    submitAt("retried", "c1", "nightly", builtOn("Tuesday"));
-
-    RunStatus tagged = submitAt("retried", "tag", "pr", builtOn("Tuesday"));
-    assertThat(client.cancel(tagged.run()).outcome()).isEqualTo(RunStatus.Result.FAIL);
-  }
-
-  private static void failOnAStamp(RunStatus run) throws IOException {
-    cluster
-        .worker(run.pipeline(), 1)
-        .report(
-            run,
-            Stubs.fail(0, FindingKind.LOST).withCells(StampFiles.cells(List.of("git.properties"))));
-  }
-
-  @Test
-  void aFailureThatReadAStampDoesNotCountForABuildWithAnother() throws IOException {
-    failOnAStamp(submitAt("read", "c1", "nightly", builtOn("Monday")));
-
-    RunStatus other = submitAt("read", "c1", "pr", builtOn("Tuesday"));
-    assertThat(client.cancel(other.run()).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
-  }
-
-  @Test
-  void buildsThatWereJoinedBeforeAStampWasReadStayJoined() throws IOException {
-    RunStatus first = submitAt("early", "c1", "nightly", builtOn("Monday"));
-    RunStatus other = submitAt("early", "c1", "pr", builtOn("Tuesday"));
-    failOnAStamp(first);
-
-    assertThat(client.cancel(other.run()).outcome())
-        .as("expected to fail: builds-stay-joined-after-stamp-is-read")
-        .isEqualTo(RunStatus.Result.FAIL);
   }
 }

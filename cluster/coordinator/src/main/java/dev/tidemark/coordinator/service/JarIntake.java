@@ -20,7 +20,6 @@ import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -73,8 +72,7 @@ public final class JarIntake {
     replicator.secure(Jar.digests(given.jars()), epoch, () -> checked.addAll(checked(given)));
     Submission tested;
     try {
-      tested =
-          withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())), checked);
+      tested = withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())));
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
@@ -155,40 +153,30 @@ public final class JarIntake {
         : rebuilt;
   }
 
-  /**
-   * A failure at one size counts at the others, though CI has built the revision anew for each.
-   *
-   * @param sent the jars as they came, before any first build took their place
-   */
-  private Submission withRebuilds(Submission given, List<Jar> sent) throws IOException {
+  /** A failure at one size counts at the others, though CI has built the revision anew for each. */
+  private Submission withRebuilds(Submission given) throws IOException {
     Submission.Build build = given.build();
     if (build == null) {
       return given;
     }
-    Map<List<Jar>, Set<String>> stampsRead = new LinkedHashMap<>();
-    stampsRead.put(sent.stream().limit(build.jars()).toList(), new LinkedHashSet<>());
+    Set<List<Jar>> others = new LinkedHashSet<>();
     if (build.revision() != null) {
       for (Commit size : queries.commitsOf(given.pipeline(), build.revision())) {
-        stampsRead
-            .computeIfAbsent(
-                size.jars().stream().limit(build.jars()).toList(), any -> new LinkedHashSet<>())
-            .addAll(queries.stampsReadBy(size.id()));
+        others.add(size.jars().stream().limit(build.jars()).toList());
       }
     }
     List<Jar> own = given.jars().stream().limit(build.jars()).toList();
+    others.remove(own);
     List<List<String>> rebuilds = new ArrayList<>();
-    for (List<Jar> other : stampsRead.keySet()) {
-      Set<String> read = new LinkedHashSet<>(stampsRead.getOrDefault(own, Set.of()));
-      read.addAll(stampsRead.getOrDefault(other, Set.of()));
-      if (!other.equals(own) && isRebuild(other, own, read)) {
+    for (List<Jar> other : others) {
+      if (isRebuild(other, own)) {
         rebuilds.add(other.stream().map(Jar::contentSha256).toList());
       }
     }
     return given.withBuild(build.withRebuilds(rebuilds));
   }
 
-  private boolean isRebuild(List<Jar> first, List<Jar> second, Set<String> read)
-      throws IOException {
+  private boolean isRebuild(List<Jar> first, List<Jar> second) throws IOException {
     JarComparison comparison = new JarComparison(chunks::readSomewhere);
     boolean same = first.size() == second.size();
     for (int i = 0; same && i < first.size(); i++) {
@@ -196,9 +184,6 @@ public final class JarIntake {
           first.get(i).chunks().equals(second.get(i).chunks())
               || comparison.difference(first.get(i), second.get(i)).isEmpty();
     }
-    StampReaders stamps = new StampReaders(chunks::readSomewhere);
-    return same
-        && stamps.find(first, second).isEmpty()
-        && Collections.disjoint(read, stamps.changedKeys(first, second).keySet());
+    return same && new StampReaders(chunks::readSomewhere).find(first, second).isEmpty();
   }
 }

@@ -17,7 +17,6 @@ import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.StampFiles;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -75,12 +74,6 @@ public final class Queries {
     return Labels.ofRevision(rows, pipeline, revision).stream()
         .flatMap(label -> commitBoundTo(pipeline, label).stream())
         .toList();
-  }
-
-  /** The files of stamps that a commit's trials have opened so far. */
-  public List<String> stampsReadBy(String commit) {
-    Book book = rows.get(Key.book(commit), Book.class);
-    return book == null ? List.of() : StampFiles.readIn(book.cells());
   }
 
   /** An expired label never runs again, so content with no label of its own takes the next one. */

@@ -259,22 +259,4 @@ class RevisionsTest {
     assertThat(anew.commitId()).isNotEqualTo(first.commitId());
     assertThat(anew.firstSeed()).isEqualTo(first.firstSeed());
   }
-
-  @Test
-  void anEarlierReleasesSizesAreSplitIfTheyAreNumbersOrTheirJarsDifferInLength() {
-    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
-    finish(unsaid("c1@40000", "a"), Stubs.fail(seed, FindingKind.LOST));
-    String numbered = finish(unsaid("c1@1000", "a"), Stubs.pass(seed));
-    raise();
-    assertThat(state.queries.pipelines().latest().get(0).run())
-        .as("expected to fail: upgrade-splits-sizes-of-earlier-labels")
-        .isEqualTo(numbered);
-    assertThatThrownBy(
-            () -> state.apply(new Command.Deploy(new Deployment.Request("risk", "c1", null), 0)))
-        .hasMessageContaining("has not run on this cluster");
-
-    finish(unsaid("c2@nightly", "b"), Stubs.fail(seed, FindingKind.LOST));
-    String rebuilt = finish(unsaid("c2@pr", "c"), Stubs.pass(seed));
-    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(rebuilt);
-  }
 }
