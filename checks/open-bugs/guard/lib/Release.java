@@ -1,18 +1,18 @@
-import java.text.SimpleDateFormat;
 import java.time.*;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
-import org.apache.flink.api.common.functions.MapFunction;
-import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.core.JsonParser;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.*;
-import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.module.SimpleModule;
 import org.apache.flink.streaming.api.datastream.DataStream;
 
 /** A repro's Decode.txt takes the place of the comment below. */
 public class Release {
-  //DECODE
+  // DECODE
   static DataStream<Event> events(DataStream<String> json) {
-    return json.map(new Decode()).uid("decode").setParallelism(1)
-        .assignTimestampsAndWatermarks(WatermarkStrategy.<Event>forMonotonousTimestamps().withTimestampAssigner((e, t) -> e.at)).uid("stamp");
+    return json.map(new Decode())
+        .uid("decode")
+        .setParallelism(1)
+        .assignTimestampsAndWatermarks(
+            WatermarkStrategy.<Event>forMonotonousTimestamps()
+                .withTimestampAssigner((e, t) -> e.at))
+        .uid("stamp");
   }
 }
