@@ -5,11 +5,11 @@ Each needs reproducing, and then its own page.
 
 ## A wrong job may pass
 
-- A hold of rows under `compare` is only listed as not checked, and under a query with no due times not even that. An uneven hold under a minute, or of a few rows, passes anywhere.
-- A job that batches, and splits some updates into a delete and an insert, passes if its output's key is not its input's. Other needless deletes pass too.
-- `summed` misses a record in the wrong window. Without lineage, like rows stand for each other. A roll-up with no `fields`, or in processing time, may count a superseded total.
-- Operators with their own parallelism are never rescaled, and a run of under seven trials may have no outage or rescale. Both are only listed.
-- Lengths in formulas and libraries, short timers behind long ones, gaps under a minute, doubles, a model's regular expressions, and lookups past the 16th row are not aimed at. A boundary behind a top-N can count as met though the event was dropped. A join under `stages` owes no partner.
+- [Some twins cannot be told apart](what-the-oracle-cannot-decide.md) under `summed` or `compare`, or without lineage.
+- An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
+- Sources, lookups and custom partitioners with their own parallelism are never rescaled.
+- Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
+- A script that drops `ABS`, or `LOWER` or `TRIM` of a free text, was not tried. A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
 - A short recording can miss a join's wrong bound. A chain compares topics only between two scripts.
 - MySQL's gap locks outside prepared transactions, a null set to null, Debezium's truncates and snapshots, torn lines, and refused commits of offsets are not modelled.
@@ -18,17 +18,15 @@ Each needs reproducing, and then its own page.
 ## A right job may not pass
 
 - A query differs from Flink on computed times before 1970, on folded `FLOAT` constants, and [on one compound each in 1.20 and 2.2](a-query-on-each-flink.md). The tests compare only with Flink 2.3.
-- Very large equal collections hash apart. `compare` samples only ten reruns.
-- Skipping or filtering rows fails if the output ignores a field, and no other could show a mistake.
-- Some targets cannot be met, such as `MAX` of a window's sums. `flink-sql`'s query misses one in ten trials. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
-- A static cache under a `ReadWriteLock` is taken for racy. A heap too small to load a SQL job gives exit 3.
-- Generated job 36 of `sweep --seed 1` is inconclusive under `compare` on seed 4616.
+- `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
+- Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
+- A static cache whose helpers are called only from another file is taken for racy. A known library's shared id generator can see the clock go back.
+- `flink-changelog` at the standard size did not end in 8 minutes.
 
 ## Production and the cluster
 
-- Above a guard, Flink's implicit rebalance stays unaligned, and can lose events in a rescale as without it. Behind a `FileSource`, an earlier guard's savepoint starts without its watermark.
-- All workers share one key. A node that is cut off shows its metrics and status to a revoked token.
-- On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. With one worker and frequent elections, a finding can wait minutes for its witness.
-- `cluster add` beside a dead member of three can stall if the newcomer restarts.
-- One run in 30 of a job that leaks its process id had no alarm. That was not traced.
-- `bugs` and `soak` share runners between variants, and `explain` often marks no operator.
+- Above a guard, an implicit rebalance stays unaligned if one parallelism is left to the cluster, and can lose events in a rescale as without it. Behind a `FileSource`, an earlier guard's savepoint starts without its watermark.
+- All workers share one key.
+- On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
+- A finding that comes when no run of its seed goes on is dropped. Two rebuilds first submitted at the same moment at two sizes share no failure until one is repeated.
+- Jetty's own 400 and 414 are HTML. `explain` often marks no operator.
