@@ -8,4 +8,4 @@ Found by a model, testing the guard on real Flink. [Holding doubted records](bug
 
 **Fix.** The end of the input releases them too.
 
-**Test.** None, so the fix is unverified. A case in `SideBySideIT` failed with the fix and was withdrawn. It counted a window's rows, and that window probably never fires behind an idle source.
+**Test.** `SideBySideIT` drains an idle source while two records are held. It has no window: a first version counted a window's rows and failed with the fix too, since no watermark fires one behind an idle source.

@@ -1,11 +1,13 @@
-# The guard restores no watermark in any deployment if a decoder holds a `SimpleDateFormat`
+# The guard restored no watermark in any deployment if a decoder held a `SimpleDateFormat`
 
-Status: open.
+Status: fixed.
 
-Found by a model, testing the fixes to the guard.
+**Found by** a model, testing the fixes to the guard. The same classes were deployed again from a savepoint, and a too-late event reopened a purged window.
 
-**Cause.** [The digest of decoders](bug-guard-misses-shift-outside-the-assigner.md) caused it. `Stamps` digests its serialized bytes, which hold the time at which it was made.
+**Cause.** [The digest of decoders](bug-guard-misses-shift-outside-the-assigner.md) took the format's serialized bytes, which hold the time at which it was made. So do a `Calendar`'s.
 
-**Why it is open.** No fix has been finished yet.
+**Fix.** `TimelessOutput` writes only their settings: pattern, zone, leniency and the rules of the week.
 
-**Test.** `checks/open-bugs/run guard/same-jar-reopens-windows-with-date-format`, whose header has the details.
+**Cost.** Any other value that differs in each submission, and that the decoding code reads, still counts as a change. The guard then acts as plain Flink does in a deployment.
+
+**Test.** `DecodersTest` has both, unchanged and edited.

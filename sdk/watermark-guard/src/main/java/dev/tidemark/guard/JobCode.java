@@ -3,7 +3,9 @@ package dev.tidemark.guard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.ClassReader;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.Opcodes;
@@ -26,8 +29,28 @@ final class JobCode {
       Pattern.compile(
           "\\[|(javax?|jdk|sun|scala|kotlin|org/(apache|joda|slf4j)|com/(google|fasterxml)|io/confluent)/");
 
+  /**
+   * The types through which a library calls the job while it decodes. Records are not among them.
+   */
+  private static final Pattern HOOKS =
+      Pattern.compile(
+          "java\\.util\\.function\\..*|.*(Deserializer|Converter|Adapter|AdapterFactory|Module|ThreadLocal|CacheLoader)");
+
+  private final boolean ownPackagesOnly;
+  private final Set<String> ownRoots = new LinkedHashSet<>();
+  private final Map<String, Map<String, List<MethodNode>>> methodsByName = new HashMap<>();
   private final Set<ClassLoader> loaders = new LinkedHashSet<>();
   private final Map<String, List<ClassNode>> lineages = new HashMap<>();
+
+  /** The job's own packages are those that begin as a function's does, such as {@code com.acme}. */
+  JobCode(boolean ownPackagesOnly) {
+    this.ownPackagesOnly = ownPackagesOnly;
+  }
+
+  private static String root(String name) {
+    int first = name.indexOf('/');
+    return name.substring(0, Math.max(first, name.indexOf('/', first + 1)) + 1);
+  }
 
   static boolean isLibrary(Class<?> type) {
     return type.getClassLoader() == null
@@ -38,12 +61,17 @@ final class JobCode {
   String nameOf(Class<?> type) {
     if (type.getClassLoader() != null) {
       loaders.add(type.getClassLoader());
+      // A lambda's name ends in a slash and an address.
+      ownRoots.add(root(type.getName().replaceFirst("/.*", "").replace('.', '/')));
     }
     return Type.getInternalName(type);
   }
 
   /** A class and then its parents, as far as they are the job's. */
   List<ClassNode> lineage(String name) {
+    if (ownPackagesOnly && !ownRoots.contains(root(name))) {
+      return List.of();
+    }
     List<ClassNode> lineage = lineages.get(name);
     if (lineage == null) {
       lineage = new ArrayList<>();
@@ -68,9 +96,43 @@ final class JobCode {
   }
 
   Optional<MethodNode> method(String owner, String name, String signature) {
+    var named =
+        methodsByName.computeIfAbsent(
+            owner, any -> methods(owner).collect(Collectors.groupingBy(method -> method.name)));
+    for (MethodNode method : named.getOrDefault(name, List.of())) {
+      if (method.desc.equals(signature)) {
+        return Optional.of(method);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What a library calls if it is given this class, or an object of it. */
+  Stream<MethodNode> hooks(String owner) {
+    if (lineage(owner).isEmpty()) {
+      return Stream.empty();
+    }
+    Set<String> names =
+        load(owner).stream()
+            .flatMap(JobCode::withParents)
+            .filter(
+                type ->
+                    lineage(Type.getInternalName(type)).isEmpty()
+                        && HOOKS.matcher(type.getName()).matches())
+            .flatMap(type -> Stream.of(type.getDeclaredMethods()))
+            .map(Method::getName)
+            .collect(Collectors.toSet());
     return methods(owner)
-        .filter(method -> method.name.equals(name) && method.desc.equals(signature))
-        .findFirst();
+        .filter(method -> names.contains(method.name))
+        .sorted(Comparator.comparing(method -> method.name));
+  }
+
+  private static Stream<Class<?>> withParents(Class<?> type) {
+    return Stream.concat(
+        Stream.of(type),
+        Stream.<Class<?>>concat(
+                Stream.ofNullable(type.getSuperclass()), Stream.of(type.getInterfaces()))
+            .flatMap(JobCode::withParents));
   }
 
   /** Null for a class that is absent, as a library's optional parts are. */

@@ -14,7 +14,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.Handle;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.Opcodes;
+import org.apache.flink.shaded.asm9.org.objectweb.asm.Type;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.AbstractInsnNode;
+import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.AnnotationNode;
+import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.ClassNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.FieldInsnNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.JumpInsnNode;
@@ -23,6 +26,7 @@ import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.MethodInsnNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.MethodNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.TableSwitchInsnNode;
 import org.apache.flink.shaded.asm9.org.objectweb.asm.tree.TypeInsnNode;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The instructions that can bear on an event's time. Whatever an entry returns counts, and whatever
@@ -33,9 +37,16 @@ final class Slice {
   private static final Pattern REPORTS =
       Pattern.compile(
           "org/slf4j/|org/apache/(log|flink/metrics/)|java/util/logging/|java/io/PrintStream");
+  private static final Pattern CHECKS =
+      Pattern.compile("java/util/Objects|.*/Preconditions|org/apache/commons/lang3?/Validate");
+  private static final Pattern COLLECTIONS =
+      Pattern.compile("java/util/\\w*(Collection|List|Set|Map)");
+  private static final Set<String> FILLS = Set.of("add", "addAll", "put", "putAll", "putIfAbsent");
 
   /** The methods that Flink or a library calls, in the order in which they were found. */
   final Set<MethodNode> entries = new LinkedHashSet<>();
+
+  final Budget budget;
 
   private final JobCode code;
   private final Map<MethodNode, Operands> reached = new LinkedHashMap<>();
@@ -44,9 +55,14 @@ final class Slice {
   private final Set<AbstractInsnNode> counted = new HashSet<>();
   private final Set<MethodNode> resultCounts = new HashSet<>();
   private final Set<MethodNode> effectCounts = new HashSet<>();
+
+  /** Those whose value may also be known by another name. */
+  private final Set<String> fieldsShared = new HashSet<>();
+
   private int settledSize;
 
-  Slice(JobCode code) {
+  Slice(JobCode code, Budget budget) {
+    this.budget = budget;
     this.code = code;
   }
 
@@ -54,6 +70,39 @@ final class Slice {
     operands(method);
     entries.add(method);
     resultCounts.add(method);
+  }
+
+  /** An annotation may name a class of the job for a library to decode with. */
+  private void enterClassesIn(@Nullable Object part) {
+    if (part instanceof AnnotationNode) {
+      enterClassesIn(((AnnotationNode) part).values);
+    } else if (part instanceof List) {
+      ((List<?>) part).forEach(this::enterClassesIn);
+    } else if (part instanceof Type) {
+      enterHooks(((Type) part).getInternalName());
+    }
+  }
+
+  private void enterHooks(String type) {
+    code.hooks(type)
+        .forEach(
+            hook -> {
+              addReceiver(type);
+              enter(hook);
+            });
+  }
+
+  /** The annotations of those parameters of a method that count. */
+  List<AnnotationNode> parameterAnnotations(MethodNode method) {
+    List<AnnotationNode> found = new ArrayList<>();
+    var annotated = method.visibleParameterAnnotations;
+    for (int each = 0; annotated != null && each < annotated.length; each++) {
+      if (annotated[each] != null
+          && uses(method, each + operands(method).parameters.size() - annotated.length)) {
+        found.addAll(annotated[each]);
+      }
+    }
+    return found;
   }
 
   /** Notes that a virtual call may meet an object of this class. */
@@ -77,6 +126,10 @@ final class Slice {
   }
 
   Operands operands(MethodNode method) {
+    if (!reached.containsKey(method)) {
+      // The analysis copies all variables at each instruction.
+      budget.spend((long) method.instructions.size() * (Budget.VISIT + method.maxLocals));
+    }
     return reached.computeIfAbsent(method, Operands::new);
   }
 
@@ -86,6 +139,8 @@ final class Slice {
     while (settledSize < size()) {
       settledSize = size();
       for (MethodNode method : methods()) {
+        enterClassesIn(parameterAnnotations(method));
+        enterClassesIn(resultCounts.contains(method) ? method.visibleAnnotations : null);
         for (var step = method.instructions.getLast(); step != null; step = step.getPrevious()) {
           visit(method, step);
         }
@@ -98,17 +153,22 @@ final class Slice {
     return reached.size()
         + receivers.size()
         + fieldsRead.size()
+        + fieldsShared.size()
         + counted.size()
         + resultCounts.size()
         + effectCounts.size();
   }
 
   private void visit(MethodNode method, AbstractInsnNode step) {
+    budget.spend(Budget.VISIT);
     Operands operands = operands(method);
     List<MethodNode> callees = callees(step);
     callees.forEach(this::operands);
     if (step.getOpcode() == Opcodes.NEW) {
       addReceiver(((TypeInsnNode) step).desc);
+    } else if (step.getOpcode() == Opcodes.PUTFIELD
+        && !operands.origins(step, 1).stream().allMatch(this::isNewAndUnread)) {
+      fieldsShared.add(((FieldInsnNode) step).name);
     }
     if (hasEffect(step, operands) || callees.stream().anyMatch(effectCounts::contains)) {
       effectCounts.add(method);
@@ -134,6 +194,14 @@ final class Slice {
       FieldInsnNode read = (FieldInsnNode) step;
       fieldsRead.add(read.name);
       code.methods(read.owner).filter(setter -> setsUnseen(setter, read.name)).forEach(this::enter);
+      for (ClassNode owner : code.lineage(read.owner)) {
+        enterClassesIn(owner.visibleAnnotations);
+        owner.fields.stream()
+            .filter(field -> field.name.equals(read.name))
+            .forEach(field -> enterClassesIn(field.visibleAnnotations));
+      }
+    } else if (step.getOpcode() == Opcodes.NEW) {
+      enterHooks(((TypeInsnNode) step).desc);
     }
   }
 
@@ -177,6 +245,7 @@ final class Slice {
       String owner, String name, String signature, boolean virtual, List<MethodNode> callees) {
     code.method(owner, name, signature).ifPresent(callees::add);
     for (String receiver : virtual ? receivers : Set.<String>of()) {
+      budget.spend(1);
       code.method(receiver, name, signature)
           .filter(override -> !callees.contains(override) && code.isA(receiver, owner))
           .ifPresent(callees::add);
@@ -204,9 +273,34 @@ final class Slice {
       }
       int next = call.getNext().getOpcode();
       return (call.desc.endsWith(")V") || next == Opcodes.POP || next == Opcodes.POP2)
-          && !REPORTS.matcher(call.owner).lookingAt();
+          && !REPORTS.matcher(call.owner).lookingAt()
+          && !CHECKS.matcher(call.owner).matches()
+          && !fillsWhatIsUnread(call, operands);
     }
     return opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE;
+  }
+
+  private boolean fillsWhatIsUnread(MethodInsnNode call, Operands operands) {
+    return FILLS.contains(call.name)
+        && COLLECTIONS.matcher(call.owner).matches()
+        && operands.origins(call, 0).stream()
+            .allMatch(origin -> isNewAndUnread(origin) || isUnreadField(origin));
+  }
+
+  private boolean isNewAndUnread(AbstractInsnNode origin) {
+    return origin.getOpcode() == Opcodes.NEW
+        && COLLECTIONS.matcher(((TypeInsnNode) origin).desc).matches()
+        && !counts(origin);
+  }
+
+  private boolean isUnreadField(AbstractInsnNode origin) {
+    if (origin.getOpcode() != Opcodes.GETFIELD) {
+      return false;
+    }
+    FieldInsnNode field = (FieldInsnNode) origin;
+    return !reads(field.name)
+        && !fieldsShared.contains(field.name)
+        && !code.lineage(field.owner).isEmpty();
   }
 
   private boolean buildsWhatCounts(AbstractInsnNode step, Operands operands) {
@@ -242,6 +336,7 @@ final class Slice {
     for (AbstractInsnNode target : targets) {
       int from = method.instructions.indexOf(step);
       int to = method.instructions.indexOf(target);
+      budget.spend(Math.abs(to - from));
       leaps.add(
           IntStream.range(Math.min(from, to) + 1, Math.max(from, to))
               .mapToObj(method.instructions::get)

@@ -79,12 +79,7 @@ final class SliceText {
       return;
     }
     addAnnotations(method.visibleAnnotations);
-    var annotated = method.visibleParameterAnnotations;
-    for (int each = 0; annotated != null && each < annotated.length; each++) {
-      if (slice.uses(method, each + slice.operands(method).parameters.size() - annotated.length)) {
-        addAnnotations(annotated[each]);
-      }
-    }
+    addAnnotations(slice.parameterAnnotations(method));
     for (AbstractInsnNode step : method.instructions) {
       if (slice.counts(step) && isSpelled(step)) {
         addStep(step);
@@ -105,6 +100,7 @@ final class SliceText {
    * step just before, or from the only parameter that counts, goes without saying.
    */
   private void addOrigins(MethodNode method, AbstractInsnNode step) {
+    slice.budget.spend(method.instructions.size() / Budget.VISIT);
     Operands operands = slice.operands(method);
     List<AbstractInsnNode> steps =
         operands.parameters.stream()

@@ -13,6 +13,7 @@ import java.lang.reflect.Modifier;
 import java.time.format.DateTimeFormatter;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
@@ -48,23 +49,38 @@ final class Stamps {
           "createWatermarkGenerator",
           "getCurrentWatermark");
 
-  private final JobCode code = new JobCode();
-  private final Slice slice = new Slice(code);
+  private static final long WITH_LIBRARIES = 2_000_000;
+  private static final long OWN_PACKAGES = 40_000_000;
+
+  private final JobCode code;
+  private final Slice slice;
   private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final Set<Class<?>> entered = new HashSet<>();
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
 
-  private Stamps() {}
+  private Stamps(JobCode code, long budget) {
+    this.code = code;
+    this.slice = new Slice(code, new Budget(budget));
+  }
 
   /** Null if the assigner cannot be made outside a task, or something cannot be read. */
   static @Nullable String of(WatermarkStrategy<?> strategy, List<Object> before) {
     try {
       Object assigner = strategy.createTimestampAssigner(UnregisteredMetricsGroup::new);
       boolean blind = BLIND_ASSIGNERS.matcher(assigner.getClass().getName()).matches();
-      return new Stamps().digest(List.of(assigner, blind ? List.of() : before));
-    } catch (IOException
-        | ReflectiveOperationException
-        | RuntimeException
-        | LinkageError unreadable) {
+      List<Object> functions = List.of(assigner, blind ? List.of() : before);
+      try {
+        return new Stamps(new JobCode(/* ownPackagesOnly= */ false), WITH_LIBRARIES)
+            .digest(functions);
+      } catch (Budget.SpentException withLibraries) {
+        return new Stamps(new JobCode(/* ownPackagesOnly= */ true), OWN_PACKAGES).digest(functions);
+      }
+    } catch (Throwable unreadable) {
+      // The job's static initializers may throw anything. Only a broken JVM ends its start.
+      if (unreadable instanceof VirtualMachineError
+          && !(unreadable instanceof StackOverflowError)) {
+        throw (VirtualMachineError) unreadable;
+      }
       return null;
     }
   }
@@ -80,6 +96,7 @@ final class Stamps {
   }
 
   private void addValue(@Nullable Object value) throws IOException, ReflectiveOperationException {
+    slice.budget.spend(Budget.VALUE);
     if (value == null || value instanceof String || value instanceof DateTimeFormatter) {
       add(SliceText.ofValue(value));
     } else if (!isPlumbing(value) && open.add(value)) {
@@ -113,7 +130,7 @@ final class Stamps {
       add(type.getSimpleName());
       addFields(value);
     } else {
-      try (ObjectOutputStream out = new ObjectOutputStream(text)) {
+      try (ObjectOutputStream out = new TimelessOutput(text)) {
         out.writeObject(value);
       }
     }
@@ -121,7 +138,7 @@ final class Stamps {
 
   /** What Flink or Kafka can call: the methods of their own types. */
   private void addEntries(Class<?> type) throws IOException {
-    if (JobCode.isLibrary(type)) {
+    if (JobCode.isLibrary(type) || !entered.add(type)) {
       return;
     }
     String name = code.nameOf(type);

@@ -6,6 +6,7 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -15,6 +16,7 @@ import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -146,6 +148,13 @@ class DecodersTest {
             "/*local*/", "String shop = parts.length > 3 ? parts[3].trim() : null;",
             "/*argument*/", "shop,"),
         List.of("/*last*/", "org.slf4j.LoggerFactory.getLogger(\"job\").debug(\"read \" + time);"),
+        List.of("/*last*/", "Objects.requireNonNull(parts[0]);"),
+        List.of(
+            "/*field*/", "public List<String> tags = new ArrayList<>();",
+            "/*last*/", "payment.tags.add(parts[3]);"),
+        List.of(
+            "/*field*/", "public Set<String> tags;",
+            "/*last*/", "var all = new HashSet<String>(); all.add(parts[3]); payment.tags = all;"),
         List.of("/*above*/", "payment.amount *= 2;", "/*below*/", "payment.time = 0;"));
   }
 
@@ -153,6 +162,67 @@ class DecodersTest {
   @MethodSource("otherEdits")
   void oneThatLeavesTheTimesAloneHasTheSame(List<String> edits) throws Exception {
     assertThat(release(edits, new Configuration()).differences(saved)).isEmpty();
+  }
+
+  /** In each, 41 bears on the time. */
+  static Stream<List<String>> otherDecoders() {
+    String jackson = "org.apache.flink.shaded.jackson2.com.fasterxml.jackson.";
+    return Stream.of(
+        List.of(
+            "long fee = 30;",
+            "long fee; java.text.DateFormat format = new java.text.SimpleDateFormat(\"yy 41\");",
+            "/*last*/",
+            "payment.time = format.parse(parts[1], new java.text.ParsePosition(0)).getTime();"),
+        List.of(
+            "long fee = 30;",
+            "long fee; Calendar day = Calendar.getInstance(TimeZone.getTimeZone(\"GMT+1:41\"));",
+            "/*last*/",
+            "day.set(2020, 1, parts.length); payment.time = day.getTimeInMillis();"),
+        List.of(
+            "/*field*/", "public List<Long> lags = new ArrayList<>();",
+            "/*last*/", "payment.lags.add(41L);",
+            "/*above*/", "payment.time -= payment.lags.get(0);"),
+        List.of(
+            "/*field*/",
+            "public List<Long> lags;",
+            "/*last*/",
+            "var all = new ArrayList<Long>(); payment.lags = all; payment.lags.add(41L);"
+                + " payment.time -= all.get(0);"),
+        List.of(
+            "/*last*/",
+            "payment.time -= new ThreadLocal<Long>() {"
+                + " protected Long initialValue() { return 41L; } }.get();"),
+        List.of(
+            "import java.util.*;",
+            String.format("import java.util.*; import %score.*; import %<sdatabind.*;", jackson),
+            "@JsonProperty(\"made\")",
+            "@" + jackson + "databind.annotation.JsonDeserialize(using = Times.class)",
+            "interface Unit",
+            "static class Times extends JsonDeserializer<Long> {"
+                + " public Long deserialize(JsonParser in, DeserializationContext context)"
+                + " throws java.io.IOException { return in.getLongValue() - 41; } }"
+                + " interface Unit"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("otherDecoders")
+  void aDecoderIsTheSameUntilItIsEdited(List<String> decoder) throws Exception {
+    Set<String> first = release(decoder, new Configuration()).names;
+    List<String> edited = new ArrayList<>(decoder);
+    edited.addAll(List.of("41", "42"));
+
+    assertThat(release(decoder, new Configuration()).differences(first)).isEmpty();
+    assertThat(release(edited, new Configuration()).differences(first)).isNotEmpty();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aLargeLibraryThatIsNotWellKnownIsLeftUnread() throws Exception {
+    aDecoderIsTheSameUntilItIsEdited(
+        List.of(
+            "/*last*/",
+            "payment.time -= 41 + new net.bytebuddy.ByteBuddy()"
+                + ".subclass(Object.class).make().getBytes().length;"));
   }
 
   @Test

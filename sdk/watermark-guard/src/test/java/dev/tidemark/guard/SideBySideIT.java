@@ -338,6 +338,23 @@ class SideBySideIT {
     assertThat(lost(GUARDED, story)).isZero();
   }
 
+  /** With no window, since none fires behind an idle source. */
+  @Test
+  void aDrainOfAnIdleSourceReleasesWhatIsHeld() throws Exception {
+    assertNeitherLoses(
+        job -> {
+          job.parallelism = 1;
+          job.windowed = false;
+          Feed feed = job.addFeed();
+          job.write(feed, 280, 290);
+          job.start();
+          job.stop(false);
+          job.write(feed, 0, 2);
+          feed.log.add(Feed.IDLE);
+          job.start();
+        });
+  }
+
   @Test
   void lateRecordsThatTheirWindowStillTakesStopNoDeployment() throws Exception {
     assertNeitherLoses(

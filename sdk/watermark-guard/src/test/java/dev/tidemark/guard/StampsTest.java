@@ -6,9 +6,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.ServiceConfigurationError;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
 import org.apache.flink.api.common.eventtime.TimestampAssigner;
@@ -17,6 +20,7 @@ import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.SimpleCounter;
 import org.apache.flink.streaming.api.functions.timestamps.BoundedOutOfOrdernessTimestampExtractor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 @SuppressWarnings("serial")
 class StampsTest {
@@ -158,5 +162,47 @@ class StampsTest {
             options -> (event, sent) -> event - String.valueOf(options).length(),
             options -> (event, sent) -> event - Stream.of("a").filter(options::containsKey).count())
         .forEach(by -> assertAllDiffer(by.apply(Map.of("a", "1")), by.apply(Map.of("b", "1"))));
+  }
+
+  private static final class OnlyInATask {
+    static final long SHIFT = lookUp();
+
+    private static long lookUp() {
+      throw new ServiceConfigurationError("no provider on the client");
+    }
+  }
+
+  private static final class Venue implements Assigner {
+    final List<Venue> neighbours = new ArrayList<>();
+
+    @Override
+    public long extractTimestamp(Long event, long none) {
+      return event - neighbours.size();
+    }
+  }
+
+  @Test
+  void aConstantThatCannotBeMadeStopsNoJob() {
+    assertThat(digest((event, none) -> event - OnlyInATask.SHIFT)).isNull();
+  }
+
+  @Test
+  void aLongChainOfValuesStopsNoJob() {
+    Venue first = new Venue();
+    for (int each = 0; each < 100_000; each++) {
+      Venue next = first;
+      first = new Venue();
+      first.neighbours.add(next);
+    }
+    assertThat(digest(first)).isNull();
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void valuesThatAllKnowEachOtherStallNoJob() {
+    List<Venue> all = Stream.generate(Venue::new).limit(20).collect(Collectors.toList());
+    all.forEach(venue -> venue.neighbours.addAll(all));
+
+    assertThat(digest(all.get(0))).isNull();
   }
 }
