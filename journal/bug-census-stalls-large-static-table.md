@@ -1,11 +1,13 @@
-# A job that reads a static map of a million objects nearly hangs
+# A large static table nearly stopped the trials
 
-Status: open.
+Status: fixed.
 
-Found by a model, testing the fixes to trials.
+Found by a model, testing [the census](bug-races-beyond-the-sample.md). With a static map of a million small objects, one trial took 127 s in a heap of 1 GB. Before the census, two took 25 s.
 
-**Cause.** [Reading whole tables](bug-races-beyond-the-sample.md) caused it, probably in `Census.consider`.
+**Cause.** By reading, not by profiling: a census kept a reading of every object, and held the last one while it took the next.
 
-**Why it is open.** No fix has been finished yet.
+**Fix.** It lets the last one go first, and reads at most 50,000 objects of one class under one static field. So a table hides neither other fields nor elements of other classes.
 
-**Test.** `checks/open-bugs/run statics/census-stalls-large-static-table`, whose header has the details.
+**Cost.** [A race within the further rows](bug-races-in-a-large-tables-last-rows.md) is not seen, as it was not before the census.
+
+**Test.** `CensusTest` counts the objects that are read. That job now takes 31 s for a trial, and 25 s without its table, on three busy cores.

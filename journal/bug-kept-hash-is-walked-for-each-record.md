@@ -1,11 +1,13 @@
-# A job that hashes a very large immutable set for each record nearly hangs
+# A kept hash was worked out again for each record
 
-Status: open.
+Status: fixed.
 
-Found by a model, testing the fixes to trials.
+Found by a model, testing [the fix for large collections](bug-large-collections-hash-apart.md). A right job nearly hung if it hashed an `ImmutableSet` of 300,000 longs for each event.
 
-**Cause.** [Walking large collections](bug-large-collections-hash-apart.md) caused it, probably in `CollectionHashes`.
+**Cause.** Guava keeps that hash, but `CollectionHashes` walked the set up to twice at every call.
 
-**Why it is open.** No fix has been finished yet.
+**Fix.** A trial remembers what it found in each collection of over 500 elements, until that collection's own hash changes or the job restarts.
 
-**Test.** `checks/open-bugs/run statics/kept-hash-is-walked-for-each-record`, whose header has the details.
+**Cost.** A small entry for each such collection, until the trial ends.
+
+**Test.** `EqualHashLeaks` counts the walks, and changes a large list between two hashes.

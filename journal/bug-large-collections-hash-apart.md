@@ -9,6 +9,6 @@ Found by a model, reading what [an earlier fix](bug-equal-values-hash-apart.md) 
 **Fix.** It walks up to 2^26 elements and 64 levels. The bounds remain for ranges that make their elements on demand, and for lists that hold themselves. It also covers annotations, and the Commons, Guava and Jackson that Flink brings.
 The planner's collections are left alone, since no job gets one.
 
-**Cost.** Each hash of a library's large collection walks it, even if the library has kept the answer.
+**Cost.** A library's large collection is walked [whenever its hash is new](bug-kept-hash-is-walked-for-each-record.md).
 
 **Test.** `EqualHashLeaks` and `HostClassesTest`.

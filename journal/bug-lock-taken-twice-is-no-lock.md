@@ -1,11 +1,13 @@
-# A static under a lock that is taken twice is called racy
+# A lock that was taken twice counted as none
 
-Status: open.
+Status: fixed.
 
-Found by a model, testing the fixes to trials.
+Found by a model, testing [the fix that ends a hold at its release](bug-use-between-two-locked-blocks-passes.md). A right job was inconclusive if it took a `ReentrantLock` twice, and used a static format between the two releases.
 
-**Cause.** [Ending each hold at its release](bug-use-between-two-locked-blocks-passes.md) caused it. `LockedMethod` ends the outer hold at the inner `unlock()`.
+**Cause.** `LockedMethod` ended the outer hold at the inner `unlock()`.
 
-**Why it is open.** No fix has been finished yet.
+**Fix.** A release ends no hold if the lock is held twice on every path to it, and another release follows.
 
-**Test.** `checks/open-bugs/run statics/lock-taken-twice-is-no-lock`, whose header has the details.
+**Cost.** One more pass over a method that locks.
+
+**Test.** `StaticIdiomsTest`: `RightLockTakenTwice` and the three idioms after it.

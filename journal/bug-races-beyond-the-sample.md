@@ -6,7 +6,7 @@ Found by a model, reading the code. Tasks could race unseen past a collection's 
 
 **Cause.** What the sample left out was never read.
 
-**Fix.** If a sample is not whole, a `Census` reads all the rest, each time that the process has grown four times older. What has changed since the last one, or is not safe for threads, is then read around each of the next turns, and judged as a sampled object is.
+**Fix.** If a sample is not whole, a `Census` reads the rest, [up to a bound](bug-races-in-a-large-tables-last-rows.md), each time that the process has grown four times older. What has changed since the last one, or is not safe for threads, is then read around each of the next turns, and judged as a sampled object is.
 
 Lifting the sample's limits was the other way. But samples get rarer as they get dearer, so one large table would have hidden the races beside it. Reporting all that is too large would have stopped every job with a table of rates.
 

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.function.Predicate;
 
 /**
- * Reads all that the samples of {@link SharedWrites} leave out, a few times in a process's life.
- * That cannot tell which task changed an object, so those that have changed become suspects, to be
- * read around each of the next turns.
+ * Reads what the samples of {@link SharedWrites} leave out, a few times in a process's life. That
+ * cannot tell which task changed an object, so those that have changed become suspects, to be read
+ * around each of the next turns.
  */
 final class Census {
   /** A process grows so many times older from one to the next. */
@@ -41,8 +41,9 @@ final class Census {
             .toList();
     long values = suspects.stream().mapToLong(node -> node.slots().size()).sum();
     lastTurnOfSuspects = turn + Math.max(FEWEST_TURNS, EFFORT / (values + 1));
+    unsampled = List.of(); // The heap may have no room for two readings.
     unsampled =
-        ObjectGraph.whole(roots, own).nodes().stream()
+        ObjectGraph.census(roots, own).nodes().stream()
             .filter(node -> !sample.hasAllOf(node.object()))
             .toList();
   }

@@ -2,10 +2,12 @@ package dev.tidemark.determinism;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.JumpInsnNode;
@@ -31,6 +33,29 @@ final class ControlFlow {
       }
     }
     return reached;
+  }
+
+  /** For each position, the least that a count, which starts at 0, can be on the way there. */
+  static int[] leastCounts(MethodNode method, ToIntFunction<AbstractInsnNode> change) {
+    int[] least = new int[method.instructions.size()];
+    Arrays.fill(least, 1, least.length, Integer.MAX_VALUE);
+    Deque<AbstractInsnNode> waiting = new ArrayDeque<>(List.of(method.instructions.getFirst()));
+    while (!waiting.isEmpty()) {
+      AbstractInsnNode step = waiting.remove();
+      int count = Math.max(0, least[method.instructions.indexOf(step)] + change.applyAsInt(step));
+      List<AbstractInsnNode> following = new ArrayList<>(after(method, step));
+      method.tryCatchBlocks.stream()
+          .filter(block -> block.start.equals(step))
+          .forEach(block -> following.add(block.handler));
+      for (AbstractInsnNode next : following) {
+        int position = method.instructions.indexOf(next);
+        if (count < least[position]) {
+          least[position] = count;
+          waiting.add(next);
+        }
+      }
+    }
+    return least;
   }
 
   /**

@@ -64,19 +64,34 @@ final class LockedMethod {
     return steps;
   }
 
-  /** All that follows, but for what a release leads to before the lock is taken again. */
+  /** All that follows, but for what the last release leads to before the lock is taken again. */
   private BitSet coveredBy(AbstractInsnNode taking) {
     List<AbstractInsnNode> ofThisLock =
         FieldUses.code(code)
             .filter(step -> (takes(step) || releases(step)) && isOfSameLock(step, taking))
             .toList();
+    List<AbstractInsnNode> takings = ofThisLock.stream().filter(LockedMethod::takes).toList();
+    List<AbstractInsnNode> releases = ofThisLock.stream().filter(LockedMethod::releases).toList();
     BitSet steps = from(code.instructions.indexOf(taking));
-    steps.andNot(
-        ControlFlow.reached(
-            code,
-            ofThisLock.stream().filter(LockedMethod::releases).toList(),
-            step -> takes(step) && ofThisLock.contains(step)));
+    steps.andNot(ControlFlow.reached(code, outermost(releases, takings), takings::contains));
     return steps;
+  }
+
+  /** An inner release finds the lock taken twice. Since a try may fail, another must follow too. */
+  private List<AbstractInsnNode> outermost(
+      List<AbstractInsnNode> releases, List<AbstractInsnNode> takings) {
+    int[] depths =
+        ControlFlow.leastCounts(
+            code, step -> takings.contains(step) ? 1 : releases.contains(step) ? -1 : 0);
+    return releases.stream()
+        .filter(
+            release ->
+                depths[code.instructions.indexOf(release)] < 2
+                    || ControlFlow.reached(code, List.of(release.getNext()), takings::contains)
+                        .stream()
+                        .mapToObj(code.instructions::get)
+                        .noneMatch(releases::contains))
+        .toList();
   }
 
   private boolean isOfSameLock(AbstractInsnNode one, AbstractInsnNode other) {

@@ -22,6 +22,9 @@ final class ObjectGraph {
   private static final int OBJECTS_IN_SAMPLE = 2_000;
   private static final int ELEMENTS_IN_SAMPLE = 64;
 
+  /** Of one class under one static field. A reading takes several times the object's own memory. */
+  private static final int MOST_ALIKE = 50_000;
+
   /** Reaching an object takes as long as reading so many of its values. */
   private static final int OBJECT_COST = 4;
 
@@ -124,6 +127,10 @@ final class ObjectGraph {
   private final int mostElements;
   private final List<Node> nodes = new ArrayList<>();
   private final Map<ByIdentity, Node> seen = new HashMap<>();
+
+  /** For each node, how many objects of each class have been read under its static field. */
+  private final List<Map<Class<?>, Integer>> tallies = new ArrayList<>();
+
   private long cost;
 
   /** The nearest objects, and the first elements of each collection. */
@@ -131,7 +138,8 @@ final class ObjectGraph {
     return new ObjectGraph(roots, own, OBJECTS_IN_SAMPLE, ELEMENTS_IN_SAMPLE);
   }
 
-  static ObjectGraph whole(List<Field> roots, OwnCode own) {
+  /** All objects, but for the last rows of a very large table. */
+  static ObjectGraph census(List<Field> roots, OwnCode own) {
     return new ObjectGraph(roots, own, Integer.MAX_VALUE, Integer.MAX_VALUE);
   }
 
@@ -139,12 +147,16 @@ final class ObjectGraph {
     this.mostObjects = mostObjects;
     this.mostElements = mostElements;
     this.own = own;
-    roots.forEach(root -> reach(valueOf(root, null), null, root));
+    roots.forEach(root -> reach(valueOf(root, null), null, root, new HashMap<>()));
     cost += roots.size();
     for (int next = 0; next < nodes.size(); next++) {
       Node node = nodes.get(next);
       for (int slot = 0; slot < node.slots.size() && !isMapper(node.object.getClass()); slot++) {
-        reach(node.slots.get(slot), node, slot < node.fields.size() ? node.fields.get(slot) : null);
+        reach(
+            node.slots.get(slot),
+            node,
+            slot < node.fields.size() ? node.fields.get(slot) : null,
+            tallies.get(next));
       }
     }
   }
@@ -175,15 +187,22 @@ final class ObjectGraph {
     return cost;
   }
 
-  private void reach(@Nullable Object value, @Nullable Node parent, @Nullable Field via) {
+  private void reach(
+      @Nullable Object value,
+      @Nullable Node parent,
+      @Nullable Field via,
+      Map<Class<?>, Integer> tally) {
     if (value != null
         && nodes.size() < mostObjects
+        && tally.getOrDefault(value.getClass(), 0) < MOST_ALIKE
         && isWatched(value)
         && !seen.containsKey(new ByIdentity(value))) {
       List<Field> fields = FIELDS.get(value.getClass());
       Node node =
           new Node(value, parent, via, fields, mostElements, slotsOf(value, fields, mostElements));
       nodes.add(node);
+      tallies.add(tally);
+      tally.merge(value.getClass(), 1, Integer::sum);
       seen.put(new ByIdentity(value), node);
       cost +=
           OBJECT_COST

@@ -31,6 +31,7 @@ public final class EqualHashLeaks {
   static final class KeptSet extends AbstractSet<Object> {
     private final Set<Object> elements;
     private final int hash;
+    int walks;
 
     KeptSet(List<Object> given) {
       elements = new HashSet<>(given);
@@ -38,6 +39,7 @@ public final class EqualHashLeaks {
     }
 
     public Iterator<Object> iterator() {
+      walks++;
       return elements.iterator();
     }
 
@@ -122,6 +124,34 @@ public final class EqualHashLeaks {
     List<Object> days = new ArrayList<>(Collections.nCopies(10_001, "none"));
     days.add(DayOfWeek.MONDAY);
     return new HashSet<>(List.of(days)).contains(new OwnList(days));
+  }
+
+  @Leak(gives = "true")
+  public static Object aLargeKeptHashIsWalkedOnceInEachOfItsTerms() {
+    List<Object> values = new ArrayList<>(CONSTANTS);
+    for (long value = 0; value < 1_000; value++) {
+      values.add(value);
+    }
+    Set<Object> twin = new HashSet<>(values);
+    Set<Object> table = new HashSet<>(List.of(twin));
+    List<KeptSet> copies = List.of(new KeptSet(values), new KeptSet(values));
+    boolean alike = true;
+    for (int record = 0; record < 10; record++) {
+      Object kept = copies.get(record % 2);
+      alike &= table.contains(kept) && kept.hashCode() == twin.hashCode();
+    }
+    KeptSet first = copies.get(0);
+    first.walks = 0;
+    new HashSet<>().add(first);
+    return alike && first.hashCode() == twin.hashCode() && first.walks == 0;
+  }
+
+  @Leak(gives = "true")
+  public static Object aLargeListThatChangesIsWalkedAgain() {
+    OwnList days = new OwnList(Collections.nCopies(1_000, "none"));
+    days.hashCode();
+    days.set(999, DayOfWeek.MONDAY);
+    return new HashSet<>(List.of(List.copyOf(days))).contains(days);
   }
 
   @Retention(RetentionPolicy.RUNTIME)

@@ -124,6 +124,24 @@ class StaticIdiomsTest {
           synchronized (F) { if (n < 0) return ""; synchronized (L) { n++; } synchronized (F) { n++; }
             try { F.parse("?"); } catch (java.text.ParseException e) { F.format(n); } return F.format(n); } }
 
+      RightLockTakenTwice: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        Object map(int n) {
+          L.lock();
+          try { L.lock(); try { F.format(n); } finally { L.unlock(); } return F.parse("?"); }
+          catch (java.text.ParseException e) { return F.format(n); } finally { L.unlock(); } }
+
+      RightReturnFromTwoHolds: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        Object map(int n) {
+          L.lock();
+          try { L.lock(); try { return F.parse("?"); } finally { L.unlock(); } }
+          catch (java.text.ParseException e) { return F.format(n); } finally { L.unlock(); } }
+
+      RacyAfterTwoHolds: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        void map(int n) { L.lock(); L.lock(); L.unlock(); L.unlock(); F.format(n); L.lock(); L.unlock(); }
+
+      RacyAfterASecondTry: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        void map(int n) { if (n < 0 && L.tryLock()) { L.unlock(); return; } L.lock(); L.unlock(); F.format(n); }
+
       RightLockInALoop: static final SDF F = new SDF(); static final LOCK L = new LOCK(), M = new LOCK();
         void map(int n) {
           L.lock();

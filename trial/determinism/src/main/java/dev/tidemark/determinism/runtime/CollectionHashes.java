@@ -23,6 +23,23 @@ public final class CollectionHashes {
   /** A collection with a hash of another kind may contain itself. */
   private static final int MOST_LEVELS = 64;
 
+  /** So many are walked each time, since a job may make such a collection for each record. */
+  private static final int FEW_ELEMENTS = 500;
+
+  /** What walks have found. It holds while the collection's own hash and the salt stay the same. */
+  static final class Walked {
+    final int own;
+    final long salt;
+    final int plain;
+    @Nullable Integer salted;
+
+    Walked(int own, long salt, int plain) {
+      this.own = own;
+      this.salt = salt;
+      this.plain = plain;
+    }
+  }
+
   private final boolean salted;
   private int elements;
 
@@ -32,18 +49,36 @@ public final class CollectionHashes {
 
   /** Called with what a collection's {@code hashCode} is about to return. */
   public static int agreed(int hash, Object collection) {
-    if (Control.trial() == null || !isCollection(collection)) {
+    World trial = Control.trial();
+    if (trial == null || !isCollection(collection)) {
       return hash;
     }
-    int plain = new CollectionHashes(false).ofWhole(collection, hash);
+    Walked walked = walked(trial, collection, hash);
+    int plain = walked.plain;
     if (plain == hash && !AskedHashes.isAsked()) {
       return hash;
     }
-    int salted = new CollectionHashes(true).ofWhole(collection, hash);
+    if (walked.salted == null) {
+      walked.salted = new CollectionHashes(true).ofWhole(collection, hash);
+    }
+    int salted = walked.salted;
     if (plain == salted || (hash != plain && hash != salted)) {
       return hash;
     }
     return AskedHashes.asksForConstants() ? plain : salted;
+  }
+
+  private static Walked walked(World trial, Object collection, int hash) {
+    Map<Integer, Walked> known = trial.walkedCollections;
+    Walked walked = known.isEmpty() ? null : known.get(System.identityHashCode(collection));
+    if (walked == null || walked.own != hash || walked.salt != trial.salt()) {
+      CollectionHashes walk = new CollectionHashes(false);
+      walked = new Walked(hash, trial.salt(), walk.ofWhole(collection, hash));
+      if (walk.elements > FEW_ELEMENTS) {
+        known.put(System.identityHashCode(collection), walked);
+      }
+    }
+    return walked;
   }
 
   private static boolean isCollection(@Nullable Object value) {

@@ -38,6 +38,9 @@ public final class World {
   /** Stands for this world in the identity table, which must not keep the world itself alive. */
   final Object token = new Object();
 
+  /** By the JVM's own hash of the collection, which keeps none alive and which no job sees. */
+  final Map<Integer, CollectionHashes.Walked> walkedCollections = new HashMap<>();
+
   @Nullable Background background;
 
   /** Whether an initialiser that runs in it runs again in each trial. */
