@@ -23,6 +23,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.StampFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -326,11 +327,17 @@ class JarIntakeTest {
   }
 
   private static RunStatus submitAt(String size, Map<String, String> entries) throws IOException {
-    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of("sized");
+    return submitAt("sizes", "sized", size, entries);
+  }
+
+  private static RunStatus submitAt(
+      String pipeline, String revision, String size, Map<String, String> entries)
+      throws IOException {
+    var build = new Submission.Build(Stubs.digest("spec", 0), 1, null).of(revision);
     return client.submit(
         new Submission(
-            "sizes",
-            "sized@" + size,
+            pipeline,
+            revision + "@" + size,
             TestCluster.HARNESS,
             "{\"size\":\"" + size + "\"}",
             List.of(),
@@ -356,5 +363,54 @@ class JarIntakeTest {
         .map(run -> client.cancel(run.run()).outcome())
         .containsExactly(
             RunStatus.Result.FAIL, RunStatus.Result.FAIL, RunStatus.Result.INCONCLUSIVE);
+  }
+
+  @Test
+  void aRebuildThatFailedOnTheFirstJarFailsUnderANewLabel() throws IOException {
+    RunStatus failed = submitAt("retried", "c1", "nightly", builtOn("Monday"));
+    cluster.worker("retried", 1).report(failed, Stubs.fail(0, FindingKind.LOST));
+    submitAt("retried", "c1", "nightly", builtOn("Tuesday"));
+
+    RunStatus tagged = submitAt("retried", "tag", "pr", builtOn("Tuesday"));
+    assertThat(client.cancel(tagged.run()).outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  private static void failOnAStamp(RunStatus run) throws IOException {
+    cluster
+        .worker(run.pipeline(), 1)
+        .report(
+            run,
+            Stubs.fail(0, FindingKind.LOST).withCells(StampFiles.cells(List.of("git.properties"))));
+  }
+
+  @Test
+  void aFailureThatReadAStampDoesNotCountForABuildWithAnother() throws IOException {
+    failOnAStamp(submitAt("read", "c1", "nightly", builtOn("Monday")));
+
+    RunStatus other = submitAt("read", "c1", "pr", builtOn("Tuesday"));
+    assertThat(client.cancel(other.run()).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+  }
+
+  @Test
+  void norDoesItIfBothWereSubmittedBeforeTheStampWasRead() throws IOException {
+    RunStatus first = submitAt("early", "c1", "nightly", builtOn("Monday"));
+    RunStatus other = submitAt("early", "c1", "pr", builtOn("Tuesday"));
+    RunStatus same = submitAt("early", "c1", "small", builtOn("Monday"));
+    failOnAStamp(first);
+
+    assertThat(List.of(other, same))
+        .map(run -> client.cancel(run.run()).outcome())
+        .containsExactly(RunStatus.Result.INCONCLUSIVE, RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aRebuildThatFailsOnItsStampNeitherFailsTheFirstBuildNorPassesAsIt() throws IOException {
+    RunStatus first = submitAt("parted", "c1", "pr", builtOn("Monday"));
+    submitAt("parted", "c1", "pr", builtOn("Tuesday"));
+    failOnAStamp(submitAt("parted", "tag", "nightly", builtOn("Tuesday")));
+
+    assertThatThrownBy(() -> submitAt("parted", "c1", "pr", builtOn("Tuesday")))
+        .hasMessageContaining("in git.properties differs");
+    assertThat(client.cancel(first.run()).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
   }
 }

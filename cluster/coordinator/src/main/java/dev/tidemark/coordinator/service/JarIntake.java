@@ -72,7 +72,8 @@ public final class JarIntake {
     replicator.secure(Jar.digests(given.jars()), epoch, () -> checked.addAll(checked(given)));
     Submission tested;
     try {
-      tested = withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())));
+      tested =
+          withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())), checked);
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
@@ -153,13 +154,18 @@ public final class JarIntake {
         : rebuilt;
   }
 
-  /** A failure at one size counts at the others, though CI has built the revision anew for each. */
-  private Submission withRebuilds(Submission given) throws IOException {
+  /**
+   * A failure at one size counts at the others, though CI has built the revision anew for each.
+   *
+   * @param sent the jars as they came, before any first build took their place
+   */
+  private Submission withRebuilds(Submission given, List<Jar> sent) throws IOException {
     Submission.Build build = given.build();
     if (build == null) {
       return given;
     }
-    Set<List<Jar>> others = new LinkedHashSet<>();
+    List<Jar> ownAsSent = sent.stream().limit(build.jars()).toList();
+    Set<List<Jar>> others = new LinkedHashSet<>(List.of(ownAsSent));
     if (build.revision() != null) {
       for (Commit size : queries.commitsOf(given.pipeline(), build.revision())) {
         others.add(size.jars().stream().limit(build.jars()).toList());
@@ -167,10 +173,14 @@ public final class JarIntake {
     }
     List<Jar> own = given.jars().stream().limit(build.jars()).toList();
     others.remove(own);
-    List<List<String>> rebuilds = new ArrayList<>();
+    StampReaders stamps = new StampReaders(chunks::readSomewhere);
+    List<Submission.Rebuild> rebuilds = new ArrayList<>();
     for (List<Jar> other : others) {
-      if (isRebuild(other, own)) {
-        rebuilds.add(other.stream().map(Jar::contentSha256).toList());
+      if (other.equals(ownAsSent) || isRebuild(other, own)) {
+        rebuilds.add(
+            new Submission.Rebuild(
+                other.stream().map(Jar::contentSha256).toList(),
+                List.copyOf(stamps.changedKeys(other, own).keySet())));
       }
     }
     return given.withBuild(build.withRebuilds(rebuilds));

@@ -7,9 +7,12 @@ import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +27,11 @@ final class Kin {
   /**
    * What one commit tested.
    *
-   * @param builds several for rebuilds, or if specs that differ give one content at some size
+   * @param builds several for rebuilds, or if specs that differ give one content at some size. Each
+   *     has the entries whose stamps differ from those in the commit's jars
    * @param previous the digest of the release that it follows, if any
    */
-  private record Tested(Set<String> builds, @Nullable String previous) {}
+  private record Tested(Map<String, List<String>> builds, @Nullable String previous) {}
 
   private Kin() {}
 
@@ -42,31 +46,29 @@ final class Kin {
         build.previousSha256() == null
             ? null
             : digest(jars.stream().skip(build.jars()), build.previousSha256());
-    List<List<String>> builds =
+    List<Submission.Rebuild> builds =
         new ArrayList<>(Objects.requireNonNullElse(build.rebuilds(), List.of()));
-    builds.add(jars.stream().limit(build.jars()).toList());
-    for (List<String> own : builds) {
-      join(
-          change,
-          commit,
-          digest(own.stream(), submission.pipeline(), submission.harness(), build.specSha256()),
-          previous);
-    }
-  }
-
-  private static void join(Change change, String commit, String own, @Nullable String previous) {
-    Set<String> commits = commitsOf(change, own);
-    if (commits.add(commit)) {
-      Set<String> builds = new TreeSet<>(tested(change, commit).builds);
-      builds.add(own);
-      change.putJson(Key.build(own), new Commits(commits));
-      change.putJson(Key.buildsOf(commit), new Tested(builds, previous));
+    builds.add(new Submission.Rebuild(jars.stream().limit(build.jars()).toList(), List.of()));
+    for (Submission.Rebuild each : builds) {
+      String name =
+          digest(
+              each.jars().stream(),
+              submission.pipeline(),
+              submission.harness(),
+              build.specSha256());
+      Set<String> commits = commitsOf(change, name);
+      if (commits.add(commit)) {
+        Map<String, List<String>> joined = new TreeMap<>(tested(change, commit).builds);
+        joined.put(name, each.restamped());
+        change.putJson(Key.build(name), new Commits(commits));
+        change.putJson(Key.buildsOf(commit), new Tested(joined, previous));
+      }
     }
   }
 
   /** For a commit that expires. */
   static void leave(Change change, String commit) {
-    for (String build : tested(change, commit).builds) {
+    for (String build : tested(change, commit).builds.keySet()) {
       Set<String> others = commitsOf(change, build);
       others.remove(commit);
       if (others.isEmpty()) {
@@ -80,12 +82,35 @@ final class Kin {
 
   /** Without the commit itself. */
   static List<String> of(Rows rows, String commit) {
-    return tested(rows, commit).builds.stream()
+    return tested(rows, commit).builds.keySet().stream()
         .flatMap(build -> commitsOf(rows, build).stream())
         .filter(other -> !other.equals(commit))
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /**
+   * Whether the other commit's trials read no stamp that may differ in this one's jars. That shows
+   * only once they have run, which may be long after the two were joined.
+   */
+  static boolean speaksFor(Rows rows, String other, String commit) {
+    List<String> read = Rebuilds.stampsReadBy(rows, other);
+    Map<String, List<String>> theirs = tested(rows, other).builds;
+    return tested(rows, commit).builds.entrySet().stream()
+        .anyMatch(
+            build -> {
+              List<String> restamped = theirs.get(build.getKey());
+              return restamped != null
+                  && Collections.disjoint(read, restamped)
+                  && Collections.disjoint(read, build.getValue());
+            });
+  }
+
+  /** Those of {@link #of} with a failed trial. */
+  static Stream<String> failed(Rows rows, String commit) {
+    return of(rows, commit).stream()
+        .filter(other -> Sharing.runsOf(rows, other).anyMatch(Run::hasFailure));
   }
 
   /** Whether the other commit tested an upgrade that this one does not. */
@@ -96,7 +121,7 @@ final class Kin {
 
   private static Tested tested(Rows rows, String commit) {
     return Objects.requireNonNullElse(
-        rows.get(Key.buildsOf(commit), Tested.class), new Tested(Set.of(), null));
+        rows.get(Key.buildsOf(commit), Tested.class), new Tested(Map.of(), null));
   }
 
   private static Set<String> commitsOf(Rows rows, String build) {

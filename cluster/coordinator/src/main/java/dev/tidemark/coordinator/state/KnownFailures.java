@@ -50,6 +50,8 @@ final class KnownFailures {
         boolean upgraded = Kin.isAfterAnotherRelease(rows, commit, plan.commit());
         Sharing.runsOf(rows, commit)
             .filter(run -> upgraded ? run.failedWithoutPrevious : run.hasFailure())
+            // After the run is read, so that the cells of its failures are there.
+            .filter(run -> Kin.speaksFor(rows, commit, plan.commit()))
             .map(run -> new Obstacles.FailedRun(run.plan.id(), upgraded))
             .forEach(run -> known.failures.add(new Failure(run, "a trial of the same build")));
       }

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.StampReaders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -12,6 +14,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * A rebuild with other stamps is tested on its label's first jars. That speaks for it only while no
@@ -20,10 +23,26 @@ import java.util.TreeSet;
 final class Rebuilds {
   private Rebuilds() {}
 
-  /** Refuses one that comes after such a trial. */
-  static void requireUnread(Submission submission, String label, Book book) {
-    Map<String, String> changed = Objects.requireNonNullElse(submission.restamped(), Map.of());
-    for (String entry : StampFiles.readIn(book.cells())) {
+  /** The entries that a commit's trials have opened so far. */
+  static List<String> stampsReadBy(Rows rows, String commit) {
+    Book book = rows.get(Key.book(commit), Book.class);
+    return book == null ? List.of() : StampFiles.readIn(book.cells());
+  }
+
+  /**
+   * Refuses one that comes after such a trial. That may be a trial of another size or label, if it
+   * has a failure which the first jars would hide.
+   */
+  static void requireUnread(Rows rows, Submission submission, String label, String commit) {
+    Map<String, String> changed = submission.restamped();
+    if (changed == null) {
+      return;
+    }
+    List<String> read =
+        Stream.concat(Stream.of(commit), Kin.failed(rows, commit))
+            .flatMap(each -> stampsReadBy(rows, each).stream())
+            .toList();
+    for (String entry : read) {
       if (changed.containsKey(entry)) {
         throw new ApiException(
             ApiError.Code.CONFLICT,

@@ -75,11 +75,7 @@ final class RetentionRule {
 
   /** With those of its {@link Kin} whose failures count against it. */
   static void renew(Change change, String id) {
-    List<String> failed =
-        Kin.of(change, id).stream()
-            .filter(other -> Sharing.runsOf(change, other).anyMatch(Run::hasFailure))
-            .toList();
-    for (String each : Stream.concat(Stream.of(id), failed.stream()).toList()) {
+    for (String each : Stream.concat(Stream.of(id), Kin.failed(change, id)).toList()) {
       renew(change, each, requireNonNull(change.get(Key.book(each), Book.class)));
     }
   }

@@ -111,8 +111,8 @@ final class SubmitRule {
     }
     String commit = holder == null ? name.id() : holder;
     Book book = holder == null ? create(commit) : bookOf(commit);
-    Rebuilds.requireUnread(submission, label, book);
     Kin.join(change, commit, submission);
+    Rebuilds.requireUnread(change, submission, label, commit);
     Long chosen = submission.options().firstSeed();
     long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
     List<Run> own = Sharing.runsOf(change, book, label);

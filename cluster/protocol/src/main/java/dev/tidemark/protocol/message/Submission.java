@@ -38,15 +38,14 @@ public record Submission(
    * @param jars how many of the submission's jars are its own. The previous release's come last
    * @param previousSha256 of the previous release's settings; null if it has none
    * @param revision the label without its size. If null, {@link Commit#revisionOf} guesses
-   * @param rebuilds set by the leader: the digests of the own jars of each of the revision's other
-   *     builds that differs only in stamps
+   * @param rebuilds set by the leader: the revision's other builds that differ only in stamps
    */
   public record Build(
       String specSha256,
       int jars,
       @Nullable String previousSha256,
       @Nullable String revision,
-      @Nullable List<List<String>> rebuilds) {
+      @Nullable List<Rebuild> rebuilds) {
     @JsonCreator
     public Build {}
 
@@ -58,10 +57,18 @@ public record Submission(
       return new Build(specSha256, jars, previousSha256, commit, rebuilds);
     }
 
-    public Build withRebuilds(List<List<String>> found) {
+    public Build withRebuilds(List<Rebuild> found) {
       return new Build(specSha256, jars, previousSha256, revision, found.isEmpty() ? null : found);
     }
   }
+
+  /**
+   * A build that is not run, and for which the submission's jars stand.
+   *
+   * @param jars the digests of its own jars
+   * @param restamped the entries in which its stamps differ
+   */
+  public record Rebuild(List<String> jars, List<String> restamped) {}
 
   @JsonCreator
   public Submission {}
