@@ -95,8 +95,14 @@ final class GeneratedTwin {
       control = under(plain, contract).map(trial).orElse(tried);
       // Ordinary events may meet a threshold too, but not those with a record's own numbers.
       if (control.outcome() == Outcome.FAIL && !tookLonger(control)) {
-        control =
-            under(plain, logged.logs().withOneRecordsNumbers(contract)).map(trial).orElse(control);
+        for (Contract likeARecord : logged.logs().withOneRecordsNumbers(contract)) {
+          Verdict next = under(plain, likeARecord).map(trial).orElse(control);
+          if (next.outcome() == Outcome.FAIL || !next.ending().repeatable()) {
+            control = next;
+            break;
+          }
+          control = control.outcome() == Outcome.PASS ? control : next;
+        }
       }
     }
     if (!control.ending().repeatable()) {

@@ -122,6 +122,52 @@ class ConditionsTest {
   }
 
   @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          long                 ; ABS(v)                                 ; ABS(v) ; v
+          double               ; ABS(v * 2)                             ; ABS    ; +
+          long                 ; ABS(v) > 50000                         ; ABS(v) ; v
+          int                  ; v >= 0                                 ; v >= 0 ; TRUE
+          long                 ; v BETWEEN 0 AND 500                    ; 0 AND  ; -9999 AND
+          time                 ; CAST(v AS DATE) >= DATE '2011-03-01'   ; >=     ; >
+          time                 ; CAST(v AS DATE) <= '2041-03-01'        ; <=     ; <
+          time                 ; CAST(v AS DATE) < DATE '2041-03-01'    ; 03-01  ; 02-28
+          time                 ; v >= TIMESTAMP '2031-03-01 10:00:00'   ; >=     ; >
+          time                 ; CAST(v AS TIME) >= TIME '17:30:00'     ; >=     ; >
+          """)
+  void aFieldGetsTheSignsAndTheTimesThatItIsTestedFor(
+      String field, String value, String part, String mistake) throws SQLException {
+    String sql = "SELECT id, %s AS n FROM o";
+    String described = "contract.inputs.o.fields.v=" + field;
+    Trial right = Trial.of(sql.formatted(value), described);
+    Query wrong = Trial.of(sql.formatted(value.replace(part, mistake)), described).query;
+
+    assertThat(right.rowsOf(wrong).equals(right.rowsOf(right.query))).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT id, CAST(ts AS DATE) >= DATE '2011-03-01' AS n FROM o ; >=  ; >
+          SELECT k, ABS(SUM(v)) AS n FROM o GROUP BY k                 ; ABS ; +
+          """)
+  void noEventTimeIsOnAQuerysDate_andNoTotalIsNegative(String sql, String part, String mistake)
+      throws SQLException {
+    String described = "contract.inputs.o.fields.v=long";
+    Trial right = Trial.of(sql, described);
+
+    assertThat(right.rowsOf(Trial.of(sql.replace(part, mistake), described).query))
+        .as("expected to fail: some-dates-and-signs-are-not-drawn")
+        .isEqualTo(right.rowsOf(right.query));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"ASC", "DESC"})
   void theRowThatADeduplicationKeepsIsOnALaterBoundary(String order) throws SQLException {
     String sql =

@@ -4,16 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
-import dev.tidemark.spec.Field;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.spec.avro.Columns;
-import dev.tidemark.spec.expression.Type;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.draw.KeyTable;
-import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -154,42 +151,9 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
         .toList();
   }
 
-  /** The contract, but that each number outside a key is always that of one record of its log. */
-  public Contract withOneRecordsNumbers(Contract contract) {
-    Map<String, Contract.Input> inputs = new LinkedHashMap<>(contract.inputs());
-    byInput.forEach(
-        (name, log) -> inputs.computeIfPresent(name, (same, input) -> likeARecord(input, log)));
-    return contract.withInputs(inputs);
-  }
-
-  private static Contract.Input likeARecord(Contract.Input input, InputLog log) {
-    Event record = new Event(input.fields().size() + 1);
-    for (InputLog.Partition partition : log.partitions()) {
-      for (int index = 0; index < partition.length(); index++) {
-        partition.load(index, record);
-        if (!record.corrupt && !record.deletes) {
-          return input.withFields(
-              input.fields().stream()
-                  .map(
-                      field ->
-                          input.keyFields().contains(field)
-                              ? field
-                              : holding(field, record.values[input.indexOf(field.name())]))
-                  .toList());
-        }
-      }
-    }
-    return input;
-  }
-
-  private static Field holding(Field field, long value) {
-    if (value == Type.NULL || !field.type().numeric()) {
-      return field;
-    }
-    return field.type().kind() == Type.Kind.FLOATING
-        ? field.holding(
-            Double.isFinite(Double.longBitsToDouble(value)) ? Double.longBitsToDouble(value) : null)
-        : field.holding(BigDecimal.valueOf(value, field.scale()));
+  /** See {@link RecordLikenesses}. */
+  public List<Contract> withOneRecordsNumbers(Contract contract) {
+    return RecordLikenesses.of(contract, byInput);
   }
 
   public InputLogs inWholeMillis() {

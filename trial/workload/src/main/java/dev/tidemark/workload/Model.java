@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
@@ -46,6 +47,9 @@ record Model(
                 some.stream().map(InputModel::fields).toList());
     Aims asWritten = aimsOver.apply(InputModel.of(spec, formulas.texts()));
     Contract grown = OpenRanges.grown(spec.contract(), asWritten, formulas.texts());
+    if (spec.workload().mayHave(Edge.MET_CONDITIONS)) {
+      grown = OpenRanges.signed(grown, needs);
+    }
     List<InputModel> inputs = InputModel.of(spec.withContract(grown), formulas.texts());
     return new Model(
         spec,

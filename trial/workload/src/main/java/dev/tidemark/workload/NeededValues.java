@@ -16,12 +16,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gives a field whose values nobody stated the texts that the contract tests it for, and the values
- * of the field that it is joined with. Each stands for one of its own, of which some always stay.
+ * Gives a field whose values nobody stated the texts or times that the contract tests it for, and
+ * the values of the field that it is joined with. Each stands for one of its own, of which some
+ * always stay.
  */
 final class NeededValues {
   private static final int WANTED_ODDS = 4;
   private static final int OWN_ODDS = 8;
+  private static final long DAY_MILLIS = 86_400_000;
 
   private record Column(InputModel input, int slot) {
     static Stream<Column> allOf(InputModel input) {
@@ -59,8 +61,8 @@ final class NeededValues {
     firstText = field.pattern().isEmpty() ? -1 : texts.firstOf(field);
     wanted =
         model.needs().wantedOf(column.place(), field.alphabet() != null).stream()
-            .filter(any -> firstText >= 0)
-            .mapToLong(texts::intern)
+            .filter(any -> firstText >= 0 || field.draw() == Field.Draw.TIME)
+            .mapToLong(firstText >= 0 ? texts::intern : Long::parseLong)
             .toArray();
     Column lender = lenderOf(model, column);
     lent = lender == null ? null : valuesOf(lender, keys.get(lender.input.index()));
@@ -74,7 +76,8 @@ final class NeededValues {
     return Column.allOf(input)
         .filter(
             column ->
-                column.field().draw() == Field.Draw.RANGE
+                (column.field().draw() == Field.Draw.RANGE
+                        || column.field().draw() == Field.Draw.TIME)
                     && model.needs().names(column.place())
                     && column.keyPart() < 0)
         .map(column -> new NeededValues(model, column, keys, texts, seed))
@@ -119,6 +122,15 @@ final class NeededValues {
         : bits -> parts.valueOf(Dice.below(keys.keys(), bits), part);
   }
 
+  private long timeFor(long own, int version, long bits) {
+    if (Dice.below(WANTED_ODDS, bits) != 0) {
+      return own;
+    }
+    long time = wanted[(int) Dice.below(wanted.length, Dice.mix(bits))];
+    long day = time < DAY_MILLIS ? own - Math.floorMod(own, DAY_MILLIS) : 0;
+    return column.input.fields().nearest(version, column.slot, day + time);
+  }
+
   void putInto(EventRun run) {
     long[] values = run.values[column.slot];
     for (int i = 0; i < run.size; i++) {
@@ -128,7 +140,9 @@ final class NeededValues {
       }
       long bits = Dice.mix(own + salt);
       long place = own - firstText;
-      if (wanted.length > 0 && place % WANTED_ODDS == 1) {
+      if (column.field().draw() == Field.Draw.TIME) {
+        values[i] = timeFor(own, run.versions[i], Dice.mix(bits + run.times[i]));
+      } else if (wanted.length > 0 && place % WANTED_ODDS == 1) {
         values[i] = wanted[Math.floorMod(place / WANTED_ODDS + salt, wanted.length)];
       } else if (lent != null && Dice.below(OWN_ODDS, Dice.mix(bits)) != 0) {
         long theirs = lent.applyAsLong(bits);

@@ -22,7 +22,7 @@ class SqlInputsIT {
   private static final String SCRIPT =
       """
       SET 'execution.checkpointing.interval' = '30 s';
-      CREATE TABLE pay (id BIGINT, status STRING, d DOUBLE) WITH (%1$s, 'topic' = 'pay',
+      CREATE TABLE pay (id BIGINT, status STRING, d DOUBLE, n INT, due DATE, fee DECIMAL(6, 2)) WITH (%1$s, 'topic' = 'pay',
         'properties.isolation.level' = 'read_committed', 'scan.startup.mode' = %2$s);
       CREATE TABLE o (v STRING) WITH (%1$s, 'topic' = 'o', 'sink.delivery-guarantee' = 'exactly-once',
         'sink.transactional-id-prefix' = 'o-tx', 'properties.transaction.timeout.ms' = '900000');
@@ -55,6 +55,16 @@ class SqlInputsIT {
   }
 
   @Test
+  void aScriptThatLosesASignOrADayFails() throws IOException {
+    String right =
+        "SELECT CAST(ABS(n) AS STRING) AS v FROM pay WHERE due >= DATE '2024-03-01' AND fee >= 0";
+    require(Outcome.FAIL, right.replace("ABS", ""), right);
+    require(Outcome.FAIL, right.replace("due >=", "due >"), right);
+    require(Outcome.FAIL, right.replace(" AND fee >= 0", ""), right);
+    require(Outcome.PASS, right, right);
+  }
+
+  @Test
   void aRecordedMinusZeroIsRefusedOnlyWhereItsSignShows() throws IOException {
     record();
     String spelled = ALL.replace("id", "d");
@@ -63,9 +73,17 @@ class SqlInputsIT {
     require(Outcome.PASS, ALL + " WHERE d >= 0", ALL + " WHERE d >= 0", RECORDED);
   }
 
+  @Test
+  void aTextsFormatMayBeReliedOnBehindAFilterThatDropsTheFirstRecord() throws IOException {
+    record();
+    String parsed =
+        "SELECT CAST(CAST(REPLACE(status, 'NEW', '1') AS INT) AS STRING) AS v FROM pay WHERE n > 50";
+    require(Outcome.PASS, parsed, parsed, RECORDED);
+  }
+
   private void record() throws IOException {
     String line =
-        "{\"partition\": %d, \"ts\": %d, \"payload\": {\"id\": %d, \"status\": \"NEW\", \"d\": -0.0}}";
+        "{\"partition\": %d, \"ts\": %d, \"payload\": {\"id\": %d, \"status\": \"NEW\", \"d\": -0.0, \"n\": %3$d, \"due\": \"2023-11-14\", \"fee\": 1}}";
     Files.write(
         folder.resolve("pay.jsonl"),
         IntStream.range(0, 200)

@@ -51,6 +51,10 @@ public final class QueryNeeds {
       }
     }
     RexBuilder rex = step.getCluster().getRexBuilder();
+    expressions.stream()
+        .flatMap(each -> Terms.partsOf(RexUtil.expandSearch(rex, null, each)))
+        .flatMap(part -> Signs.fieldsTestedBy(part, step, contract))
+        .forEach(origin -> wanted.add(new Wanted(origin.place(), Needs.NEGATIVE)));
     for (RexCall test : expressions.stream().flatMap(Terms::testsIn).distinct().toList()) {
       for (List<Origin> sides : Origin.comparedBy(test, step, contract)) {
         if (step instanceof Join || sides.get(0).field().type().kind() == Type.Kind.TEXT) {
@@ -69,6 +73,10 @@ public final class QueryNeeds {
     Field field = test.field();
     if (free.canPass(test)) {
       return TextSamples.of(test.formula(), rex);
+    } else if (field.draw() == Field.Draw.TIME) {
+      return test.isKey() || field.name().equals(test.input().time())
+          ? List.of()
+          : TimeSamples.of(test.formula(), rex);
     } else if (!test.isKey() || !field.type().equals(Type.INTEGER)) {
       return List.of();
     }

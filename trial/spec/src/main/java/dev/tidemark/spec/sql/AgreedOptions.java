@@ -88,8 +88,9 @@ final class AgreedOptions {
 
   private static String withoutHosts(String addresses) {
     return Stream.of(addresses.split("[,;]\\s*(?=\\w+://)", -1))
-        .map(each -> each.replaceFirst("^https:", "http:").replaceFirst("/$", ""))
+        .map(each -> each.replaceFirst("^https:", "http:"))
         .map(each -> JdbcAddress.agreedPart(each, ADDRESSES_AND_SECRETS.asMatchPredicate()))
+        .map(each -> each.replaceFirst("/+(?=\\?|$)", ""))
         .distinct()
         .collect(Collectors.joining(","));
   }

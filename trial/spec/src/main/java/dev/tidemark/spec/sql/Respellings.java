@@ -19,17 +19,27 @@ final class Respellings {
 
   private Respellings() {}
 
-  /** A list without a filler at its end is all that production has, and stays as it is. */
-  static void addTo(Draft field, String column, ColumnType type, List<Statement> statements) {
+  /**
+   * Only a list of tested texts and a filler is a draft. Any other is all that production has.
+   *
+   * @param stated whether the spec has the list. Only a query can then ask for more, since a
+   *     script's needless function says nothing about the data
+   */
+  static void addTo(Draft field, String column, ColumnType type, Catalog catalog, boolean stated) {
     List<String> own = field.texts().stream().filter(text -> !text.equals(NULL)).toList();
     if (!type.isText() || own.size() < 2 || !Constants.FILLERS.contains(own.get(own.size() - 1))) {
       return;
     }
+    List<String> tested = own.subList(0, own.size() - 1);
+    if (stated && !textsIn(catalog.tested()).containsAll(tested)) {
+      return;
+    }
+    List<Statement> statements = stated ? catalog.required : catalog.tested();
     Set<String> names = namesOf(column, statements);
     boolean cased = isGivenTo(OF_CASE, names, statements);
     boolean trimmed = isGivenTo(OF_SPACES, names, statements);
     Set<String> added = new LinkedHashSet<>();
-    for (String text : own.subList(0, own.size() - 1)) {
+    for (String text : tested) {
       if (cased) {
         added.addAll(List.of(text.toLowerCase(Locale.ROOT), text.toUpperCase(Locale.ROOT)));
       }
@@ -43,7 +53,16 @@ final class Respellings {
     }
   }
 
-  private static Set<String> namesOf(String column, List<Statement> statements) {
+  private static List<String> textsIn(List<Statement> statements) {
+    return statements.stream()
+        .flatMap(statement -> statement.cursor().rest().stream())
+        .filter(token -> token.kind() == Token.Kind.STRING)
+        .map(Token::text)
+        .flatMap(text -> Stream.concat(Stream.of(text), LikePatterns.samplesOf(text).stream()))
+        .toList();
+  }
+
+  static Set<String> namesOf(String column, List<Statement> statements) {
     Set<String> names = new HashSet<>(Set.of(column.substring(column.lastIndexOf('.') + 1)));
     for (Statement statement : statements) {
       for (Cursor cursor = statement.cursor(); cursor.hasMore(); ) {

@@ -4,19 +4,23 @@ import dev.tidemark.spec.yaml.Draft;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Gives the columns that a spec does not describe the nulls that its script or its queries test
- * for. No other column is null, since a right job may well crash on a null in its key.
+ * Gives the columns that a spec does not describe the nulls and signs that its script or its
+ * queries test for. No other column is null, since a right job may well crash on a null in its key.
  */
 final class TestedValues {
   private static final List<String> OF_NULLS = List.of("COALESCE", "IFNULL", "COUNT");
+  private static final List<String> OF_SIGNS = List.of("ABS", "SIGN");
 
+  private final Catalog catalog;
   private final List<Statement> statements;
   private final List<Table> sources;
 
   TestedValues(Catalog catalog) {
+    this.catalog = catalog;
     statements = catalog.tested();
     sources = catalog.sources();
   }
@@ -33,7 +37,7 @@ final class TestedValues {
               // An Avro enum has no other spellings.
               if (table.formatOption("schema").isEmpty()
                   && !input.at("key").texts().contains(column)) {
-                Respellings.addTo(field, column, type, statements);
+                Respellings.addTo(field, column, type, catalog, described.contains(column));
               }
               if (!field.given()
                   || described.contains(column)
@@ -41,6 +45,10 @@ final class TestedValues {
                   || input.at("key").texts().contains(column)
                   || EventTime.columns(table).containsKey(column)) {
                 return;
+              }
+              // The other numbers have open ranges, which grow as the query needs.
+              if (type.name().matches("DECIMAL|SMALLINT|TINYINT") && isTestedForSign(column)) {
+                field.replace(field.text().replaceFirst(" 0\\.\\.(\\S+)$", " -$1..$1"));
               }
               if (type.nullable() && isTestedForNull(table, column)) {
                 if (field.text().isEmpty()) {
@@ -51,6 +59,29 @@ final class TestedValues {
                 }
               }
             });
+  }
+
+  private boolean isTestedForSign(String column) {
+    Set<String> names = Respellings.namesOf(column, statements);
+    Predicate<Token> isIt = token -> token.isName() && names.contains(token.text());
+    for (Statement statement : statements) {
+      for (Cursor cursor = statement.cursor(); cursor.hasMore(); ) {
+        Token token = cursor.next();
+        Cursor after = new Cursor(cursor.rest());
+        if (token.isAny(OF_SIGNS)) {
+          List<Token> term = after.items().stream().flatMap(item -> item.rest().stream()).toList();
+          // A difference has both signs anyway.
+          if (term.stream().anyMatch(isIt) && term.stream().noneMatch(part -> part.is("-"))) {
+            return true;
+          }
+        } else if (isIt.test(token)
+            && (after.take("<", "0") || after.take(">", "=", "0") || after.take("BETWEEN", "0"))
+            && (!after.take(".") || after.peek().text().matches("0+"))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean goesBy(Table table, String name, Statement statement) {

@@ -368,6 +368,8 @@ class AgreedTablesTest {
   @CsvSource({
     "url, http://free:1/api/prod",
     "uri, mongodb://free:free@free/prod",
+    "uri, mongodb://free:free@free/?authSource=admin&db=prod",
+    "uri, mongodb://free:free@free/prod/?authSource=admin",
     "endpoint, https://free/v1?queue=prod&token=free",
     "urls, http://free/prod;http://free:2/prod"
   })

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
@@ -152,6 +153,49 @@ class ScriptTest {
         BARE
             + "contract: {inputs: {payments: {fields: {shop: [A, B, other], card: string, paid.cents: int 6..8 rarely to 1000}}}}";
     assertThat(load(filtered, BARE).contract()).isEqualTo(load(SCRIPT, described).contract());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          LOWER(shop) | shop        | cash, card, other | false
+          LOWER(shop) | shop        | cash, other       | false
+          shop        | LOWER(shop) | cash, card, other | false
+          shop        | LOWER(shop) | cash, other       | true
+          """)
+  void aStatedListIsRespelledOnlyIfItIsADraftAndTheQueryAllowsIt(
+      String inScript, String inQuery, String list, boolean respelled) throws IOException {
+    String script =
+        SCRIPT.replace("FROM payments", "FROM payments WHERE " + inScript + " = 'cash'");
+    String spec =
+        """
+        contract:
+          inputs: {payments: {fields: {shop: [%s]}}}
+          outputs: {totals: {query: "SELECT card, 1 AS cents FROM payments WHERE %s = 'cash'"}}
+        """;
+    Field shop = fieldOf(load(script, BARE + spec.formatted(list, inQuery)), "shop");
+    assertThat(shop.symbols().contains("CASH")).isEqualTo(respelled);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ABS(paid.fee) > 1, -9999",
+    "SIGN(2 * paid.fee) = 1, -9999",
+    "paid.fee >= 0, -9999",
+    "paid.fee < 0, -9999",
+    "paid.fee < 0.5, 0",
+    "ABS(paid.fee - 5) > 1, 0"
+  })
+  void aDecimalIsNegativeOnlyIfItsSignIsTested(String test, long least) throws IOException {
+    String script = SCRIPT.replace("FROM payments", "FROM payments WHERE " + test);
+    assertThat(fieldOf(load(script, BARE), "paid.fee").min()).isEqualTo(least);
+  }
+
+  private static Field fieldOf(Spec spec, String name) {
+    Contract.Input input = spec.contract().inputs().values().iterator().next();
+    return input.fields().get(input.indexOf(name));
   }
 
   @Test

@@ -7,6 +7,7 @@ import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.Range;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.draw.FieldDraws;
+import dev.tidemark.workload.draw.Needs;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -61,6 +62,24 @@ public final class OpenRanges {
     }
     Map<String, Contract.Input> named = new LinkedHashMap<>();
     contract.inputs().keySet().forEach(name -> named.put(name, ranges.inputs.get(named.size())));
+    return contract.withInputs(named);
+  }
+
+  /** A few values of each open range whose sign is tested lie below 0. */
+  public static Contract signed(Contract contract, Needs needs) {
+    Map<String, Contract.Input> named = new LinkedHashMap<>(contract.inputs());
+    named.replaceAll(
+        (name, input) ->
+            input.withFields(
+                input.fields().stream()
+                    .map(
+                        field ->
+                            needs
+                                    .wantedOf(new Needs.Place(name, field.name()), false)
+                                    .contains(Needs.NEGATIVE)
+                                ? field.grown(0, true)
+                                : field)
+                    .toList()));
     return contract.withInputs(named);
   }
 

@@ -178,6 +178,11 @@ public final class FieldDraws {
     return Arrays.binarySearch(drawnSlots, slot) >= 0 && rules[version][slot].allows(value);
   }
 
+  /** The nearest value that a version's record holds. */
+  public long nearest(int version, int slot, long value) {
+    return rules[version][slot].narrow(value);
+  }
+
   /** A value that the newest version may give a field, or an id in the event with this number. */
   public long anyOf(int slot, long bits, int serial) {
     return rules[rules.length - 1][slot].draw(bits | 1, 0, serial);

@@ -11,8 +11,14 @@ public record Needs(List<Pairing> pairings, List<Wanted> wanted) {
   /** A field of an input. */
   public record Place(String input, String field) {}
 
-  /** A text, or a key's whole number, that some events should have. */
+  /**
+   * What some events should have: a text, a key's whole number, a time in milliseconds, or {@link
+   * #NEGATIVE}. A time within the first day is a time of day.
+   */
   public record Wanted(Place place, String value) {}
+
+  /** Stands for any amount below 0. */
+  public static final String NEGATIVE = "-";
 
   public static Needs allOf(Collection<Needs> some) {
     return new Needs(

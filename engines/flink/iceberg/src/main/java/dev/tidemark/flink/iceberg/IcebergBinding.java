@@ -160,7 +160,8 @@ public final class IcebergBinding implements Binding {
   public void report(Hazards hazards) {
     CatalogRules.RULES.report("The Iceberg catalog", warehouse.settings, hazards);
     warehouse.places.forEach(
-        (table, places) -> {
+        (name, places) -> {
+          String table = Warehouse.lastNameOf(name);
           if (places.size() > 1) {
             hazards.notModelled(
                 Assumption.SETTINGS,

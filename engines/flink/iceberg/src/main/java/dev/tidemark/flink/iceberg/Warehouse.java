@@ -21,6 +21,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +46,10 @@ public final class Warehouse {
    */
   final Map<String, Set<List<String>>> equalityColumns = new TreeMap<>();
 
-  /** Where the job looks for each table, by its last name. A trial has all in one place. */
+  /**
+   * Where the job looks for each table, by its output, a dot and its last name. A trial has all in
+   * one place.
+   */
   final Map<String, Set<String>> places = new TreeMap<>();
 
   private final Spec spec;
@@ -90,9 +94,18 @@ public final class Warehouse {
             .replaceFirst("^s3[an]:", "s3:");
     String server = catalog.getOrDefault("uri", "").replaceAll("/+$", "");
     String path = folder.endsWith("/" + table) ? folder : folder + "/" + table.replace('.', '/');
+    String place =
+        Stream.of(
+                server,
+                catalog.getOrDefault("prefix", ""),
+                catalog.getOrDefault("glue.id", ""),
+                server.startsWith("http") ? path : table)
+            .filter(part -> !part.isEmpty())
+            .collect(Collectors.joining(" "));
     places
-        .computeIfAbsent(table.substring(table.lastIndexOf('.') + 1), first -> new TreeSet<>())
-        .add(renames ? path : (server + " " + (server.startsWith("http") ? path : table)).strip());
+        .computeIfAbsent(
+            anyOutputOf(table).orElse("") + "." + lastNameOf(table), first -> new TreeSet<>())
+        .add(renames ? path : place);
   }
 
   /** The spec's definition of a table, which is there before the job starts. */
@@ -107,15 +120,23 @@ public final class Warehouse {
         .findFirst();
   }
 
-  private String outputOf(String table) {
-    String name = table.substring(table.lastIndexOf('.') + 1);
+  static String lastNameOf(String table) {
+    return table.substring(table.lastIndexOf('.') + 1);
+  }
+
+  private Optional<String> anyOutputOf(String table) {
+    String name = lastNameOf(table);
     Map<String, String> bindings = spec.pipeline().bindings();
     return definedOutput(table)
         .or(
             () ->
                 Stream.of(bindings.get(table), bindings.get(name), table, name)
                     .filter(each -> each != null && spec.contract().outputs().containsKey(each))
-                    .findFirst())
+                    .findFirst());
+  }
+
+  private String outputOf(String table) {
+    return anyOutputOf(table)
         .orElseThrow(
             () ->
                 notSimulated(
