@@ -7,8 +7,7 @@ Found by a model, together with [a library's limits](bug-unseen-limit-of-a-model
 **Cause.** Events were aimed by playing one key's history at a time. That key's own total met the limit, so the target counted as met.
 
 **Fix.** `SharedLimits` plays the first 512 events together, and key by key. A comparison with a constant whose other side then differs is aimed at in one history of all keys.
-With one partition that is the job's order, so the limit is met. With more, faults decide the order after the events are drawn, and the run is inconclusive, for a right job too. It names the cures: a key for the total, or one partition.
-The same goes for such a model that sets timers, or has over 200,000 events, where only the key or an assumption helps. A count meets its limit in any order, and owes nothing.
+At first that counted as met only with one partition, which [stopped right jobs](bug-total-over-several-keys-is-undecided.md). Now the trial must show it met.
 
 **Cost.** About 1,000 more calls of each model in a trial.
 

@@ -12,6 +12,7 @@ import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer.Result;
 import dev.tidemark.workload.aim.ModelBoundary;
 import dev.tidemark.workload.aim.ModelBoundary.State;
+import dev.tidemark.workload.aim.SharedWatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,17 +28,15 @@ public final class FormulaScope {
   private final BoundaryWatch watch;
   private final Map<Aim, Result> aimed;
   private final List<ModelBoundary> inModels;
+  private final List<SharedWatch> shared;
   private final List<Target> deletes;
 
   FormulaScope(Model model, BoundaryWatch watch, SeededWorkload workload) {
     this.model = model;
     this.watch = watch;
     aimed = workload.aimed.results();
-    inModels =
-        workload.aimed.inModels().stream()
-            .filter(
-                each -> !model.spec().assume().has(Assumption.UNREACHED_BOUNDARIES, each.line()))
-            .toList();
+    inModels = workload.aimed.inModels();
+    shared = workload.aimed.watches();
     deletes = workload.deletes(model::generates);
   }
 
@@ -55,9 +54,7 @@ public final class FormulaScope {
             aimsOf(model).stream()
                 .filter(this::isOwed)
                 .map(aim -> targetOf(aim, isMet(aim) || isExcused(aim))),
-            inModels.stream()
-                .filter(each -> each.state() != State.UNCERTAIN)
-                .map(FormulaScope::targetOf),
+            inModels().filter(each -> each.state() != State.UNCERTAIN).map(FormulaScope::targetOf),
             deletes.stream())
         .flatMap(some -> some)
         .toList();
@@ -77,7 +74,7 @@ public final class FormulaScope {
             Stream.of(
                     model.aims().unseen().stream(),
                     model.texts().unmet().stream(),
-                    inModels.stream()
+                    inModels()
                         .filter(each -> each.state() == State.UNCERTAIN)
                         .map(ModelBoundary::name))
                 .flatMap(some -> some)
@@ -88,6 +85,12 @@ public final class FormulaScope {
                             "no event is aimed at its boundary (give the fields values that meet it)",
                             false)))
         .toList();
+  }
+
+  private Stream<ModelBoundary> inModels() {
+    return Stream.concat(
+            inModels.stream(), shared.stream().flatMap(each -> each.boundaries().stream()))
+        .filter(each -> !model.spec().assume().has(Assumption.UNREACHED_BOUNDARIES, each.line()));
   }
 
   private boolean isMet(Aim aim) {
@@ -126,14 +129,14 @@ public final class FormulaScope {
   }
 
   private static Target targetOf(ModelBoundary limit) {
-    if (limit.state() != State.BY_ORDER) {
+    if (limit.state() == State.MET || limit.state() == State.OWED) {
       return targetOf(limit.name(), limit.kind(), "keys", limit.line(), limit.state() == State.MET);
     }
     return new Target(
         limit.name(),
-        "it has a total over several keys, so nothing shows that its sides were ever equal (key the events by what the total is kept for, or give the input one partition; to trust it, say assume: {%s: [\"%s\"]})"
+        "it has a total over several keys, and in the order that the job got, its sides were never equal (run more trials, give the input one partition, or reach the limit with other ranges or workload.events; if production never does, say assume: {%s: [\"%s\"]})"
             .formatted(Assumption.UNREACHED_BOUNDARIES, limit.line()),
-        false);
+        limit.state() == State.SHARED_MET);
   }
 
   private static Target targetOf(Aim aim, boolean met) {

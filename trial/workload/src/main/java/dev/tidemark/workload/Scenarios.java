@@ -235,8 +235,8 @@ public final class Scenarios {
             : exact,
         exact,
         predicted,
-        user.model(whole, texts),
-        user.stages(model.formulas().graph(), texts, watch),
+        user.model(whole, texts, seeded.aimed::watched),
+        user.stages(model.formulas().graph(), texts, watch, seeded.aimed::watched),
         new FormulaScope(model, watch, seeded),
         user::restarted);
   }

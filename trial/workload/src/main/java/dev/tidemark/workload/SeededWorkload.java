@@ -102,7 +102,7 @@ final class SeededWorkload implements Workload {
     aimed =
         aims
             ? aim(model, seed, user, timeline.dice(900))
-            : new Aimer.Outcome(Map.of(), List.of(), List.of());
+            : new Aimer.Outcome(Map.of(), List.of(), List.of(), List.of());
     for (InputModel input : models) {
       if (timing != null && timing.sooner() > 1) {
         sendSooner(input.index(), timing.sooner(), timeline.originMillis());

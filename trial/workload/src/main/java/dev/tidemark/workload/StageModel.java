@@ -81,6 +81,7 @@ public final class StageModel implements SequentialModel.Context {
   private final Consumer<String> onBreak;
   private final Function<long[], Values> viewer;
   private final History calls;
+  private final boolean isTheFirst;
   private final ModelTimers lengths = new ModelTimers();
   private @Nullable SequentialModel instance;
   private Call inHand = new Call(new Key(-1, ""), 0, 0, 0, null);
@@ -100,7 +101,7 @@ public final class StageModel implements SequentialModel.Context {
     type = model.type();
     emits = model.layout(stage.name());
     viewer = values.viewer(code.incoming());
-    values.modelTimers.putIfAbsent(stage.name(), lengths);
+    isTheFirst = values.modelTimers.putIfAbsent(stage.name(), lengths) == null;
   }
 
   public Map<String, Object> describe(Emitted record) {
@@ -164,7 +165,7 @@ public final class StageModel implements SequentialModel.Context {
     if (broken) {
       return;
     }
-    SequentialModel model = instance == null ? values.model(type) : instance;
+    SequentialModel model = instance == null ? values.model(type, isTheFirst) : instance;
     try {
       repeating = instance == null;
       if (repeating) {

@@ -12,6 +12,7 @@ import dev.tidemark.workload.format.Boxing;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One trial's compiled stages, and what the longs of their records stand for. */
@@ -23,9 +24,15 @@ public final class StageValues {
   private final Texts texts;
   private final BoundaryWatch watch;
   private final Function<String, SequentialModel> models;
+  private final UnaryOperator<SequentialModel> watched;
 
   StageValues(
-      GraphCode code, Texts texts, Function<String, SequentialModel> models, BoundaryWatch watch) {
+      GraphCode code,
+      Texts texts,
+      Function<String, SequentialModel> models,
+      BoundaryWatch watch,
+      UnaryOperator<SequentialModel> watched) {
+    this.watched = watched;
     this.watch = watch;
     this.code = code;
     this.texts = texts;
@@ -42,8 +49,9 @@ public final class StageValues {
   }
 
   /** A new instance of the user's class. */
-  SequentialModel model(String type) {
-    return models.apply(type);
+  SequentialModel model(String type, boolean ofSurvivingHistory) {
+    SequentialModel model = models.apply(type);
+    return ofSurvivingHistory ? watched.apply(model) : model;
   }
 
   public @Nullable Object box(long value, Type type) {

@@ -13,6 +13,7 @@ import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.BadInputException;
 import java.lang.reflect.InvocationTargetException;
 import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -103,18 +104,23 @@ final class UserCode {
   /**
    * Makes an instance at once as well, so that a class that cannot be used is refused at submit.
    */
-  @Nullable UserModel model(Workload workload, Texts texts) {
+  @Nullable UserModel model(
+      Workload workload, Texts texts, UnaryOperator<SequentialModel> watched) {
     String name = spec.contract().model();
     if (name == null) {
       return null;
     }
     create(name, SequentialModel.class);
     return new UserModel(
-        spec.contract(), workload, texts, () -> create(name, SequentialModel.class));
+        spec.contract(), workload, texts, () -> create(name, SequentialModel.class), watched);
   }
 
   /** As {@link #model}. */
-  @Nullable StageValues stages(@Nullable GraphCode code, Texts texts, BoundaryWatch watch) {
+  @Nullable StageValues stages(
+      @Nullable GraphCode code,
+      Texts texts,
+      BoundaryWatch watch,
+      UnaryOperator<SequentialModel> watched) {
     if (code == null) {
       return null;
     }
@@ -123,7 +129,8 @@ final class UserCode {
         create(stage.model().type(), SequentialModel.class);
       }
     }
-    return new StageValues(code, texts, name -> create(name, SequentialModel.class), watch);
+    return new StageValues(
+        code, texts, name -> create(name, SequentialModel.class), watch, watched);
   }
 
   private <T> T create(String name, Class<T> type) {

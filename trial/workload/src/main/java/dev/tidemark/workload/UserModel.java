@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.function.ObjIntConsumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the user's sequential model: shows it events, keeps its timers, and flattens its rows. */
@@ -45,6 +46,7 @@ public final class UserModel {
   private final Contract contract;
   private final Workload workload;
   private final Supplier<SequentialModel> instances;
+  private final UnaryOperator<SequentialModel> watched;
   private final List<String> inputNames;
   private final List<String> outputNames;
   private final Map<String, ExpectedRows> expected = new HashMap<>();
@@ -53,7 +55,12 @@ public final class UserModel {
   private @Nullable ModelTimers ofFirstRun;
 
   UserModel(
-      Contract contract, Workload workload, Texts texts, Supplier<SequentialModel> instances) {
+      Contract contract,
+      Workload workload,
+      Texts texts,
+      Supplier<SequentialModel> instances,
+      UnaryOperator<SequentialModel> watched) {
+    this.watched = watched;
     this.contract = contract;
     this.workload = workload;
     this.instances = instances;
@@ -90,7 +97,11 @@ public final class UserModel {
 
   /** One pass over the arrivals. */
   public final class Run implements SequentialModel.Context {
-    private final SequentialModel model = instances.get();
+    private final SequentialModel instance = instances.get();
+
+    /** Later passes try orders that the job may not have had. */
+    private final SequentialModel model = ofFirstRun == null ? watched.apply(instance) : instance;
+
     private final ObjIntConsumer<Map<String, Object>> rows;
 
     private final Long2ObjectMap<ModelKey> keys = new Long2ObjectOpenHashMap<>();
@@ -163,7 +174,7 @@ public final class UserModel {
       } catch (RuntimeException | AssertionError thrown) {
         String place =
             Arrays.stream(thrown.getStackTrace())
-                .filter(frame -> frame.getClassName().startsWith(model.getClass().getName()))
+                .filter(frame -> frame.getClassName().startsWith(instance.getClass().getName()))
                 .findFirst()
                 .map(frame -> " at " + frame.getFileName() + ":" + frame.getLineNumber())
                 .orElse("");

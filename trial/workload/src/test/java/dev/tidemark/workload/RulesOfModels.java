@@ -4,6 +4,7 @@ import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.spec.SpecFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,6 +64,10 @@ record RulesOfModels(Class<? extends SequentialModel> model) {
   }
 
   Set<Object> metIn(Scenario scenario) {
+    return metIn(scenario, Comparator.comparingLong(event -> event.id));
+  }
+
+  Set<Object> metIn(Scenario scenario, Comparator<Event> order) {
     Set<Object> met = new HashSet<>();
     var run =
         Objects.requireNonNullElseGet(
@@ -70,6 +75,7 @@ record RulesOfModels(Class<? extends SequentialModel> model) {
             .start(Long.MAX_VALUE, (row, output) -> met.addAll(row.values()));
     Fixtures.events(scenario.workload(), 0).stream()
         .filter(scenario.workload()::admits)
+        .sorted(order)
         .forEach(event -> run.arrive(event, Long.MIN_VALUE, NONE));
     run.end(NONE);
     return met;

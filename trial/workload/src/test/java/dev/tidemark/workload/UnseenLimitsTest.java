@@ -9,12 +9,15 @@ import dev.tidemark.api.contract.Values;
 import dev.tidemark.verdict.Target;
 import java.math.BigDecimal;
 import java.time.temporal.ValueRange;
+import java.util.Comparator;
 import org.junit.jupiter.api.Test;
 
 /**
  * Limits that a model hides. Unless an event meets one, a job with {@code >=} for {@code >} passes.
  */
 class UnseenLimitsTest {
+  private static final String FOUR_PARTITIONS = "workload.inputs.trades.partitions=4";
+
   /** Emits a rule's name where a value is on its limit. */
   public static final class Limits implements SequentialModel {
     private static final ValueRange LIMIT = ValueRange.of(123_456_789, 123_456_789);
@@ -44,20 +47,41 @@ class UnseenLimitsTest {
   }
 
   @Test
-  void aLimitOnATotalOverAllKeysIsMetWhereTheirOrderIsKnown() {
+  void aLimitOnATotalOverAllKeysIsMetWithOnePartition() {
     RulesOfModels rules = new RulesOfModels(Limits.class);
+    Scenario scenario = rules.scenario(0);
 
     assertThat(rules.metIn(rules.scenario(true, 0))).contains("own", "all keys");
-    assertThat(rules.scenario(true, 0).formulas().targets()).allMatch(Target::met);
+    assertThat(rules.metIn(scenario)).contains("own", "all keys");
+    assertThat(scenario.formulas().targets()).allMatch(Target::met);
   }
 
   @Test
-  void itIsOwedWhereFaultsDecideTheirOrder() {
-    Scenario scenario =
-        new RulesOfModels(Limits.class).scenario(0, "workload.inputs.trades.partitions=4");
+  void andWithSeveral_inTheOrderInWhichTheyAreSent() {
+    RulesOfModels rules = new RulesOfModels(Limits.class);
+
+    for (int seed = 0; seed < 3; seed++) {
+      Scenario scenario = rules.scenario(seed, FOUR_PARTITIONS);
+      assertThat(rules.metIn(scenario, asSent(scenario))).contains("all keys");
+      assertThat(scenario.formulas().targets()).allMatch(Target::met);
+    }
+  }
+
+  @Test
+  void itIsOwedIfTheJobGotAnOrderThatMissesIt() {
+    RulesOfModels rules = new RulesOfModels(Limits.class);
+    Scenario scenario = rules.scenario(0, FOUR_PARTITIONS);
+
+    assertThat(rules.metIn(scenario, asSent(scenario).reversed())).doesNotContain("all keys");
+    // A later pass is only a guess of the oracle's.
+    assertThat(rules.metIn(scenario, asSent(scenario))).contains("all keys");
     assertThat(scenario.formulas().targets())
         .filteredOn(target -> !target.met())
         .singleElement()
         .satisfies(target -> assertThat(target.why()).contains("several keys", "one partition"));
+  }
+
+  private static Comparator<Event> asSent(Scenario scenario) {
+    return Comparator.comparingLong(event -> Fixtures.appendedAt(scenario.workload(), event));
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.aim;
 
+import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.WindowBounds;
 import dev.tidemark.workload.draw.Dice;
@@ -30,7 +31,19 @@ public final class Aimer {
    * @param results an aim that the ranges rule out has none
    */
   public record Outcome(
-      Map<Aim, Result> results, List<ModelBoundary> inModels, List<Draft> changed) {}
+      Map<Aim, Result> results,
+      List<ModelBoundary> inModels,
+      List<SharedWatch> watches,
+      List<Draft> changed) {
+    /** For the instance of a model that is given what the job got. */
+    public SequentialModel watched(SequentialModel model) {
+      SequentialModel all = model;
+      for (SharedWatch watch : watches) {
+        all = watch.isOf(model) ? watch.around(all) : all;
+      }
+      return all;
+    }
+  }
 
   private static final int MOST_SLICES = 24;
 
@@ -105,18 +118,19 @@ public final class Aimer {
       }
     }
     List<ModelBoundary> inModels = new ArrayList<>();
+    List<SharedWatch> watches = new ArrayList<>();
     for (Modelled model : aims.models) {
       if (aims.inputsBefore(model.feeds().stream().mapToInt(Modelled.Feed::step))
           .allMatch(generated)) {
         Rehearsal copy = Rehearsal.of(Shown.NUMBERS, model, userCode, drafts);
-        inModels.addAll(new ModelAimer(aims, model, copy, drafts, dice).aim());
+        inModels.addAll(new ModelAimer(aims, model, copy, drafts, dice).aim(watches));
         if (guesses) {
           new ModelSearch(Rehearsal.of(Shown.FOREIGN_CALLS, model, userCode, drafts), drafts, dice)
               .aim(KeyHistory.atTheStart(aims, model, drafts), any -> true);
         }
       }
     }
-    return new Outcome(results, inModels, drafts.aimed);
+    return new Outcome(results, inModels, watches, drafts.aimed);
   }
 
   static Stage.@Nullable Window longestBefore(Aims aims, IntStream steps) {

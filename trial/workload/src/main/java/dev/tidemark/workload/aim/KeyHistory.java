@@ -21,9 +21,10 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
   private static final int EVENTS = 4_096;
 
   private static final int MOST_OF_A_KEY = 256;
+  private static final int ALL = Integer.MAX_VALUE;
 
   private static final Comparator<Given> IN_ORDER =
-      Comparator.comparingLong(Given::sentAt)
+      Comparator.comparingLong(Given::appendedAt)
           .thenComparingLong(given -> given.event == null ? 0 : given.event.id);
 
   /**
@@ -34,10 +35,16 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
       Leaf carrier = record.carrier();
       return carrier == null ? record.time : carrier.nominalTime;
     }
+
+    /** A job gets the records of several partitions a batch at a time. */
+    private long appendedAt() {
+      Leaf carrier = record.carrier();
+      return carrier == null ? record.time : carrier.lane().appendedAtMillis(carrier.offset);
+    }
   }
 
   static List<KeyHistory> atTheStart(Aims aims, Modelled model, Drafts drafts) {
-    return of(aims, model, drafts, false);
+    return of(aims, model, drafts, EVENTS, MOST_OF_A_KEY);
   }
 
   /** Whether the trial is so large that {@link #whole} has only some of its keys. */
@@ -52,7 +59,13 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
             || (KeyPlaces.keepKeysApart(aims, upstreamOf(aims, model), drafts.events)
                 && atTheStart(aims, model, drafts).stream()
                     .allMatch(each -> each.isOfOneKey(drafts)));
-    return possible ? of(aims, model, drafts, true) : List.of();
+    return possible ? of(aims, model, drafts, ALL, ALL) : List.of();
+  }
+
+  /** With no key cut short. A large trial has only its first events. */
+  static KeyHistory ofAllKeys(Aims aims, Modelled model, Drafts drafts, boolean onlyTheStart) {
+    int most = onlyTheStart ? EVENTS : isSampled(drafts.events) ? Slice.MANY_EVENTS / 2 : ALL;
+    return ofAllKeys(of(aims, model, drafts, most, ALL), ALL);
   }
 
   static KeyHistory ofAllKeys(List<KeyHistory> each, int most) {
@@ -66,7 +79,7 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
         true);
   }
 
-  /** Its records by key. These too are played without timers. */
+  /** Its records by key. Their timers fire as its own do. */
   List<KeyHistory> apart(Events events) {
     return records.stream()
         .collect(
@@ -95,7 +108,9 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
     return aims.upstreamOf(model.feeds().stream().mapToInt(Modelled.Feed::step)).boxed().toList();
   }
 
-  private static List<KeyHistory> of(Aims aims, Modelled model, Drafts drafts, boolean whole) {
+  private static List<KeyHistory> of(
+      Aims aims, Modelled model, Drafts drafts, int most, int mostOfAKey) {
+    boolean whole = most == ALL;
     List<Integer> upstream = upstreamOf(aims, model);
     Stretch trial = Stretch.of(drafts.events);
     long window =
@@ -105,7 +120,7 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
         whole
             ? Slice.ofWholeKeys(aims, upstream, drafts, from, trial.lastTime() + 2 * window)
             : new Slice(
-                aims, upstream, drafts, from, trial.firstTime() + window + trial.millisOf(EVENTS));
+                aims, upstream, drafts, from, trial.firstTime() + window + trial.millisOf(most));
     List<Given> all = new ArrayList<>();
     for (Modelled.Feed feed : model.feeds()) {
       slice.recordsOf(feed.step()).stream()
@@ -114,7 +129,7 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
     }
     all.sort(Comparator.comparingLong(Given::sentAt));
     Map<String, KeyHistory> byKey = new LinkedHashMap<>();
-    for (Given given : whole ? all : all.subList(0, Math.min(EVENTS, all.size()))) {
+    for (Given given : all.subList(0, Math.min(most, all.size()))) {
       Leaf carrier = given.record.carrier();
       Draft event = carrier == null ? null : drafts.of(carrier);
       List<Given> records =
@@ -122,7 +137,7 @@ record KeyHistory(@Nullable String key, List<Given> records, boolean whole) {
                   keyOf(given, event, drafts.events),
                   key -> new KeyHistory(key, new ArrayList<>(), whole))
               .records;
-      if (whole || records.size() < MOST_OF_A_KEY) {
+      if (records.size() < mostOfAKey) {
         records.add(new Given(given.feed, given.record, event));
       }
     }

@@ -16,7 +16,8 @@ import java.util.TreeMap;
  * slowly.
  */
 record ModelAimer(Aims aims, Modelled model, Rehearsal copy, Drafts drafts, Dice dice) {
-  List<ModelBoundary> aim() {
+  /** Adds a watch for the limits that only the trial itself can show to be met. */
+  List<ModelBoundary> aim(List<SharedWatch> watches) {
     List<ModelBoundary> all = new ArrayList<>();
     Map<Place, ModelSite> later = new TreeMap<>();
     List<KeyHistory> first = KeyHistory.atTheStart(aims, model, drafts);
@@ -49,7 +50,16 @@ record ModelAimer(Aims aims, Modelled model, Rehearsal copy, Drafts drafts, Dice
         report(unseen, owed ? ModelReach.BY_VALUES : ModelReach.UNCERTAIN, all);
       }
     }
-    all.addAll(limits.aim(shared, first, dice));
+    Map<Place, ModelBoundary> watched = new TreeMap<>();
+    for (ModelSite site : limits.aim(shared, dice)) {
+      ModelReach reach = reachOf(site);
+      if (site.isMet ? site.isMoved : reach != ModelReach.UNCERTAIN) {
+        watched.put(site.place, ModelBoundary.of(site, State.SHARED_OWED));
+      } else {
+        report(site, reach, all);
+      }
+    }
+    watches.add(new SharedWatch(model.type(), copy.copies, watched));
     return all.stream()
         .filter(
             each ->

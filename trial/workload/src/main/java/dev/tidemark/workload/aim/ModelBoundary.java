@@ -14,8 +14,10 @@ public record ModelBoundary(String line, Boundary.Kind kind, State state) {
     MET,
     /** None is, though for all that the fields' ranges tell one could be. */
     OWED,
-    /** Faults decide that, by the order in which keys arrive. */
-    BY_ORDER,
+    /** A total over several keys is, in the order that the job got. */
+    SHARED_MET,
+    /** Such a total is not. */
+    SHARED_OWED,
     /** None is, and nothing shows that one could be. */
     UNCERTAIN
   }

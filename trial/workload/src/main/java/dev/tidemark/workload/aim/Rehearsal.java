@@ -6,6 +6,7 @@ import dev.tidemark.workload.probe.ProbingLoader;
 import dev.tidemark.workload.probe.Sight;
 import dev.tidemark.workload.probe.Watcher;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -51,14 +52,11 @@ final class Rehearsal implements SequentialModel.Context {
     }
   }
 
-  /** Whether it set one in a history of all keys, where none fires. */
-  boolean skippedTimers;
-
-  private final ProbingLoader copies;
+  final ProbingLoader copies;
   private final boolean hasAnEnd;
   private final Drafts drafts;
   private final long disorderMillis;
-  private final NavigableSet<Long> timers = new TreeSet<>();
+  private NavigableSet<Long> timers = new TreeSet<>();
   private String key = "";
   private long time;
   private long watermark;
@@ -124,6 +122,7 @@ final class Rehearsal implements SequentialModel.Context {
     afterAll = false;
     copies.showTo(null);
     timers.clear();
+    Map<String, NavigableSet<Long>> timersByKey = new HashMap<>();
     try {
       SequentialModel model = copies.newModel();
       for (int count = 1; count <= last.records; count++) {
@@ -132,20 +131,25 @@ final class Rehearsal implements SequentialModel.Context {
         if (record.values == null || !record.passes) {
           return false;
         }
+        key = last.history.keyOf(given, drafts.events);
+        boolean ofAllKeys = last.history.key() == null;
+        if (ofAllKeys) {
+          timers = timersByKey.computeIfAbsent(key, first -> new TreeSet<>());
+          catchUp(model);
+        }
         var view = drafts.events.view(given.feed().layout(), record.values, given.event());
         time = record.time;
-        key = last.history.keyOf(given, drafts.events);
         caller.accept(
             new Call(last.history, count, null, false),
             () -> model.onEvent(given.feed().name(), view, this));
-        if (last.history.key() == null) {
-          skippedTimers |= !timers.isEmpty();
-          timers.clear();
-        }
         // The events of other keys move the watermark until this key's next one is sent.
         List<KeyHistory.Given> all = last.history.records();
         long next = count < all.size() ? all.get(count).sentAt() : record.time;
         long reached = Math.max(watermark, Math.max(record.time, next) - disorderMillis - 1);
+        if (ofAllKeys) {
+          watermark = reached;
+          continue;
+        }
         long until = count == last.records && last.timer != null ? last.timer : reached;
         for (int i = 0; i < MOST_TIMERS && !timers.isEmpty() && timers.first() <= until; i++) {
           time = timers.first();
@@ -168,6 +172,18 @@ final class Rehearsal implements SequentialModel.Context {
         | LinkageError leftToTheTrial) {
       return false;
     }
+  }
+
+  /** Among all keys, the timers of each fire unwatched, just before its next event. */
+  private void catchUp(SequentialModel model) {
+    long reached = watermark;
+    for (int i = 0; i < MOST_TIMERS && !timers.isEmpty() && timers.first() <= reached; i++) {
+      time = timers.first();
+      timers.remove(time);
+      watermark = time;
+      model.onTimer(this);
+    }
+    watermark = reached;
   }
 
   @Override

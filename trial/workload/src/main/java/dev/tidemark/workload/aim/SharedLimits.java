@@ -1,10 +1,9 @@
 package dev.tidemark.workload.aim;
 
-import dev.tidemark.workload.aim.ModelBoundary.State;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.probe.Place;
 import dev.tidemark.workload.probe.Sight;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -53,28 +52,30 @@ record SharedLimits(Aims aims, Modelled model, Rehearsal copy, Drafts drafts) {
         || seen.stream().map(Sight.Compared::right).distinct().count() == 1;
   }
 
-  /** It aims in the order in which events are sent. A job gets that only from one partition. */
-  List<ModelBoundary> aim(Set<Place> places, List<KeyHistory> first, Dice dice) {
-    if (places.isEmpty()) {
-      return List.of();
-    }
-    boolean sampled = KeyHistory.isSampled(drafts.events);
-    KeyHistory all =
-        KeyHistory.ofAllKeys(
-            sampled ? first : KeyHistory.whole(aims, model, drafts), Integer.MAX_VALUE);
-    int partitions =
-        aims.inputsBefore(model.feeds().stream().mapToInt(Modelled.Feed::step))
-            .map(input -> drafts.events.inputs().get(input).lanes().size())
-            .sum();
-    List<ModelBoundary> found = new ArrayList<>();
-    for (ModelSite site : new ModelSearch(copy, drafts, dice).aim(List.of(all), places::contains)) {
-      // What no field moves is a count, which meets its limit in any order.
-      if (places.contains(site.place) && site.isMoved) {
-        boolean known = partitions == 1 && !sampled && !copy.skippedTimers;
-        found.add(
-            ModelBoundary.of(site, !known ? State.BY_ORDER : site.isMet ? State.MET : State.OWED));
+  /**
+   * It aims in the order in which events are sent, which a job gets unless a fault is near. Returns
+   * the sites that it has come by.
+   */
+  Collection<ModelSite> aim(Set<Place> places, Dice dice) {
+    Map<Place, ModelSite> found = new TreeMap<>();
+    Set<Place> open = new HashSet<>(places);
+    int played = 0;
+    for (boolean onlyTheStart : List.of(true, false)) {
+      if (open.isEmpty()) {
+        break;
+      }
+      KeyHistory all = KeyHistory.ofAllKeys(aims, model, drafts, onlyTheStart);
+      if (all.records().size() > played) {
+        played = all.records().size();
+        for (ModelSite site :
+            new ModelSearch(copy, drafts, dice).aim(List.of(all), open::contains)) {
+          if (open.contains(site.place)) {
+            found.put(site.place, site);
+          }
+        }
+        found.values().stream().filter(site -> site.isMet).forEach(site -> open.remove(site.place));
       }
     }
-    return found;
+    return found.values();
   }
 }
