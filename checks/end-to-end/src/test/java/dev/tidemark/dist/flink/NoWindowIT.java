@@ -242,6 +242,21 @@ class NoWindowIT {
         .containsOnly(PASS);
   }
 
+  /** Few restores give the second window a record before its watermark. */
+  @Test
+  void aWindowThatReadsOnlyAGuardedOnesTimelyResultsNeedsNoGuard() throws Exception {
+    try (Harness harness = open("grand-total", COMPARE, "faults.crashes=8")) {
+      assertThat(Examples.verdicts(harness, 10)).map(Verdict::outcome).containsOnly(PASS);
+    }
+    try (Harness harness = open("revised-grand-total", COMPARE, "faults.crashes=8")) {
+      assertThat(
+              Examples.verdicts(harness, 24)
+                  .anyMatch(
+                      each -> String.valueOf(each.reason()).contains("\"grand-total\" judges")))
+          .isTrue();
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({
     "execution.checkpointing.unaligned.interruptible-timers.enabled=true, settings, [execution.checkpointing.unaligned.interruptible-timers.enabled]",

@@ -96,6 +96,8 @@ public final class AnyJob {
                           .map(AnyJob::anonymous)
                           .keyBy(row -> row.key)),
                   5);
+          case "grand-total" -> grandTotal(WatermarkGuard.of(keyed), Duration.ZERO);
+          case "revised-grand-total" -> grandTotal(WatermarkGuard.of(keyed), Duration.ofMinutes(1));
           case "unguarded" -> sum(keyed, 1);
           default -> keyed.reduce(Row::plus).uid("logic");
         },
@@ -105,6 +107,17 @@ public final class AnyJob {
 
   private static DataStream<Row> sum(KeyedStream<Row, String> rows, int minutes) {
     return rows.window(TumblingEventTimeWindows.of(Duration.ofMinutes(minutes))).reduce(Row::plus);
+  }
+
+  private static DataStream<Row> grandTotal(KeyedStream<Row, String> rows, Duration lateness) {
+    var minutes = TumblingEventTimeWindows.of(Duration.ofMinutes(1));
+    return rows.window(minutes)
+        .allowedLateness(lateness)
+        .reduce(Row::plus)
+        .map(AnyJob::anonymous)
+        .windowAll(minutes)
+        .reduce(Row::plus)
+        .name("grand-total");
   }
 
   private static DataStream<Row> countAlarms(DataStream<Row> alarms) {

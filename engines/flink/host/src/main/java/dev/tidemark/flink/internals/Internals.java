@@ -62,6 +62,7 @@ import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
 import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.apache.flink.streaming.api.transformations.SourceTransformation;
+import org.apache.flink.streaming.api.windowing.assigners.WindowAssigner;
 import org.apache.flink.streaming.runtime.operators.TimestampsAndWatermarksOperator;
 import org.apache.flink.streaming.runtime.partitioner.KeyGroupStreamPartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
@@ -172,6 +173,13 @@ public final class Internals {
       }
     }
     return operators;
+  }
+
+  /** Whether a window's operator, or its factory, goes by event time and allows no lateness. */
+  public static boolean closesWithTheWatermark(Object window) {
+    WindowAssigner<?, ?> assigner = get(window, "windowAssigner");
+    long latenessMillis = get(window, "allowedLateness");
+    return assigner.isEventTime() && latenessMillis == 0;
   }
 
   public static KeySelector<Object, Object> keySelector(KeyGroupStreamPartitioner<?, ?> byKey) {

@@ -145,12 +145,13 @@ public final class Planner {
     planner.checkReaders(spare);
     Map<Integer, TimeDoubt> timeDoubts = EventTimes.doubts(spec, operators, connectors);
     var timestamps = Timestamps.readers(spec.contract(), operators, planner.landmarks.watermarks());
+    Set<Integer> punctual = PunctualWindows.in(operators);
     return new JobPlan(
         userCode,
         graph,
         planner.dataflow(operators.getExecutionConfig().getParallelism(), spec),
         planner.chains.stream()
-            .map(chain -> planner.stagePlan(chain, timeDoubts, timestamps, spare))
+            .map(chain -> planner.stagePlan(chain, timeDoubts, punctual, timestamps, spare))
             .toList(),
         operators.getCheckpointConfig().getCheckpointingConsistencyMode()
             == org.apache.flink.core.execution.CheckpointingMode.EXACTLY_ONCE,
@@ -334,6 +335,7 @@ public final class Planner {
   private StagePlan stagePlan(
       Chain chain,
       Map<Integer, TimeDoubt> timeDoubts,
+      Set<Integer> punctual,
       Map<Integer, ToLongFunction<StreamRecord<?>>> timestamps,
       SpareReaders spare) {
     List<StagePlan.Input> inputs = new ArrayList<>();
@@ -360,6 +362,7 @@ public final class Planner {
         outputs,
         chain.operators.stream().collect(Collectors.toMap(StreamNode::getId, landmarks::tracing)),
         timeDoubts,
+        punctual,
         timestamps,
         landmarks.watermarks().dutyOf(chain.operators),
         landmarks.watermarks().speakingFor(chain.operators),

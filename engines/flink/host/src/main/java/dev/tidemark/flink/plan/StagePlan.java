@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by writer
  * @param tracing the rule for each keyed operator, by its id in the stream graph
  * @param timeDoubts why an operator must not act on event time, likewise
+ * @param punctual the windows for which no record can be late, likewise
  * @param timestamps how to read the event time of what an operator emits, likewise
  * @param timekeepers the operators whose watermarks are held to that duty, as a branch may have
  *     others
@@ -37,6 +38,7 @@ public record StagePlan(
     List<Output> outputs,
     Map<Integer, Tracing> tracing,
     Map<Integer, TimeDoubt> timeDoubts,
+    Set<Integer> punctual,
     Map<Integer, ToLongFunction<StreamRecord<?>>> timestamps,
     WatermarkDuty watermarks,
     Set<Integer> timekeepers,

@@ -40,12 +40,15 @@ public final class OperatorWatermark {
   private Asker asker = Asker.DATA_STREAM;
 
   /**
+   * @param punctual whether no record can be late for it, so that it needs no watermark to judge
+   *     one
    * @param saved by the old subtask; empty if nothing was restored
    */
   public OperatorWatermark(
       LostWatermarks trial,
       Register register,
       String operator,
+      boolean punctual,
       List<Long> saved,
       int subtask,
       int parallelism) {
@@ -56,7 +59,7 @@ public final class OperatorWatermark {
     if (saved.isEmpty()) {
       lostAtStart = Long.MIN_VALUE;
     } else if (trial.untested()) {
-      lostAtStart = Collections.min(saved);
+      lostAtStart = punctual ? Long.MIN_VALUE : Collections.min(saved);
     } else if (trial.assumedAway()) {
       // After a rescale this task may hold keys of any earlier one.
       lostAtStart = saved.size() == parallelism ? saved.get(subtask) : Collections.max(saved);

@@ -22,7 +22,7 @@ public interface StateSite {
   /** Why the trial cannot pass once this operator acts on event time, if so. */
   @Nullable TimeDoubt timeDoubt(int node);
 
-  OperatorWatermark watermark(OperatorID operator, String name);
+  OperatorWatermark watermark(OperatorID operator, int node, String name);
 
   Expiries expiries();
 

@@ -100,7 +100,8 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
         Internals.wrapOutput(operator, output -> new TracingOutput<>(output, tracer, onRow));
       }
       timeDoubt = site.timeDoubt(config.getVertexID());
-      watermark = site.watermark(config.getOperatorID(), config.getOperatorName());
+      watermark =
+          site.watermark(config.getOperatorID(), config.getVertexID(), config.getOperatorName());
       watermark.belongsTo(operator, keys);
 
       site.addClockTimers(clockTimers);

@@ -124,12 +124,13 @@ final class TaskEnvironment extends AbsentCluster
   }
 
   @Override
-  public OperatorWatermark watermark(OperatorID operator, String name) {
+  public OperatorWatermark watermark(OperatorID operator, int node, String name) {
     OperatorWatermark watermark =
         new OperatorWatermark(
             trial.lostWatermarks(),
             register,
             name,
+            stage.punctual().contains(node),
             state.savedWatermarks(operator),
             host.subtask(),
             host.parallelism());
