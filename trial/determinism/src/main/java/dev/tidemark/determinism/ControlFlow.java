@@ -63,10 +63,15 @@ final class ControlFlow {
    * exceptions follows nothing, since its other copies stand for it.
    */
   private static List<AbstractInsnNode> after(MethodNode method, AbstractInsnNode step) {
-    List<AbstractInsnNode> next = new ArrayList<>();
+    List<AbstractInsnNode> next = nextWithoutThrowing(step);
     method.tryCatchBlocks.stream()
         .filter(block -> block.type != null && block.end.getPrevious().equals(step))
         .forEach(block -> next.add(block.handler));
+    return next;
+  }
+
+  static List<AbstractInsnNode> nextWithoutThrowing(AbstractInsnNode step) {
+    List<AbstractInsnNode> next = new ArrayList<>();
     if (step instanceof TableSwitchInsnNode choice) {
       next.addAll(choice.labels);
       next.add(choice.dflt);

@@ -1,6 +1,5 @@
 package dev.tidemark.determinism;
 
-import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -12,7 +11,6 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
@@ -31,24 +29,18 @@ final class FieldLocks {
   private final FieldUses uses;
   private final Set<String> guardedTypes = new HashSet<>();
   private final boolean liesDeeper;
-  private final List<LockedMethod> methods = new ArrayList<>();
+  private final HeldLocks locks;
+  private final List<LockedMethod> methods;
   private final List<LockedMethod> getters = new ArrayList<>();
 
   FieldLocks(FieldUses uses, @Nullable Object guarded) {
     this.uses = uses;
-    boolean isStatic = Modifier.isStatic(uses.field().getModifiers());
     liesDeeper = !uses.field().getType().isInstance(guarded);
     if (guarded != null) {
       addTypes(guarded.getClass());
     }
-    for (ClassNode type : uses.classes()) {
-      boolean shared = !isStatic || isSingleton(type);
-      type.methods.stream()
-          .filter(
-              method ->
-                  !method.name.equals("<clinit>") && (isStatic || !method.name.equals("<init>")))
-          .forEach(method -> methods.add(new LockedMethod(type, method, shared)));
-    }
+    locks = new HeldLocks(uses);
+    methods = locks.methods();
     boolean grew = true;
     while (grew) {
       grew =
@@ -65,44 +57,28 @@ final class FieldLocks {
     }
   }
 
-  private boolean isSingleton(ClassNode type) {
-    return uses.classes().stream()
-        .flatMap(each -> each.fields.stream())
-        .anyMatch(
-            field -> Modifier.isStatic(field.access) && field.desc.equals("L" + type.name + ";"));
-  }
-
   boolean hold() {
     List<Set<String>> held = new ArrayList<>();
     for (LockedMethod method : methods) {
-      if (uses.methods().contains(method.code) && !method.locks()) {
+      if (uses.methods().contains(method.code)
+          && !method.locks()
+          && !locks.protect(method, method.code.instructions.getFirst())) {
         return false;
       }
       // The method that makes the object may set it up under another lock.
       boolean makesIt = FieldUses.code(method.code).anyMatch(uses::writes);
       FieldUses.code(method.code)
           .filter(step -> step instanceof MethodInsnNode call && takesIt(method, call))
-          .map(step -> method.heldAt(step, changesIt(method, (MethodInsnNode) step)))
-          .filter(locks -> locks.isEmpty() || !(makesIt || locks.contains(LockedMethod.UNKNOWN)))
+          .flatMap(
+              step -> locks.at(method, step, changesIt(method, (MethodInsnNode) step)).stream())
+          .filter(way -> way.isEmpty() || !makesIt)
           .forEach(held::add);
     }
-    return getters.stream().allMatch(this::isCalledHere)
-        && (held.isEmpty()
-            || held.get(0).stream()
-                .anyMatch(lock -> held.stream().allMatch(locks -> locks.contains(lock))));
+    return getters.stream().allMatch(this::isCalledHere) && HeldLocks.haveOneInCommon(held);
   }
 
   private boolean isCalledHere(LockedMethod getter) {
-    return methods.stream()
-        .flatMap(each -> FieldUses.code(each.code))
-        .anyMatch(step -> calls(step, getter));
-  }
-
-  private static boolean calls(AbstractInsnNode step, LockedMethod method) {
-    return step instanceof MethodInsnNode call
-        && call.owner.equals(method.owner.name)
-        && call.name.equals(method.code.name)
-        && call.desc.equals(method.code.desc);
+    return methods.stream().flatMap(each -> FieldUses.code(each.code)).anyMatch(getter::isCalledBy);
   }
 
   private boolean returnsIt(LockedMethod method) {
@@ -140,7 +116,7 @@ final class FieldLocks {
         .anyMatch(
             step ->
                 FieldUses.touches(step, uses.field())
-                    || getters.stream().anyMatch(getter -> calls(step, getter)));
+                    || getters.stream().anyMatch(getter -> getter.isCalledBy(step)));
   }
 
   private boolean leadsDeeper(AbstractInsnNode step) {

@@ -174,7 +174,11 @@ record FieldUses(Field field, List<ClassNode> classes, List<MethodNode> methods)
                 step instanceof JumpInsnNode jump
                     && (!before.contains(jump.label)
                         || jump.getNext().getOpcode() == Opcodes.RETURN))
-        .flatMap(jump -> flow.ancestry(jump, any -> true, Integer.MAX_VALUE).stream())
+        .anyMatch(jump -> dependsOnSubtask(flow, jump));
+  }
+
+  static boolean dependsOnSubtask(ValueFlow flow, AbstractInsnNode jump) {
+    return flow.ancestry(jump, any -> true, Integer.MAX_VALUE).stream()
         .anyMatch(step -> step instanceof MethodInsnNode call && SUBTASK.contains(call.name));
   }
 

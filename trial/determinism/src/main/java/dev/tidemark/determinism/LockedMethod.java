@@ -117,6 +117,18 @@ final class LockedMethod {
                         && call.name.equals("tryConvertToWriteLock"));
   }
 
+  boolean is(String type, String name, String descriptor) {
+    return type.equals(owner.name) && name.equals(code.name) && descriptor.equals(code.desc);
+  }
+
+  boolean isCalledBy(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call && is(call.owner, call.name, call.desc);
+  }
+
+  boolean mayReleaseItsCallersLock() {
+    return FieldUses.code(code).takeWhile(step -> !takes(step)).anyMatch(LockedMethod::releases);
+  }
+
   boolean locks() {
     return !holds.isEmpty();
   }

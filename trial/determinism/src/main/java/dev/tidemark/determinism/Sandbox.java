@@ -153,7 +153,7 @@ public final class Sandbox implements AutoCloseable {
   public static void enterTask(int stage, int subtask, int attempt) {
     TaskLocals.enter((long) attempt << Integer.SIZE | stage << 16 | subtask);
     TaskManagers.enter(stage << 16 | subtask, subtask);
-    statics.taskRuns(stage << 16 | subtask);
+    statics.taskRuns(stage << 16 | subtask, attempt);
   }
 
   /** Says that no task's code runs from now on. */

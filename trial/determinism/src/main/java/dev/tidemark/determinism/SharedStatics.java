@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,7 @@ final class SharedStatics {
 
   private SharedWrites writes;
   private LazyStatics lazy = new LazyStatics();
+  private LoadedTables tables = new LoadedTables();
   private boolean tasksRun;
   private int runningTask = NO_TASK;
 
@@ -79,12 +81,14 @@ final class SharedStatics {
       String name = field.getDeclaringClass().getName() + "." + field.getName();
       unassigned.put(name, reading);
       lazy.watch(name, field, reading.value == null);
+      tables.watch(name, field);
     }
   }
 
   void beforeRead(String field, String method) {
     if (runningTask != NO_TASK) {
       lazy.read(field, runningTask, method);
+      tables.read(field, runningTask, method);
     }
   }
 
@@ -92,6 +96,7 @@ final class SharedStatics {
   void beforeWrite(String field) {
     if (runningTask != NO_TASK) {
       lazy.written(field);
+      tables.written(field);
     }
     Reading before = tasksRun ? unassigned.get(field) : null;
     if (before != null) {
@@ -116,18 +121,20 @@ final class SharedStatics {
   }
 
   /** What the main method has changed is no task's doing. */
-  void taskRuns(int task) {
+  void taskRuns(int task, int attempt) {
     if (!tasksRun) {
       tasksRun = true;
       Sandbox.runExempt(() -> watched.replaceAll(before -> read(before.place)));
       watched.forEach(this::expectUnchanged);
     }
     runningTask = task;
+    tables.turnBegins(attempt);
     writes.turnBegins(task);
   }
 
   void taskPauses() {
     runningTask = NO_TASK;
+    tables.turnEnds();
     writes.turnEnds();
   }
 
@@ -135,6 +142,7 @@ final class SharedStatics {
     compare();
     writes = new SharedWrites(own, foundDeeper::putIfAbsent);
     lazy = new LazyStatics();
+    tables = new LoadedTables();
     watched.clear();
     unassigned.clear();
     FieldWrites.onObject(null);
@@ -152,9 +160,15 @@ final class SharedStatics {
   private void compare() {
     for (Reading before : tasksRun ? watched : List.<Reading>of()) {
       objection(before, read(before.place))
+          .filter(why -> !tables.has(before.place.field))
           .ifPresent(why -> found.putIfAbsent(before.place.name, why));
     }
-    lazy.judge((field, why) -> found.putIfAbsent(nameOf(field), why));
+    lazy.judge(
+        (field, why) -> {
+          if (!tables.has(field)) {
+            found.putIfAbsent(nameOf(field), why);
+          }
+        });
   }
 
   private static Optional<String> objection(Reading before, Reading now) {
@@ -174,7 +188,11 @@ final class SharedStatics {
     if (isAssigned(before, now)) {
       return unless(FieldUses.of(field).setsOnDemand(), ASSIGNED);
     }
-    return unless(!changed || isCache(field, value), "has its contents changed by a task");
+    return unless(
+        !changed
+            || isCache(field, value)
+            || (value instanceof AtomicBoolean && WarningFlags.isOne(FieldUses.of(field))),
+        "has its contents changed by a task");
   }
 
   /** {@link TaskLocals} sees only the calls of {@code ThreadLocal}'s own methods. */

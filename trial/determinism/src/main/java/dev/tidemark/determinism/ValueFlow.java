@@ -15,6 +15,7 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 import org.objectweb.asm.tree.analysis.Analyzer;
 import org.objectweb.asm.tree.analysis.AnalyzerException;
+import org.objectweb.asm.tree.analysis.Frame;
 import org.objectweb.asm.tree.analysis.SourceInterpreter;
 import org.objectweb.asm.tree.analysis.SourceValue;
 
@@ -25,11 +26,17 @@ import org.objectweb.asm.tree.analysis.SourceValue;
 final class ValueFlow {
   private final boolean isStatic;
   private final Map<AbstractInsnNode, List<? extends SourceValue>> operands = new HashMap<>();
+  private final Set<AbstractInsnNode> withEmptyStack = new HashSet<>();
 
   ValueFlow(String owner, MethodNode method) {
     isStatic = Modifier.isStatic(method.access);
     try {
-      new Analyzer<>(new Makers()).analyze(owner, method);
+      Frame<SourceValue>[] frames = new Analyzer<>(new Makers()).analyze(owner, method);
+      for (int at = 0; at < frames.length; at++) {
+        if (frames[at] != null && frames[at].getStackSize() == 0) {
+          withEmptyStack.add(method.instructions.get(at));
+        }
+      }
     } catch (AnalyzerException e) {
       throw new IllegalStateException(owner + "." + method.name + " is not valid code", e);
     }
@@ -38,6 +45,10 @@ final class ValueFlow {
   /** For each operand, the instructions that may have made it. A call's receiver comes first. */
   List<Set<AbstractInsnNode>> operandsOf(AbstractInsnNode step) {
     return operands.getOrDefault(step, List.of()).stream().map(value -> value.insns).toList();
+  }
+
+  boolean hasEmptyStackAt(AbstractInsnNode step) {
+    return withEmptyStack.contains(step);
   }
 
   boolean isThis(AbstractInsnNode maker) {

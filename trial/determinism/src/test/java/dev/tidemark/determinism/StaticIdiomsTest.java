@@ -219,6 +219,121 @@ class StaticIdiomsTest {
         void open(int task) { if (F == null) load(); }
         Object map(int n) { return F.length(); }
 
+      RightPrivateHelper: static final SDF F = new SDF();
+        private static String text(int n) { return n > 9 ? text(n / 10) : F.format(n); }
+        private static String twice(int n) { return text(n) + text(n); }
+        static synchronized Object odd(int n) { return twice(n); }
+        Object map(int n) { synchronized (RightPrivateHelper.class) { return odd(n) + text(n); } }
+
+      RightHelperInACache: private static final SDF F = new SDF(); static final MAP<Integer, String> M = new MAP<>();
+        static { setUp(); } private static void setUp() { F.setLenient(false); }
+        static synchronized Object map(int n) { return M.computeIfAbsent(n, k -> F.format(k)); }
+
+      RightCacheByPrivateHelper: static final MAP<Integer, Integer> F = new MAP<>();
+        private static Integer find(int n) { return F.computeIfAbsent(n, k -> k); }
+        static synchronized Object map(int n) { return find(n); }
+
+      RacyHelperOnceUnlocked: static final SDF F = new SDF();
+        private static String text(int n) { return F.format(n); }
+        static synchronized Object odd(int n) { return text(n); }
+        Object map(int n) { return n % 2 == 0 ? text(n) : odd(n); }
+
+      RacyHelperUnderTwoLocks: static final SDF F = new SDF();
+        private static String text(int n) { return F.format(n); }
+        static synchronized Object odd(int n) { return text(n); }
+        Object map(int n) { odd(n); synchronized (F) { return text(n); } }
+
+      RacyHelperUnderReadLock: static final SDF F = new SDF(); static final RW L = new RW();
+        private static String text(int n) { return F.format(n); }
+        Object map(int n) { L.readLock().lock(); try { return text(n); } finally { L.readLock().unlock(); } }
+
+      RacyHelperThatEscapes: private static final SDF F = new SDF();
+        static synchronized java.util.function.IntFunction<String> text() { return n -> F.format(n); }
+        Object map(int n) { return text().apply(n); }
+
+      RacyHelperThatUnlocks: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        private static void text(int n) { L.unlock(); F.format(n); L.lock(); }
+        void map(int n) { L.lock(); text(n); L.unlock(); }
+
+      RightLoadedIfEmpty: static final MAP<Integer, Integer> F = new MAP<>();
+        void open(int task) { synchronized (F) { if (F.isEmpty()) for (int i = 0; i < 9; i++) F.put(i, i); } }
+        Object map(int n) { return F.get(n); }
+
+      RightLoadedByFlag: static final MAP<Integer, Integer> F = new MAP<>(); static boolean loaded;
+        static synchronized void load(String file) { if (loaded) return; fill(); loaded = true; }
+        private static void fill() { java.util.List.of(1, 2).forEach(i -> F.put(i, i)); }
+        void open(int task) { load("rates"); }
+        Object map(int n) { return F.getOrDefault(n, 0); }
+
+      RightFlagCheckedTwice: static final java.util.Set<Integer> F = new java.util.HashSet<>(); static volatile boolean loaded;
+        static synchronized void load() { if (!loaded) { java.util.Collections.addAll(F, 1, 2); loaded = true; } }
+        static void ensure() { if (!loaded) load(); }
+        Object map(int n) { ensure(); return F.contains(n); }
+
+      RightAssignedByFlag: static java.util.Map<Integer, Integer> F; static boolean loaded;
+        static synchronized void load() { if (!loaded) { F = new MAP<>(); F.put(1, 1); loaded = true; } }
+        void open(int task) { load(); }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedWithNoLock: static final java.util.Set<Integer> F = java.util.concurrent.ConcurrentHashMap.newKeySet();
+        void open(int task) { if (F.isEmpty()) { F.add(1); F.add(2); } }
+        Object map(int n) { return F.contains(n); }
+
+      RacyTestedBeforeTheLock: static final MAP<Integer, Integer> F = new MAP<>();
+        static synchronized void load() { if (F.isEmpty()) { F.put(1, 1); F.put(2, 2); } }
+        void open(int task) { if (F.isEmpty()) load(); }
+        Object map(int n) { return F.get(n); }
+
+      RacyFlagSetFirst: static final MAP<Integer, Integer> F = new MAP<>(); static volatile boolean loaded;
+        static synchronized void load() { if (!loaded) { loaded = true; F.put(1, 1); } }
+        void open(int task) { if (!loaded) load(); }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedByOneTask: static final MAP<Integer, Integer> F = new MAP<>();
+        static synchronized void load() { if (F.isEmpty()) F.put(1, 1); }
+        void open(int task) { if (task == 0) load(); }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedByEachTask: static final MAP<Integer, Integer> F = new MAP<>();
+        void open(int task) { synchronized (F) { if (!F.containsKey(task)) F.put(task, task); } }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedAgain: static final MAP<Integer, Integer> F = new MAP<>();
+        void open(int task) { synchronized (F) { if (!F.isEmpty()) F.clear(); F.put(1, 1); } }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedFromARecord: static final java.util.List<Integer> F = new java.util.ArrayList<>();
+        static synchronized Object map(int n) { if (F.isEmpty()) F.add(n); return F.get(0); }
+
+      RightWarnOnce: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
+        Object map(int n) { if (n > 5 && F.compareAndSet(false, true)) { String text = "odd " + n + getClass().getName(); L.finest(text); } return n; }
+
+      RightWarnOnceByHelper: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
+        static void warn(int n) { if (F.get()) return; F.set(true); L.finest(String.format("%d %d", n, n)); }
+        void map(int n) { for (int i : java.util.List.of(n)) { if (i > 5) { if (!F.getAndSet(true)) L.finer("a"); else L.finest("b"); } else warn(i); } }
+
+      RacyFirstEmits: static final FLAG F = new FLAG(); final java.util.List<Integer> out = new java.util.ArrayList<>();
+        void map(int n) { if (F.compareAndSet(false, true)) out.add(n); }
+
+      RacyFirstIsDropped: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int kept;
+        void map(int n) { if (F.compareAndSet(false, true)) { L.finest("a"); return; } kept++; }
+
+      RacyFirstIsSkipped: static final FLAG F = new FLAG(); int kept;
+        void map(int n) { for (int i : java.util.List.of(n)) { if (i > 5 && !F.getAndSet(true)) continue; kept++; } }
+
+      RacyFirstIsMarked: static final FLAG F = new FLAG();
+        Object map(int n) { return F.getAndSet(true) ? "later" : "first"; }
+
+      RacyFirstCountsNothing: static final FLAG F = new FLAG();
+        Object map(int n) { if (!F.getAndSet(true)) n = 0; return n; }
+
+      RacyFirstSetsUp: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int rate;
+        int load() { return rate = 2; }
+        Object map(int n) { if (F.compareAndSet(false, true)) L.finest("rate " + load()); return n * rate; }
+
+      RacyFirstHasAPrefix: static final FLAG F = new FLAG();
+        Object map(int n) { StringBuilder row = new StringBuilder(); if (!F.getAndSet(true)) row.append("head"); return row.toString(); }
+
       RightWipedArray: static final long[] F = new long[2];
         static synchronized Object map(int n) { F[0] = n + 1; long twice = 2 * F[0]; F[0] = 0; return twice; }
       """;
@@ -241,6 +356,8 @@ class StaticIdiomsTest {
                   .replace("RW", "java.util.concurrent.locks.ReentrantReadWriteLock")
                   .replace("HALF", "java.util.concurrent.locks.Lock")
                   .replace("LOCK", "java.util.concurrent.locks.ReentrantLock")
+                  .replace("FLAG", "java.util.concurrent.atomic.AtomicBoolean")
+                  .replace("LOG", "java.util.logging.Logger")
                   .replace("MAP", "java.util.HashMap")
               + " public void turn(int n) { %s map(n); }"
                   .formatted(idiom.contains("open(") ? "if (n < 4) open(n);" : ""));
@@ -256,6 +373,16 @@ class StaticIdiomsTest {
 
       assertThat(found.keySet())
           .containsExactlyElementsOf(name.startsWith("Racy") ? List.of(name + ".F") : List.of());
+    }
+  }
+
+  @Test
+  void aTableIsLoadedOnceHoweverOftenTasksRestart() {
+    try (Sandbox sandbox = Sandbox.open(List.of(jar), Probes.jdkOnly())) {
+      Map<String, String> found =
+          sandbox.runTrial(1, () -> 0, loader -> takeTurns(loader, "RightLoadedByFlag", 8));
+
+      assertThat(found).isEmpty();
     }
   }
 
@@ -276,16 +403,38 @@ class StaticIdiomsTest {
     }
   }
 
+  @Test
+  void aTableThatEachTaskAssignsAlikeIsNamed(@TempDir Path folder) throws Exception {
+    Path job =
+        Compiled.jar(
+            folder,
+            "com.example.Job",
+            """
+            static volatile java.util.List<Integer> F;
+            public void turn(int n) { if (n < 4) F = java.util.List.of(1, 2); F.contains(n); }""");
+    try (Sandbox sandbox = Sandbox.open(List.of(job), Probes.jdkOnly())) {
+      Map<String, String> found = sandbox.runTrial(1, () -> 0, loader -> takeTurns(loader, "Job"));
+
+      assertThat(found)
+          .as("expected to fail: table-that-each-task-loads-is-called-racy")
+          .containsOnlyKeys("Job.F");
+    }
+  }
+
   private static Map<String, String> takeTurns(ClassLoader loader, String name) {
+    return takeTurns(loader, name, 1);
+  }
+
+  private static Map<String, String> takeTurns(ClassLoader loader, String name, int attempts) {
     try {
       Class<?> type = loader.loadClass("com.example." + name);
       List<Object> copies = new ArrayList<>();
-      for (int turn = 0; turn < 400; turn++) {
-        Sandbox.enterTask(0, turn % 4, 0);
+      for (int turn = 0; turn < 400 * attempts; turn++) {
+        Sandbox.enterTask(0, turn % 4, turn / 400);
         if (turn < 4) {
           copies.add(type.getConstructor().newInstance());
         }
-        type.getMethod("turn", int.class).invoke(copies.get(turn % 4), turn);
+        type.getMethod("turn", int.class).invoke(copies.get(turn % 4), turn % 400);
         Sandbox.leaveTask();
       }
       return Sandbox.sharedStatics();

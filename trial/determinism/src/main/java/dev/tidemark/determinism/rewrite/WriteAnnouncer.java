@@ -8,7 +8,7 @@ import org.objectweb.asm.Type;
 
 /**
  * Tells {@code FieldWrites} of each write to a field, so that one which is undone is seen too, and
- * of each read of a static object.
+ * of each read of a static object or flag.
  */
 final class WriteAnnouncer extends MethodVisitor {
   private static final String HOOK = HOOKS + "FieldWrites";
@@ -38,7 +38,7 @@ final class WriteAnnouncer extends MethodVisitor {
   @Override
   public void visitFieldInsn(int opcode, String owner, String name, String descriptor) {
     if (opcode == Opcodes.GETSTATIC
-        && descriptor.length() > 1
+        && (descriptor.length() > 1 || (descriptor.equals("Z") && !name.startsWith("$")))
         && appliesTo(owner)
         && ++extras <= MOST_EXTRAS) {
       super.visitLdcInsn(owner.replace('/', '.') + "." + name);
