@@ -14,19 +14,23 @@ import org.apache.flink.streaming.api.functions.sink.RichSinkFunction;
 final class PooledInserts extends RichSinkFunction<String> {
   private static final long serialVersionUID = 1;
 
+  private final String url;
   private final boolean commits;
   private transient HikariDataSource pool;
   private transient ObjectMapper json;
 
-  PooledInserts(boolean commits) {
+  PooledInserts(String url, boolean commits) {
+    this.url = url;
     this.commits = commits;
   }
 
   @Override
   public void open(OpenContext context) {
     HikariConfig settings = new HikariConfig();
-    settings.setDriverClassName("org.postgresql.Driver");
-    settings.setJdbcUrl("jdbc:postgresql://db/cards");
+    if (url.startsWith("jdbc:postgresql")) {
+      settings.setDriverClassName("org.postgresql.Driver");
+    }
+    settings.setJdbcUrl(url);
     settings.setMaximumPoolSize(2);
     settings.setAutoCommit(commits);
     pool = new HikariDataSource(settings);

@@ -49,7 +49,11 @@ public final class RelayJob {
     switch (options.get("sink", "kafka")) {
       case "producer" -> rows.process(new OwnProducer(how)).uid("send");
       case "jdbc" -> rows.addSink(new OwnInserts(how.equals("drops"))).uid("relayed");
-      case "pooled" -> rows.addSink(new PooledInserts(how.equals("commits"))).uid("relayed");
+      case "pooled" ->
+          rows.addSink(
+                  new PooledInserts(
+                      options.get("to", "jdbc:postgresql://db/cards"), how.equals("commits")))
+              .uid("relayed");
       case "keyed" -> rows.addSink(new KeyedInserts(how)).uid("relayed");
       case "append" -> rows.addSink(new OwnAppends(false, how.equals("drops"))).uid("relayed");
       case "commit" -> rows.addSink(new OwnAppends(true, how.equals("drops"))).uid("relayed");

@@ -1,22 +1,25 @@
 package dev.tidemark.sinks;
 
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ConnectionPoolIT {
-  @Test
-  void aSinkOnHikariPassesOnlyIfItCommits() {
-    try (Job job = open("commits")) {
+  @ParameterizedTest
+  @ValueSource(strings = {"postgresql", "mysql"})
+  void aSinkOnHikariPassesOnlyIfItCommits(String database) {
+    try (Job job = open(database, "commits")) {
       job.assertPassesAndReplays(3);
     }
-    try (Job job = open("forgets")) {
+    try (Job job = open(database, "forgets")) {
       job.assertFailsWith("lost");
     }
   }
 
-  private static Job open(String how) {
+  private static Job open(String database, String how) {
     return Job.open(
         "relay",
         "sink=pooled",
+        "to=jdbc:" + database + "://db/cards",
         "how=" + how,
         "workload.events=300",
         "pipeline.parallelism=2",

@@ -100,6 +100,8 @@ class ConditionsTest {
           SELECT id FROM o WHERE CHAR_LENGTH(k) > 0                                                ; > 0 ; >= 0
           SELECT id FROM o WHERE k NOT IN ('', 'none')                                             ; '', ; 'x-y',
           SELECT id FROM o WHERE TRIM(isin) <> ''                                                  ; TRIM(isin) ; isin
+          SELECT DISTINCT LOWER(TRIM(k)) AS k FROM o                                               ; LOWER ; TRIM
+          SELECT DISTINCT LOWER(TRIM(k)) AS k FROM o                                               ; TRIM ; RTRIM
           SELECT id FROM o WHERE POSITION('bot' IN isin) = 0                                       ; bot ; bat
           SELECT id FROM o WHERE k NOT LIKE 'TEST%'                                                ; TEST ; BEST
           SELECT id, n FROM o LEFT JOIN (VALUES ('Oslo', 3), ('Lima', 5)) AS s(city, n) ON k = city ; 5 ; 6

@@ -8,6 +8,7 @@ import dev.tidemark.workload.draw.Needs.Wanted;
 import dev.tidemark.workload.draw.Pairing;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rex.RexBuilder;
@@ -20,11 +21,28 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 
 /** Reads from a plan what its events need, for each join to match and each test to go both ways. */
 public final class QueryNeeds {
+  /** By function, a key that it changes. An ordinary one is in lower case, and has no spaces. */
+  private static final Map<String, String> CHANGED_BY =
+      Map.of(
+          "LOWER",
+          "Mixed",
+          "TRIM",
+          " padded ",
+          "LTRIM",
+          " padded ",
+          "RTRIM",
+          " padded ",
+          "BTRIM",
+          " padded ");
+
   private final Contract contract;
   private final String output;
   private final FreeTexts free;
   private final List<Pairing> pairings = new ArrayList<>();
   private final List<Wanted> wanted = new ArrayList<>();
+
+  /** These come last, since a run owes the others, and few keys may have no room for all. */
+  private final List<Wanted> respelled = new ArrayList<>();
 
   private QueryNeeds(Contract contract, String output, boolean ofAScript) {
     this.contract = contract;
@@ -35,6 +53,7 @@ public final class QueryNeeds {
   public static Needs of(RelNode plan, Contract contract, String output, boolean ofAScript) {
     QueryNeeds needs = new QueryNeeds(contract, output, ofAScript);
     Terms.stepsOf(plan).forEach(needs::add);
+    needs.wanted.addAll(needs.respelled);
     return new Needs(needs.pairings, needs.wanted);
   }
 
@@ -51,10 +70,14 @@ public final class QueryNeeds {
       }
     }
     RexBuilder rex = step.getCluster().getRexBuilder();
-    expressions.stream()
-        .flatMap(each -> Terms.partsOf(RexUtil.expandSearch(rex, null, each)))
-        .flatMap(part -> Signs.fieldsTestedBy(part, step, contract))
-        .forEach(origin -> wanted.add(new Wanted(origin.place(), Needs.NEGATIVE)));
+    for (RexNode part :
+        expressions.stream()
+            .flatMap(each -> Terms.partsOf(RexUtil.expandSearch(rex, null, each)))
+            .toList()) {
+      Signs.fieldsTestedBy(part, step, contract)
+          .forEach(origin -> wanted.add(new Wanted(origin.place(), Needs.NEGATIVE)));
+      addKeysChangedBy(part, step);
+    }
     for (RexCall test : expressions.stream().flatMap(Terms::testsIn).distinct().toList()) {
       for (List<Origin> sides : Origin.comparedBy(test, step, contract)) {
         if (step instanceof Join || sides.get(0).field().type().kind() == Type.Kind.TEXT) {
@@ -66,6 +89,17 @@ public final class QueryNeeds {
       for (Origin origin : Origin.of(test, step, contract)) {
         valuesFor(origin, rex).forEach(value -> wanted.add(new Wanted(origin.place(), value)));
       }
+    }
+  }
+
+  private void addKeysChangedBy(RexNode part, RelNode step) {
+    String text =
+        part instanceof RexCall call ? CHANGED_BY.get(call.getOperator().getName()) : null;
+    if (text != null) {
+      Origin.of(part, step, contract).stream()
+          .filter(origin -> origin.isKey() && origin.field().alphabet() != null)
+          .filter(origin -> origin.field().draw() == Field.Draw.RANGE)
+          .forEach(origin -> respelled.add(new Wanted(origin.place(), text)));
     }
   }
 

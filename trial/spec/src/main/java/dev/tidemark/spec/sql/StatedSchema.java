@@ -34,16 +34,25 @@ record StatedSchema(Schema schema) {
   /** To the DDL an enum is any text. */
   void fillSymbols(Draft fields, Table table) {
     for (String column : table.leaves().keySet()) {
-      Optional<Schema> type = Optional.of(withoutNull(schema));
-      for (String name : column.split("\\.", -1)) {
-        type =
-            type.filter(parent -> parent.getType() == Schema.Type.RECORD)
-                .map(parent -> parent.getField(name))
-                .map(field -> withoutNull(field.schema()));
-      }
-      type.filter(each -> each.getType() == Schema.Type.ENUM)
+      typeOf(column)
+          .filter(each -> each.getType() == Schema.Type.ENUM)
           .ifPresent(each -> fields.at(column).fill(each.getEnumSymbols()));
     }
+  }
+
+  boolean holdsAnyText(String column) {
+    return typeOf(column).filter(each -> each.getType() == Schema.Type.STRING).isPresent();
+  }
+
+  private Optional<Schema> typeOf(String column) {
+    Optional<Schema> type = Optional.of(withoutNull(schema));
+    for (String name : column.split("\\.", -1)) {
+      type =
+          type.filter(parent -> parent.getType() == Schema.Type.RECORD)
+              .map(parent -> parent.getField(name))
+              .map(field -> withoutNull(field.schema()));
+    }
+    return type;
   }
 
   private static Schema withoutNull(Schema type) {

@@ -35,7 +35,10 @@ final class TestedValues {
             (column, type) -> {
               Draft field = input.at("fields").at(column);
               // An Avro enum has no other spellings.
-              if (table.formatOption("schema").isEmpty()
+              if ((table.formatOption("schema").isEmpty()
+                      || StatedSchema.of(catalog, table)
+                          .filter(schema -> schema.holdsAnyText(column))
+                          .isPresent())
                   && !input.at("key").texts().contains(column)) {
                 Respellings.addTo(field, column, type, catalog, described.contains(column));
               }

@@ -193,6 +193,28 @@ class ScriptTest {
     assertThat(fieldOf(load(script, BARE), "paid.fee").min()).isEqualTo(least);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          "string"                                                          | true
+          {"type": "enum", "name": "Kind", "symbols": ["cash", "other"]} | false
+          """)
+  void ofAStatedSchemaOnlyAnEnumHasNoOtherSpellings(String type, boolean respelled)
+      throws IOException {
+    String script =
+        """
+        CREATE TABLE t (id BIGINT, kind STRING) WITH ('connector' = 'kafka', 'topic' = 't',
+          'format' = 'avro-confluent', 'avro-confluent.schema' = '{"type": "record", "name": "T",
+          "fields": [{"name": "id", "type": "long"}, {"name": "kind", "type": %s}]}');
+        CREATE TABLE r (id BIGINT) WITH ('connector' = 'print');
+        INSERT INTO r SELECT id FROM t WHERE LOWER(kind) = 'cash'
+        """;
+    Spec spec = load(script.formatted(type), BARE + "contract: {inputs: {t: {key: id}}}");
+    assertThat(fieldOf(spec, "kind").symbols().contains("CASH")).isEqualTo(respelled);
+  }
+
   private static Field fieldOf(Spec spec, String name) {
     Contract.Input input = spec.contract().inputs().values().iterator().next();
     return input.fields().get(input.indexOf(name));

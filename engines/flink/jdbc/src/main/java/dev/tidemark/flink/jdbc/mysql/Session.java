@@ -44,6 +44,7 @@ public final class Session {
   final Literals literals;
   private final boolean rewritesBatches;
   private boolean autoCommit = true;
+  private @Nullable Object isolation = Connection.TRANSACTION_REPEATABLE_READ;
   private boolean closed;
 
   public Session(RunningTask task, Mysql database, Map<String, String> settings)
@@ -74,7 +75,7 @@ public final class Session {
   }
 
   private @Nullable Object answer(String method, @Nullable Object[] arguments) throws SQLException {
-    if (!List.of("close", "isClosed", "isValid").contains(method)) {
+    if (!List.of("close", "abort", "isClosed", "isValid").contains(method)) {
       requireOpen();
     }
     boolean ends = List.of("commit", "rollback").contains(method);
@@ -107,6 +108,12 @@ public final class Session {
       case "isClosed" -> {
         return closed;
       }
+      case "isReadOnly" -> {
+        return false;
+      }
+      case "getTransactionIsolation" -> {
+        return isolation;
+      }
       case "getNetworkTimeout" -> {
         return 0;
       }
@@ -118,9 +125,11 @@ public final class Session {
       }
       case "commit" -> commit();
       case "rollback" -> rollBack();
-      case "close" -> close();
-      case "setTransactionIsolation" ->
-          database.store.settings.put(DriverRules.ISOLATION, String.valueOf(arguments[0]));
+      case "close", "abort" -> close();
+      case "setTransactionIsolation" -> {
+        isolation = arguments[0];
+        database.store.settings.put(DriverRules.ISOLATION, String.valueOf(isolation));
+      }
       case "setReadOnly" -> {
         if (Boolean.TRUE.equals(arguments[0])) {
           throw Proxies.notSimulated(Connection.class, "setReadOnly(true)");
