@@ -8,7 +8,7 @@ Status: fixed.
 
 **Fix.** `SpelledJson` keeps each number as written, for the job and for the oracle. The other two are refused by name:
 
-- The bits of -0.0 are those that stand for null in a true value. So a file that has one is refused if a query casts that field, by its name, to a text.
+- The bits of -0.0 are those that stand for null in a true value. So a file that has one is refused if a query [casts that field to a text, or groups by it](bug-recorded-minus-zero-still-fails.md).
 - Only some jobs read a list of objects, or an object with more behind it. Its line must say `"unreadable": true`, or be split.
 
 **Cost.** A dump with such records needs that mark.

@@ -9,10 +9,13 @@ import dev.tidemark.spec.sql.NamingText;
 import dev.tidemark.spec.sql.Script;
 import dev.tidemark.verdict.Json;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /** Which fields of an input the checked rows depend on. */
@@ -22,6 +25,14 @@ public final class UsedFields {
 
   private static final Pattern CAST =
       Pattern.compile("(?is)CAST\\s*\\((.*?)\\bAS\\s+(STRING|VARCHAR|CHAR)?");
+
+  private static final Pattern KEYS =
+      Pattern.compile(
+          "(?is)\\b(?:DISTINCT|(?:GROUP|PARTITION)\\s+BY)\\b(.*?)(?:\\b(?:FROM|ORDER|HAVING)\\b|[);]|$)");
+
+  /** What a cast ends in is no name. */
+  private static final Pattern ALIAS =
+      Pattern.compile("(?i)\\b(\\w+)\\s+AS\\s+(\\w++)(?!\\s*[()])");
 
   private final String rules;
 
@@ -54,10 +65,21 @@ public final class UsedFields {
     return has(rules, field, "\\w");
   }
 
-  boolean isCastToText(String field) {
-    return CAST.matcher(rules)
-        .results()
-        .anyMatch(cast -> cast.group(2) != null && has(cast.group(1), field, "\\w"));
+  /** Whether a query makes a text or a key of it, where Flink tells -0.0 from 0.0. */
+  boolean showsAZerosSign(String field) {
+    Set<String> names = new HashSet<>(Set.of(field));
+    for (int known = 0; known < names.size(); ) {
+      known = names.size();
+      ALIAS
+          .matcher(rules)
+          .results()
+          .filter(alias -> names.contains(alias.group(1)))
+          .forEach(alias -> names.add(alias.group(2)));
+    }
+    return Stream.concat(
+            CAST.matcher(rules).results().filter(cast -> cast.group(2) != null),
+            KEYS.matcher(rules).results())
+        .anyMatch(part -> names.stream().anyMatch(name -> has(part.group(1), name, "\\w")));
   }
 
   /** Nothing shows which fields a model reads, or a jar that is only compared with itself. */

@@ -43,7 +43,7 @@ public final class Versions {
     used = new UsedFields(spec, name);
     readers =
         input.versions().stream()
-            .map(version -> new RecordReader(input, version, used::isCastToText))
+            .map(version -> new RecordReader(input, version, used::showsAZerosSign))
             .toList();
     schemas =
         input.versions().stream()

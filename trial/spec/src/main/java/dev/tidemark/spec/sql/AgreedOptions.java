@@ -13,7 +13,7 @@ final class AgreedOptions {
   private static final Pattern ADDRESSES_AND_SECRETS =
       Pattern.compile(
           "(?i)(.*[._-])?(ur[li]s?|hosts?|hostname|port|endpoint|region|quorum|\\w*nodes|servers|driver|user|user-?name)"
-              + "|.*(passw|secret|token|credential|auth|ssl|sasl|(access|api|private|account).?(key|id)).*");
+              + "|.*(passw|secret|token|credential|auth(?!or(?!i[sz]))|ssl|sasl|(access|api|private|account).?(key|id)).*");
 
   /** Kafka's connector runs as it is, so trials put these to the test. */
   private static final Pattern TRIED_ON_KAFKA =

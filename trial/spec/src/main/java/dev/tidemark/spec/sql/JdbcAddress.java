@@ -12,8 +12,8 @@ final class JdbcAddress {
 
   private static final Pattern TUNING =
       Pattern.compile(
-          "(?i).*(timeout|keepalive|reconnect|cache|store|certificate).*|rewriteBatched\\w+"
-              + "|useServerPrepStmts|useCursorFetch|useCompression|default(Row)?FetchSize"
+          "(?i).*(timeout|keepalive|reconnect|cache(?![_.-]?(name|id))|(trust|key).?store|certificate).*"
+              + "|rewriteBatched\\w+|useServerPrepStmts|useCursorFetch|useCompression|default(Row)?FetchSize"
               + "|prepareThreshold|allowPublicKeyRetrieval|encrypt|integratedSecurity"
               + "|applicationName|serverName|portNumber|instanceName|targetServerType|loadBalanceHosts");
 

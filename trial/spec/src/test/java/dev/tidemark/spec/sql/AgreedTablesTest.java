@@ -370,6 +370,9 @@ class AgreedTablesTest {
     "uri, mongodb://free:free@free/prod",
     "uri, mongodb://free:free@free/?authSource=admin&db=prod",
     "uri, mongodb://free:free@free/prod/?authSource=admin",
+    "url, http://free/sales?store_id=prod&trustStore=free",
+    "url, http://free/sales?author=prod&authorization=free",
+    "url, http://free/sales?cache_name=prod",
     "endpoint, https://free/v1?queue=prod&token=free",
     "urls, http://free/prod;http://free:2/prod"
   })

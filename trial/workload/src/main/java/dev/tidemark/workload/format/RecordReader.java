@@ -59,16 +59,16 @@ public final class RecordReader {
   private final List<FieldReader> inValue;
   private final List<FieldReader> inKey;
   private final List<FieldReader> inHeaders;
-  private final List<Boolean> madeText;
+  private final List<Boolean> showsSign;
   private final boolean keyIsAnObject;
   private final @Nullable Object[] defaults;
   private final @Nullable ProtobufReader protobuf;
 
   /**
-   * @param madeText whether a query turns the field of a name into a text
+   * @param showsSign whether a query would show the sign of a zero in the field of a name
    */
-  public RecordReader(Contract.Input input, Contract.Version version, Predicate<String> madeText) {
-    this.madeText = input.fields().stream().map(Field::name).map(madeText::test).toList();
+  public RecordReader(Contract.Input input, Contract.Version version, Predicate<String> showsSign) {
+    this.showsSign = input.fields().stream().map(Field::name).map(showsSign::test).toList();
     this.input = input;
     this.version = version;
     columns = version.wire().columns();
@@ -127,10 +127,10 @@ public final class RecordReader {
 
       written = written == Absent.MEMBER ? inItsPlace(members, field.column(), writer) : written;
       values[field.slot] = field.read(written == Absent.PARENT ? null : written);
-      if (field.wasMinusZero() && madeText.get(field.slot)) {
+      if (field.wasMinusZero() && showsSign.get(field.slot)) {
         throw new Misfit(
             Misfit.Kind.UNJUDGED,
-            "its '%s' is -0.0, and a query that casts it to a text would lose the sign. Write 0.0 there"
+            "its '%s' is -0.0, and a query that casts it to a text or groups by it would lose the sign. Write 0.0 there"
                 .formatted(field.column()));
       }
       fine |= field.wasFine();
