@@ -30,12 +30,12 @@ Another model, which had changed none of these either, read them in their final 
 
 | Check | The change | Judgement |
 |---|---|---|
-| The fault suite's `VerdictRules` | An exception, or a result of a seed with a provisional finding, may stay unconfirmed | Looser, as the second witness requires. Any other conclusion may not wait. It does not bound the wait; only the simulation's `Corroborations` does |
+| The fault suite's `VerdictRules` | An exception, or a result of a seed with a provisional finding, may stay unconfirmed | Looser, as the second witness requires. Any other conclusion may not wait. **Run; made stricter.** An undisputed finding may not stay unconfirmed for three workers while its run goes on. The suite's stubs send no provisional findings, so they were changed to for two runs of three minutes: 111 waited, and none too long. An exception or a disputed finding is still bounded only by the run's end and by the simulation's `Corroborations`, since an election begins their count again |
 | Its `Event` and `Calls` | Record whether a result was provisional or thrown | Harmless. Both come from what was sent, and not from the answer |
-| Its `CheckerTest` | Two arguments | As strict. But no case tries the new exception in `VerdictRules` |
+| Its `CheckerTest` | Two arguments | As strict. It now tries both sides of each exception in `VerdictRules`, and of its bound |
 | The simulation's `pom.xml`, `Sweep` and `LogMember` | The version; seeds of ten digits; `fillVacancy` is not modelled | No check changed |
 | `WorkerNode` | Any runner that was used counts as shared | Stricter: fewer executions count as clean |
-| `Promises` | No finding may be saved against a right job | Stricter there. **It still accepts** a throwing job's abandoned run, with one sound worker of several known. That is [an open bug](bug-sick-machine-is-believed-alone.md), with a test that is expected to fail |
+| `Promises` | No finding may be saved against a right job | Stricter there. **It still accepts** a throwing job's abandoned run, with one sound worker of several known. That is [an open bug](bug-sick-machine-is-believed-alone.md), with a test that is expected to fail. **Run** without that exception, 2 of 1,500 histories break it (seeds 247 and 498), so it stays |
 | `GraphAgreesWithNaiveJobTest` | A dropped row takes its updates along | Right, since a later update would mend the loss. Over 80% of graphs must draw no finding. The row above still holds |
 | `RunawayIT` | `drift` for `leak`; two more cases | As strict, with three trials and three alarms. `leak` keeps its own case |
 | `UnrulyPipeline` | A leak drops about 60 records, for one | A coarser leak, so that two executions do not agree by chance. The assertions are the same, but no longer try a difference of one record |

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.tidemark.faultsuite.history.Event;
 import dev.tidemark.faultsuite.history.Progress;
 import dev.tidemark.faultsuite.history.Promise;
+import dev.tidemark.faultsuite.history.Span;
 import dev.tidemark.protocol.message.RunStatus;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -115,16 +116,32 @@ public final class Checker {
     trials.values().forEach(trial -> new VerdictRules(trial, sendsKnown, violations).check());
     boolean commitFails = RunRules.hasFailure(trials.values());
     for (Progress run : runs) {
+      List<Trial> own = trials.values().stream().filter(trial -> run.has(trial.seed)).toList();
+      Span running = seenRunning(run.run());
+      own.forEach(trial -> new VerdictRules(trial, sendsKnown, violations).checkWait(running));
       new RunRules(
               readsByRun.getOrDefault(run.run(), List.of()),
               listingsByRun.getOrDefault(run.run(), List.of()),
-              trials.values().stream().filter(trial -> run.has(trial.seed)).toList(),
+              own,
               commitFails,
               recheckByRun.getOrDefault(run.run(), 0.0),
               sendsKnown,
               violations)
           .check();
     }
+  }
+
+  /** From the end of the first read that showed it running to the start of the last. */
+  private Span seenRunning(String run) {
+    long startMicros = Long.MAX_VALUE;
+    long endMicros = Long.MIN_VALUE;
+    for (Event.Observed read : readsByRun.getOrDefault(run, List.of())) {
+      if (read.progress().state() == RunStatus.State.RUNNING) {
+        startMicros = Math.min(startMicros, read.span().endMicros());
+        endMicros = Math.max(endMicros, read.span().startMicros());
+      }
+    }
+    return new Span(startMicros, endMicros);
   }
 
   private void checkRest() {

@@ -9,6 +9,7 @@ import dev.tidemark.faultsuite.check.Trial.Sighting;
 import dev.tidemark.faultsuite.history.Event;
 import dev.tidemark.faultsuite.history.Execution;
 import dev.tidemark.faultsuite.history.Promise;
+import dev.tidemark.faultsuite.history.Span;
 import dev.tidemark.protocol.message.Receipt.Fate;
 import dev.tidemark.verdict.Outcome;
 import java.util.List;
@@ -61,6 +62,30 @@ record VerdictRules(Trial trial, boolean sendsKnown, Violations violations) {
                         && other.sent().provisional()
                         && !other.sent().thrown()
                         && !attempt.span().precedes(other.span()));
+  }
+
+  /**
+   * A finding that nobody disputes needs one witness. The leader may take a worker that has just
+   * joined for the finder under a new name, so the limit is the third worker.
+   *
+   * @param running a time throughout which a run of the seed went on
+   */
+  void checkWait(Span running) {
+    List<Attempt> conclusive =
+        trial.attempts.stream().filter(attempt -> attempt.execution().conclusive()).toList();
+    if (conclusive.stream().map(attempt -> attempt.execution().result()).distinct().count() > 1) {
+      return;
+    }
+    List<Attempt> withheld =
+        conclusive.stream()
+            .filter(attempt -> attempt.met(Fate.UNCONFIRMED) && !attempt.sent().thrown())
+            .filter(attempt -> running.startMicros() < attempt.span().startMicros())
+            .filter(attempt -> attempt.span().endMicros() < running.endMicros())
+            .toList();
+    require(
+        withheld.stream().map(Attempt::worker).distinct().count() < 3,
+        SAVED_IS_SAFE,
+        "a finding on which three workers agree waits no longer");
   }
 
   private void checkSighting(Sighting sighting, Event.Row last) {

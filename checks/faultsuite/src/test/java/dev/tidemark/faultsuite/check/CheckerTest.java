@@ -45,6 +45,7 @@ class CheckerTest {
   private static final Execution ONE_DIFFERING = new Execution(1, Outcome.PASS, 11, 102);
   private static final Execution ONE_FAILING = new Execution(1, Outcome.FAIL, 12, 103);
   private static final Execution TWO = new Execution(2, Outcome.PASS, 20, 200);
+  private static final Execution TWO_FAILING = new Execution(2, Outcome.FAIL, 22, 202);
   private static final Execution TWO_HANGING = new Execution(2, Outcome.INCONCLUSIVE, 21, 201);
 
   private static Map<String, Event> honest() {
@@ -80,6 +81,61 @@ class CheckerTest {
     events.put("never landed", report(6, "b", ONE_FAILING, null));
 
     assertThat(Checker.check(List.copyOf(events.values()))).isEmpty();
+  }
+
+  @Test
+  void aFindingWaitsOnlyUntilThreeWorkersAgreeWhileItsRunGoesOn() {
+    Event stillRunning = read(5, running(1));
+    Event first = withheld(2, "a", TWO_FAILING, true, false);
+    Event second = withheld(3, "b", TWO_FAILING, true, false);
+    Event third = withheld(4, "c", TWO_FAILING, true, false);
+
+    assertThat(brokenWith(stillRunning, first, second, third))
+        .containsExactly("a finding on which three workers agree waits no longer");
+    assertThat(brokenWith(stillRunning, first, second)).isEmpty();
+    assertThat(brokenWith(first, second, third)).as("the run may have ended").isEmpty();
+    assertThat(brokenWith(stillRunning, first, second, third, report(3, "d", TWO, UNCONFIRMED)))
+        .as("it is disputed")
+        .isEmpty();
+  }
+
+  @Test
+  void onlyAnExceptionAProvisionalFindingAndWhatDisputesThatMayWait() {
+    String rule = "a conclusive result needs no confirmation";
+    Event pass = report(3, "b", TWO, UNCONFIRMED);
+    Event thrown = withheld(2, "a", TWO_FAILING, true, true);
+
+    assertThat(brokenWith(thrown)).isEmpty();
+    assertThat(brokenWith(withheld(2, "a", TWO_FAILING, true, false), pass)).isEmpty();
+    assertThat(brokenWith(withheld(2, "a", TWO_FAILING, false, false))).containsExactly(rule);
+    assertThat(brokenWith(thrown, pass)).containsExactly(rule);
+    assertThat(brokenWith(pass, withheld(4, "a", TWO_FAILING, true, false))).containsExactly(rule);
+  }
+
+  /** The rules that these break, in a run whose second seed has no verdict. */
+  private static List<String> brokenWith(Event... more) {
+    Map<String, Event> honest = honest();
+    honest.remove("two");
+    honest.put("last read", new Event.Observed(at(20), cancelled(), true));
+    honest.put("last list", listing(21, true, row(ONE)));
+    honest.put("cancel", new Event.Cancelled(at(3), "r1"));
+    return Checker.check(Stream.concat(honest.values().stream(), Stream.of(more)).toList()).stream()
+        .map(Violations.Broken::rule)
+        .toList();
+  }
+
+  private static Progress cancelled() {
+    return new Progress(
+        "r1", "c", 1, 2, State.CANCELLED, Result.INCONCLUSIVE, 9, 1, 0, 0, 0, 1, 1, List.of());
+  }
+
+  private static Event withheld(
+      int second, String worker, Execution execution, boolean provisional, boolean thrown) {
+    return new Event.Reported(
+        at(second),
+        worker,
+        "c",
+        List.of(new Event.Sent(execution, worker.hashCode(), UNCONFIRMED, provisional, thrown)));
   }
 
   @Test
