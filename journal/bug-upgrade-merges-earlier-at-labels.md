@@ -10,7 +10,7 @@ Found by a model, testing the fixes to the cluster. After the upgrade, `/pipelin
 
 - `/pipelines` reads such a label both ways, and shows the worse outcome.
 - `--upgrade-from-deployed` cuts such a mark only at a size that its own spec has.
-- A version, a number or a digest after the "@" is no size. Nor are two such labels one commit if their first jars differ in length.
+- A version, a number or a digest after the "@" is no size. Nor are two such labels one commit if their first jars differ in length. [Marks, retention and `/pipelines` are more lenient.](bug-upgrade-splits-sizes-of-earlier-labels.md)
 
 **Options that lost.** The jars' digests do not decide: in all three cases above the jars are equal, and a nightly rebuild of one commit has another digest. Taking every such label whole would hide a failed `c1@nightly` behind `c1@pr` again.
 

@@ -13,7 +13,7 @@ Between commits that follow different releases, only a trial that never ran the 
 | Join all sizes of a label, whatever they set | A size may set options or faults. Taking a wrong one out must clear its failure |
 | Look for such a trial among a run's five examples | Often all five ran the old release. A mark on each verdict's row is exact |
 
-**Limits.** A new harness version judges afresh, on purpose. `--set workload.events` makes another build. An API client that sends no `build` has only its content's failures. An alarm counts only for its content.
+**Limits.** A new harness version judges afresh, on purpose. `--set workload.events` makes another build. An API client that sends no `build` has only its content's failures.
 
 **Cost.** Two small rows for each commit, and `--size` reads the spec twice. It needs cluster version 0.8.
 

@@ -80,7 +80,7 @@ final class Corroborations {
             pair ->
                 fromMillis < pair.first.execution.atMillis && pair.second.atMillis < untilMillis)
         .map(pair -> pair.second.execution.verdict)
-        .filter(verdict -> verdict.seed() < running.trials())
+        .filter(verdict -> Promises.seedsOf(running).contains(verdict.seed()))
         .findFirst();
   }
 }

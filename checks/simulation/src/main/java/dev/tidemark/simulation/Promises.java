@@ -259,7 +259,7 @@ final class Promises {
     if (run.outcome() == RunStatus.Result.PASS) {
       int rechecked = 0;
       boolean clean = false;
-      for (long seed = 0; seed < run.trials(); seed++) {
+      for (long seed : seedsOf(run)) {
         Trial trial = trial(pipeline, seed);
         require(
             trial.executed.stream().anyMatch(each -> each.outcome() == Outcome.PASS),
@@ -297,8 +297,17 @@ final class Promises {
     }
   }
 
+  /** Those that were asked for, and those whose findings it took up. */
+  static List<Long> seedsOf(RunStatus run) {
+    return LongStream.concat(
+            LongStream.range(0, run.trials() - run.extraSeeds().size()),
+            run.extraSeeds().stream().mapToLong(Long::parseLong))
+        .boxed()
+        .toList();
+  }
+
   private boolean hasInconclusiveSeed(RunStatus run) {
-    return LongStream.range(0, run.trials())
+    return seedsOf(run).stream()
         .anyMatch(seed -> cluster.cannotConclude(pipelineOf(run.commitId()), seed));
   }
 
@@ -334,7 +343,7 @@ final class Promises {
               commit);
           require(
               run.state() != RunStatus.State.COMPLETE
-                  || standing.put(List.of(run.commit(), run.trials()), id) == null,
+                  || standing.put(List.of(run.commit(), submission.options().trials()), id) == null,
               Promise.ONE_VERDICT_PER_SEED,
               "One submission completed as two runs",
               id);
@@ -356,7 +365,7 @@ final class Promises {
             kept.put(
                 each.verdict().seed(),
                 Stream.concat(Stream.of(each.verdict()), each.beside().stream()).toList()));
-    for (long seed = 0; seed < run.trials(); seed++) {
+    for (long seed : seedsOf(run)) {
       Trial trial = trial(pipelineOf(run.commitId()), seed);
       List<Verdict> here = kept.getOrDefault(seed, List.of());
       require(

@@ -171,7 +171,7 @@ public final class RunText {
 
   private static String extras(RunStatus run) {
     List<String> parts = new ArrayList<>();
-    addIfAny(parts, run.extraSeeds().size(), "more that failed on earlier commits");
+    addIfAny(parts, run.extraSeeds().size(), "more that failed in earlier runs");
     addIfAny(parts, run.reused(), "already had a verdict");
     return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
   }

@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -76,9 +77,24 @@ public final class Contests {
         && (open ? run.contested.add(seed) : run.contested.remove(seed));
   }
 
+  /**
+   * Those that a new run adds to its own, or it could pass beside the finding of one that was
+   * cancelled. A commit that has failed needs none.
+   */
+  static Stream<Long> undecidedSeeds(Rows rows, String commit, Book book) {
+    List<Finding> findings = of(rows, book.number());
+    return findings.isEmpty() || Sharing.runsOf(rows, commit).anyMatch(Run::hasFailure)
+        ? Stream.empty()
+        : findings.stream().map(open -> open.result.verdict().seed());
+  }
+
   static List<Finding> of(Rows rows, Plan run) {
+    return of(rows, run.commitNumber());
+  }
+
+  private static List<Finding> of(Rows rows, long commitNumber) {
     List<Finding> open = new ArrayList<>();
-    byte[] table = Key.contestsOf(run.commitNumber());
+    byte[] table = Key.contestsOf(commitNumber);
     rows.scan(table, table, (key, value) -> open.add(Documents.read(value, Finding.class)));
     return open;
   }

@@ -45,9 +45,10 @@ final class Deployments {
     Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
     if (RetentionRule.followsUse(rows)) {
       commits.addAll(Kin.of(rows, deployment.commitId()));
-      for (String label :
-          Labels.ofRevision(
-              rows, pipeline, Labels.revisionOf(rows, pipeline, deployment.commit()))) {
+      List<String> sizes =
+          Labels.ofRevision(rows, pipeline, Labels.revisionOf(rows, pipeline, deployment.commit()));
+      sizes.addAll(PossibleSizes.of(rows, pipeline, deployment.commit()));
+      for (String label : sizes) {
         if (Labels.book(rows, pipeline, label).isPresent()) {
           commits.add(requireNonNull(Labels.holder(rows, pipeline, label)));
         }
@@ -105,7 +106,7 @@ final class Deployments {
     String pipeline = request.pipeline();
     Stream<Book> answerers =
         Labels.haveRevisions(rows)
-            ? Labels.ofRevision(rows, pipeline, request.commit()).stream()
+            ? PossibleSizes.everOf(rows, pipeline, request.commit()).stream()
                 .flatMap(label -> Labels.booksEver(rows, pipeline, label))
             : Stream.of(now);
     return id != null

@@ -107,10 +107,13 @@ final class Kin {
             });
   }
 
-  /** Those of {@link #of} with a failed trial. */
-  static Stream<String> failed(Rows rows, String commit) {
+  /** Those of {@link #of} with a failed trial or an alarm. */
+  static Stream<String> spoilt(Rows rows, String commit) {
     return of(rows, commit).stream()
-        .filter(other -> Sharing.runsOf(rows, other).anyMatch(Run::hasFailure));
+        .filter(
+            other ->
+                Sharing.runsOf(rows, other)
+                    .anyMatch(run -> run.hasFailure() || run.tally.alarms.trials > 0));
   }
 
   /** Whether the other commit tested an upgrade that this one does not. */

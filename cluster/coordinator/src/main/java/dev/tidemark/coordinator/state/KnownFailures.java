@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the failures and alarms that any run of a commit's content has counted, and the failures of
- * its {@link Kin}. Other seeds cannot make such a commit right, so none of its runs passes. An
- * instance serves one answer, and reads each commit's runs once.
+ * Finds the failures and alarms that any run of a commit's content, or of its {@link Kin}, has
+ * counted. Other seeds cannot make such a commit right, so none of its runs passes. An instance
+ * serves one answer, and reads each commit's runs once.
  */
 final class KnownFailures {
   /** A run that has failed, and words for one of its failed trials. */
@@ -47,16 +47,29 @@ final class KnownFailures {
     }
     for (String commit : Kin.of(rows, plan.commit())) {
       if (!ofContent.contains(commit)) {
-        boolean upgraded = Kin.isAfterAnotherRelease(rows, commit, plan.commit());
-        Sharing.runsOf(rows, commit)
-            .filter(run -> upgraded ? run.failedWithoutPrevious : run.hasFailure())
-            // After the run is read, so that the cells of its failures are there.
-            .filter(run -> Kin.speaksFor(rows, commit, plan.commit()))
-            .map(run -> new Obstacles.FailedRun(run.plan.id(), upgraded))
-            .forEach(run -> known.failures.add(new Failure(run, "a trial of the same build")));
+        Sharing.runsOf(rows, commit).forEach(run -> addOfKin(run, plan, known));
       }
     }
     return known;
+  }
+
+  /** An alarm of an upgrade that this run does not test may be the other release's doing. */
+  private void addOfKin(Run run, Plan plan, Known known) {
+    boolean upgraded = Kin.isAfterAnotherRelease(rows, run.plan.commit(), plan.commit());
+    boolean fails = upgraded ? run.failedWithoutPrevious : run.hasFailure();
+    boolean alarms = !upgraded && run.tally.alarms.trials > 0;
+    // After the run is read, so that the cells of its trials are there.
+    if (!(fails || alarms) || !Kin.speaksFor(rows, run.plan.commit(), plan.commit())) {
+      return;
+    }
+    if (fails) {
+      known.failures.add(
+          new Failure(
+              new Obstacles.FailedRun(run.plan.id(), upgraded), "a trial of the same build"));
+    }
+    if (alarms) {
+      addAlarm(run, known);
+    }
   }
 
   private static void add(Run run, Known known) {
@@ -68,6 +81,10 @@ final class KnownFailures {
                     new Failure(
                         new Obstacles.FailedRun(id, false),
                         "seed " + seed + " of the same commit")));
+    addAlarm(run, known);
+  }
+
+  private static void addAlarm(Run run, Known known) {
     run.tally.alarms.seeds.stream()
         .limit(1)
         .forEach(seed -> known.alarms.add(new Alarm(run.plan, seed)));

@@ -35,17 +35,23 @@ final class Labels {
 
   /** The revision itself, bound or not, and then the label of each of its sizes. */
   static List<String> ofRevision(Rows rows, String pipeline, String revision) {
+    List<String> labels = beginningWith(rows, pipeline, revision);
+    if (haveRevisions(rows)) {
+      labels
+          .subList(1, labels.size())
+          .removeIf(label -> !revisionOf(rows, pipeline, label).equals(revision));
+    }
+    return labels;
+  }
+
+  /** The revision itself, and then each label that adds an "@" and more to it. */
+  static List<String> beginningWith(Rows rows, String pipeline, String revision) {
     List<String> labels = new ArrayList<>(List.of(revision));
     byte[] sizes = Key.label(pipeline, revision + Commit.BEFORE_SIZE);
     rows.scan(
         sizes,
         sizes,
         (key, commit) -> labels.add(Key.textOf(key).substring(pipeline.length() + 1)));
-    if (haveRevisions(rows)) {
-      labels
-          .subList(1, labels.size())
-          .removeIf(label -> !revisionOf(rows, pipeline, label).equals(revision));
-    }
     return labels;
   }
 
@@ -75,11 +81,16 @@ final class Labels {
     if (!isGuessed(rows, run.pipeline(), run.label()) && !isGuessed(rows, run.pipeline(), label)) {
       return true;
     }
-    // Later jars may be the previous release's.
-    return Stream.concat(
+    return haveEquallyLongJars(
+        Stream.concat(
                 Stream.of(run.commit()), Stream.ofNullable(holder(rows, run.pipeline(), label)))
             .map(id -> rows.get(Key.commit(id), Commit.class))
-            .filter(Objects::nonNull)
+            .filter(Objects::nonNull));
+  }
+
+  static boolean haveEquallyLongJars(Stream<Commit> commits) {
+    // Later jars may be the previous release's.
+    return commits
             .map(commit -> commit.jars().stream().findFirst().map(Jar::unpackedBytes))
             .distinct()
             .count()
@@ -152,7 +163,9 @@ final class Labels {
 
   /** The label itself, or if only sizes of it have run, the first of those that is still kept. */
   static String atAnySize(Rows rows, String pipeline, String label) {
-    for (String each : ofRevision(rows, pipeline, label)) {
+    List<String> sizes = ofRevision(rows, pipeline, label);
+    sizes.addAll(PossibleSizes.ofRevision(rows, pipeline, label));
+    for (String each : sizes) {
       String commit = holder(rows, pipeline, each);
       if (commit != null
           && rows.get(Key.book(commit)) != null

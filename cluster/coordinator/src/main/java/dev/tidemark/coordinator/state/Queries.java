@@ -18,7 +18,6 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +28,6 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,13 +42,6 @@ public final class Queries {
   private static final int PAGE_VERDICTS = 2_000;
   private static final int PAGE_FAILURES = 200;
   private static final int PAGE_BYTES = 1 << 20;
-
-  private static final List<RunStatus.Result> WORST_FIRST =
-      List.of(
-          RunStatus.Result.FAIL,
-          RunStatus.Result.INCONCLUSIVE,
-          RunStatus.Result.RUNNING,
-          RunStatus.Result.PASS);
 
   private final Store rows;
   private final CommitReader commits;
@@ -260,58 +250,10 @@ public final class Queries {
         Key.pipelines(),
         Key.pipelines(),
         (key, value) -> {
-          // A label that may be a size or a name is read both ways, so that neither hides a
-          // failure.
-          worstOf(
-                  Stream.of(true, false)
-                      .flatMap(guess -> newestCommitsRun(Key.textOf(key), guess).stream()))
-              .ifPresent(latest::add);
+          new NewestCommit(rows, this, Key.textOf(key)).worstRun().ifPresent(latest::add);
           return true;
         });
     return new Pipelines(latest, Deployments.all(rows));
-  }
-
-  /**
-   * The worst of the last runs of its sizes. Running an old commit again, at any size, does not
-   * make it the newest. Empty if all have expired.
-   */
-  private List<RunPage.Summary> newestCommitsRun(String pipeline, boolean guessSizes) {
-    List<RunPage.Summary> found = new ArrayList<>();
-    rows.scanBack(
-        Key.runsOf(pipeline),
-        Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
-        (key, value) -> {
-          Run run = Run.load(rows, Key.lastNumber(key));
-          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan, guessSizes);
-          if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= Key.lastNumber(key))) {
-            worstOf(
-                    sizes.stream()
-                        .map(runs -> runs.get(runs.size() - 1).plan.id())
-                        .flatMap(last -> runsFrom(pipeline, last, 1).runs().stream()))
-                .ifPresent(found::add);
-          }
-          return found.isEmpty();
-        });
-    return found;
-  }
-
-  private static Optional<RunPage.Summary> worstOf(Stream<RunPage.Summary> runs) {
-    return runs.min(Comparator.comparingInt(run -> WORST_FIRST.indexOf(run.outcome())));
-  }
-
-  private List<List<Run>> runsBySize(Plan plan, boolean guessSizes) {
-    Predicate<String> joins =
-        label -> guessSizes || !Labels.isGuessed(rows, plan.pipeline(), label);
-    return Labels.ofSizes(rows, plan).stream()
-        .filter(
-            label -> label.equals(plan.label()) || (joins.test(label) && joins.test(plan.label())))
-        .flatMap(
-            label ->
-                Labels.book(rows, plan.pipeline(), label)
-                    .map(book -> Sharing.runsOf(rows, book, label))
-                    .stream())
-        .filter(runs -> !runs.isEmpty())
-        .toList();
   }
 
   public Deployment deployment(String pipeline) {

@@ -31,7 +31,7 @@ final class Rebuilds {
 
   /**
    * Refuses one that comes after such a trial. That may be a trial of another size or label, if it
-   * has a failure which the first jars would hide.
+   * has a failure or an alarm which the first jars would hide.
    */
   static void requireUnread(Rows rows, Submission submission, String label, String commit) {
     Map<String, String> changed = submission.restamped();
@@ -39,7 +39,7 @@ final class Rebuilds {
       return;
     }
     List<String> read =
-        Stream.concat(Stream.of(commit), Kin.failed(rows, commit))
+        Stream.concat(Stream.of(commit), Kin.spoilt(rows, commit))
             .flatMap(each -> stampsReadBy(rows, each).stream())
             .toList();
     for (String entry : read) {

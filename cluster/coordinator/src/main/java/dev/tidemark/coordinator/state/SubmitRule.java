@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -240,8 +241,11 @@ final class SubmitRule {
     History history = History.load(change, submission.pipeline());
     Seeds range = new Seeds(firstSeed, options.trials(), List.of());
     List<Long> extras =
-        history.failedSeeds().stream()
-            .filter(seed -> options.failedSeedsFirst() && range.indexOf(seed) < 0)
+        Stream.concat(
+                history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
+                Contests.undecidedSeeds(change, commit, book).limit(settings.failedSeeds()))
+            .filter(seed -> range.indexOf(seed) < 0)
+            .distinct()
             .toList();
     long number = counters.runs() + 1;
     Run run =

@@ -66,6 +66,25 @@ class ContestsTest {
     assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.FAIL);
   }
 
+  @ParameterizedTest
+  @CsvSource({"true,FAIL", "false,PASS"})
+  void aRunOfOtherSeedsTakesUpTheFindingOfACancelledOne(boolean isWrong, Result outcome) {
+    Model finder = fleet.add(1, 1, 50).get(0);
+    finder.verdict = seed -> seed == 5 ? lost(seed) : Stubs.pass(seed);
+    Model away = fleet.add(1, 1, 50).get(0);
+    fleet.runFor(5_000);
+    away.alive = false;
+    fleet.runFor(5_000);
+    RunStatus run = fleet.submit("a", 6);
+    fleet.runFor(5_000);
+    assertThat(fleet.state.status(run.run()).failed()).isZero();
+    fleet.state.apply(new Command.Stop(run.run(), RunStatus.State.CANCELLED, "Asked", 0));
+    finder.alive = false;
+    fleet.add(2, 1, 50).forEach(each -> each.verdict = isWrong ? finder.verdict : Stubs::pass);
+
+    assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(outcome);
+  }
+
   @Test
   void aFindingThatWasOutvotedTroublesNoLaterRun() {
     Model sick = fleet.add(1, 1, 50).get(0);

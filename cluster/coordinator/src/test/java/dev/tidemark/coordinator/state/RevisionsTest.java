@@ -162,7 +162,11 @@ class RevisionsTest {
    * As an earlier release sends it. Jars with one first letter are equally long, as rebuilds are.
    */
   private String unsaid(String label, String jar) {
-    Command.Submit submit = request(label, jar, label, null).submit();
+    return unsaid(label, jar, label);
+  }
+
+  private String unsaid(String label, String jar, String spec) {
+    Command.Submit submit = request(label, jar, spec, null).submit();
     Jar own = submit.submission().jars().get(0);
     Submission sized =
         submit
@@ -207,6 +211,77 @@ class RevisionsTest {
     failed = finish(unsaid("c1@nightly", "b"), Stubs.fail(seed, FindingKind.LOST));
     finish(unsaid("c1@pr", "b"), Stubs.pass(seed));
     assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(failed);
+  }
+
+  @Test
+  void anEarlierReleasesSizesMayBeNumbers() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    String failed = finish(unsaid("c1@40000", "a"), Stubs.fail(seed, FindingKind.LOST));
+    String small = finish(unsaid("c1@1000", "a"), Stubs.pass(seed));
+    raise();
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(failed);
+
+    var mark = new Command.Deploy(new Deployment.Request("risk", "c1", "once"), 0);
+    state.apply(mark);
+    state.apply(new Command.Tick(200, 100));
+    assertThat(List.of(failed, small)).allMatch(run -> state.status(run).ended());
+
+    gate("c2", "", "b");
+    state.apply(new Command.Deploy(new Deployment.Request("risk", "c2", null), 0));
+    state.apply(mark);
+    assertThat(state.queries.deployment("risk").commit()).isEqualTo("c2");
+  }
+
+  @Test
+  void anEarlierReleasesSizeMayBeALongerRebuild() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    String failed = finish(unsaid("c1@nightly", "a"), Stubs.fail(seed, FindingKind.LOST));
+    finish(unsaid("c1@pr", "b"), Stubs.pass(seed));
+    raise();
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(failed);
+  }
+
+  @Test
+  void anEarlierReleasesLabelsAreNoSizesIfTheyAreVersionsOfOtherJarsOrHaveOneSpec() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    finish(unsaid("risk@1.4.0", "a"), Stubs.fail(seed, FindingKind.LOST));
+    String mended = finish(unsaid("risk@1.5.0", "b"), Stubs.pass(seed));
+    raise();
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(mended);
+    assertThatThrownBy(
+            () -> state.apply(new Command.Deploy(new Deployment.Request("risk", "risk", null), 0)))
+        .hasMessageContaining("has not run on this cluster");
+
+    finish(unsaid("main@one", "c", "{}"), Stubs.fail(seed, FindingKind.LOST));
+    mended = finish(unsaid("main@two", "d", "{}"), Stubs.pass(seed));
+    assertThat(state.queries.pipelines().latest().get(0).run()).isEqualTo(mended);
+  }
+
+  @Test
+  void anEarlierReleasesNumberedSizesAreSplitIfTheirJarsDifferInLength() {
+    state.apply(new Command.Raise(ClusterVersion.of("0.7")));
+    finish(unsaid("c1@40000", "a"), Stubs.fail(seed, FindingKind.LOST));
+    String small = finish(unsaid("c1@1000", "b"), Stubs.pass(seed));
+    raise();
+    assertThat(state.queries.pipelines().latest().get(0).run())
+        .as("expected to fail: numbered-sizes-of-rebuilds-are-split")
+        .isEqualTo(small);
+  }
+
+  @Test
+  void anAlarmAtOneSizeKeepsTheOthersFromPassingForAsLongAsTheyAreKept() {
+    raise();
+    RunStatus wide = state.status(finish(gate("c1", "@wide", "a"), Stubs.pass(seed)));
+    state.save(wide, Stubs.pass(seed, "other"), 3);
+    String small = gate("c1", "@pr", "a");
+    state.apply(new Command.Tick(60, 100));
+    finish(small, Stubs.pass(seed));
+    state.apply(new Command.Tick(60, 100));
+    assertThat(state.status(small).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+    assertThat(state.status(small).reason()).contains("Determinism alarm", wide.run());
+
+    String mended = finish(gate("c2", "@pr", "b"), Stubs.pass(seed));
+    assertThat(state.status(mended).outcome()).isEqualTo(RunStatus.Result.PASS);
   }
 
   @Test

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  *     pipeline, the runners' message
  * @param waitingFor what holds a running run up, if it is something that a person can mend
  * @param trials the requested seeds and the extra ones
- * @param extraSeeds seeds that failed on earlier commits of the pipeline
+ * @param extraSeeds seeds that failed on earlier commits of the pipeline, or whose finding in
+ *     another run still waits for a witness
  * @param reused verdicts that were saved before this run was accepted
  * @param failedReruns seeds whose saved verdict is not a fail, but which have one beside it
  * @param findings trials for each kind of finding

@@ -1,0 +1,88 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Store;
+import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.RunStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Finds the run that stands for a pipeline in the list of all pipelines. */
+record NewestCommit(Store rows, Queries queries, String pipeline) {
+  private static final List<RunStatus.Result> WORST_FIRST =
+      List.of(
+          RunStatus.Result.FAIL,
+          RunStatus.Result.INCONCLUSIVE,
+          RunStatus.Result.RUNNING,
+          RunStatus.Result.PASS);
+
+  /** A label that may be a size or a name is read each way, so that none hides a failure. */
+  Optional<RunPage.Summary> worstRun() {
+    return worstOf(
+        Stream.<Function<Plan, Stream<String>>>of(
+                this::guessedSizes, this::statedSizes, this::possibleSizes)
+            .flatMap(reading -> newestCommitsRun(reading).stream()));
+  }
+
+  /**
+   * The worst of the last runs of its sizes. Running an old commit again, at any size, does not
+   * make it the newest. Empty if all have expired.
+   */
+  private List<RunPage.Summary> newestCommitsRun(Function<Plan, Stream<String>> reading) {
+    List<RunPage.Summary> found = new ArrayList<>();
+    rows.scanBack(
+        Key.runsOf(pipeline),
+        Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
+        (key, value) -> {
+          Run run = Run.load(rows, Key.lastNumber(key));
+          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan, reading);
+          if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= Key.lastNumber(key))) {
+            worstOf(
+                    sizes.stream()
+                        .map(runs -> runs.get(runs.size() - 1).plan.id())
+                        .flatMap(last -> queries.runsFrom(pipeline, last, 1).runs().stream()))
+                .ifPresent(found::add);
+          }
+          return found.isEmpty();
+        });
+    return found;
+  }
+
+  private static Optional<RunPage.Summary> worstOf(Stream<RunPage.Summary> runs) {
+    return runs.min(Comparator.comparingInt(run -> WORST_FIRST.indexOf(run.outcome())));
+  }
+
+  private Stream<String> guessedSizes(Plan plan) {
+    return Labels.ofSizes(rows, plan).stream();
+  }
+
+  private Stream<String> statedSizes(Plan plan) {
+    Predicate<String> joins = label -> !Labels.isGuessed(rows, plan.pipeline(), label);
+    return guessedSizes(plan)
+        .filter(
+            label -> label.equals(plan.label()) || (joins.test(label) && joins.test(plan.label())));
+  }
+
+  private Stream<String> possibleSizes(Plan plan) {
+    return Stream.concat(
+            guessedSizes(plan), PossibleSizes.of(rows, plan.pipeline(), plan.label()).stream())
+        .distinct();
+  }
+
+  private List<List<Run>> runsBySize(Plan plan, Function<Plan, Stream<String>> reading) {
+    return reading
+        .apply(plan)
+        .flatMap(
+            label ->
+                Labels.book(rows, plan.pipeline(), label)
+                    .map(book -> Sharing.runsOf(rows, book, label))
+                    .stream())
+        .filter(runs -> !runs.isEmpty())
+        .toList();
+  }
+}
