@@ -8,6 +8,6 @@ Found by `KafkaConnectorIT`. After a new deployment, `flink-visits` reopened a s
 
 **Fix.** Before sessions, a record counts only from 15 minutes behind. The example then passed 300 of 300 small trials. A shift by a time zone still counts.
 
-**Cost.** [A smaller shift outside the assigner](bug-guard-misses-shift-outside-the-assigner.md) is missed there.
+**Cost.** [A smaller shift that the digest does not see](bug-guard-misses-small-shift-before-sessions.md) is missed there.
 
 **Test.** That one, and `LatenessTest.aRecordThatASessionMayDropCountsOnlyFromFarBehind`.

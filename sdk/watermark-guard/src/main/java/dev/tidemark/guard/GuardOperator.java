@@ -184,6 +184,13 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     return getRuntimeContext().getTaskInfo();
   }
 
+  /** A rescale would share a saved burst out, until no subtask had too many. */
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpoint) throws Exception {
+    judgeBurst();
+    super.prepareSnapshotPreBarrier(checkpoint);
+  }
+
   @Override
   public OperatorSnapshotFutures snapshotState(
       long checkpoint, long time, CheckpointOptions options, CheckpointStreamFactory streams)
@@ -220,7 +227,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
       long time = record.getTimestamp();
       recent.add(time);
       if (first.refute(record.getValue(), time, received)) {
-        restartWithoutWatermark(time);
+        restartWithoutWatermark();
       }
       if (time <= restored && time > received) {
         noteBehindRestored(time);
@@ -234,15 +241,21 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
   }
 
+  private void judgeBurst() throws IOException {
+    if (first.refuteByBurst(received)) {
+      restartWithoutWatermark();
+    }
+  }
+
   /** Later tasks have the watermark already, and only a failover takes it back. */
-  private void restartWithoutWatermark(long time) throws IOException {
+  private void restartWithoutWatermark() throws IOException {
     handover.refute();
     throw new IllegalStateException(
         String.format(
-            "WatermarkGuard restored the watermark %s, and all records since are behind it, the"
-                + " last at %s. So that none is dropped, the job restarts once, without that"
+            "WatermarkGuard restored the watermark %s, and the first records are behind it,"
+                + " from %s on. So that none is dropped, the job restarts once, without that"
                 + " watermark. If its restart strategy forbids that, %s.",
-            restored, time, RESET));
+            restored, first.firstTime(), RESET));
   }
 
   /** Plain Flink would have taken this record for one that is on time. */
@@ -261,6 +274,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   @Override
   public void processWatermark(Watermark watermark) throws Exception {
+    judgeBurst();
     received = Math.max(received, watermark.getTimestamp());
     sendHighest();
   }
@@ -268,6 +282,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   /** A chain drops watermarks while it is idle, and records can come before it is active again. */
   @Override
   public void processWatermarkStatus(WatermarkStatus status) throws Exception {
+    judgeBurst();
     sendHighest();
     super.processWatermarkStatus(status);
   }
@@ -287,6 +302,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   /** An idle source ends with no last watermark. */
   @Override
   public void finish() throws Exception {
+    judgeBurst();
     release();
     super.finish();
   }

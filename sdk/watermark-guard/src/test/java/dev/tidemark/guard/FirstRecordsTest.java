@@ -10,7 +10,8 @@ class FirstRecordsTest {
 
   private static boolean refute(LongStream times, long received) {
     FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE, true);
-    return times.anyMatch(time -> first.refute("any", time, received));
+    return times.anyMatch(time -> first.refute("any", time, received))
+        || first.refuteByBurst(received);
   }
 
   @Test
@@ -18,6 +19,48 @@ class FirstRecordsTest {
     assertThat(refute(LongStream.range(0, 33), Long.MIN_VALUE)).isTrue();
     assertThat(refute(LongStream.range(0, 32), Long.MIN_VALUE)).isFalse();
     assertThat(refute(LongStream.range(0, 100), 500)).isFalse();
+  }
+
+  /** So many records, evenly spread from the first time to the second. */
+  private static LongStream spread(int records, long from, long to) {
+    return LongStream.range(0, records).map(each -> from + each * (to - from) / records);
+  }
+
+  private static boolean refute(LongStream old, LongStream ahead) {
+    return refute(LongStream.concat(old, ahead), Long.MIN_VALUE);
+  }
+
+  @Test
+  void stragglersThatWereSortedBeforeTheTrafficRefuteNothing() {
+    assertThat(refute(spread(33, 0, 900), spread(1_000, 1_001, 2_000))).isFalse();
+    assertThat(refute(spread(1_500, 0, 900), spread(100_000, 1_001, 2_000))).isFalse();
+  }
+
+  @Test
+  void trafficThatWasMovedBackRefutesItHoweverMuchFollows() {
+    assertThat(refute(spread(40, 960, 1_000), spread(5_000, 1_001, 6_000))).isTrue();
+    assertThat(
+            refute(
+                LongStream.concat(LongStream.of(-9_999), spread(40, 0, 40)),
+                spread(5_000, 1_001, 6_000)))
+        .isTrue();
+  }
+
+  @Test
+  void stragglersThatAreAFifthOfTheTrafficRefuteIt() {
+    assertThat(refute(spread(100, 0, 1_000), spread(400, 1_001, 2_000)))
+        .as("expected to fail: dense-stragglers-refute-sound-watermark")
+        .isTrue();
+  }
+
+  @Test
+  void aBurstWithNoEndIsJudgedByItsBeginning() {
+    FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE, true);
+
+    assertThat(
+            spread(FirstRecords.MOST_HELD + 1, 0, 900)
+                .anyMatch(time -> first.refute("any", time, Long.MIN_VALUE)))
+        .isTrue();
   }
 
   @Test

@@ -48,7 +48,9 @@ class LatenessTest {
     Reader sessions =
         guarded -> guarded.window(EventTimeSessionWindows.withGap(MINUTE)).reduce(Long::sum);
 
-    assertThat(counts(10, sessions)).isFalse();
+    assertThat(counts(10, sessions))
+        .as("expected to fail: guard-misses-small-shift-before-sessions")
+        .isFalse();
     assertThat(counts(15, sessions)).isTrue();
   }
 

@@ -186,6 +186,11 @@ final class HistoryExport implements Witness {
     }
 
     @Override
+    public void releasing(boolean held) {
+      next.releasing(held);
+    }
+
+    @Override
     public void dropsBeforeItsAssigner() {
       write("drops-before-assigner", Map.of());
       next.dropsBeforeItsAssigner();

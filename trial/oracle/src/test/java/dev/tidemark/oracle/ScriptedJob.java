@@ -168,6 +168,13 @@ public final class ScriptedJob {
     step(0, Step.ARRIVED, event.lineage, event.time, key);
   }
 
+  /** The task lets go of events that it has held back. */
+  public void release(Runnable arrivals) {
+    task().releasing(true);
+    arrivals.run();
+    task().releasing(false);
+  }
+
   public void step(int stage, Step step, long lineage, long time, long key) {
     if (spec.contract().graph() != null) {
       task().stepped(stage, step, lineage, time, key, null);

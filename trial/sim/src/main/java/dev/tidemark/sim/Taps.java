@@ -211,6 +211,14 @@ final class Taps implements EngineTap {
   }
 
   @Override
+  public void releasing(boolean held) {
+    TaskTap witness = witness();
+    if (witness != null) {
+      witness.releasing(held);
+    }
+  }
+
+  @Override
   public void watermarkIn(int channel, long watermark) {
     TaskTap witness = witness();
     if (witness != null) {

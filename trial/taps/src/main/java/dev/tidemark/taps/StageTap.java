@@ -43,6 +43,12 @@ public interface StageTap {
    */
   default void replaying(int oldSubtask) {}
 
+  /**
+   * While true, the steps are those of a record that the task has held back. It lets that go before
+   * it acts on the last watermark or idleness that it took.
+   */
+  default void releasing(boolean held) {}
+
   /** A watermark is taken from an input channel. Report it before the task acts on it. */
   void watermarkIn(int channel, long watermark);
 

@@ -77,6 +77,10 @@ final class TaskMonitor implements TaskTap {
   private boolean readsEvents;
   private boolean metIdleChannel;
   private boolean channelsChanged;
+  private boolean releasing;
+
+  /** The inputs' watermark before the last claim on a channel. */
+  private long inputBefore = Long.MIN_VALUE;
 
   /**
    * @param floor the watermark that the task must not fall behind after a restore
@@ -141,7 +145,7 @@ final class TaskMonitor implements TaskTap {
 
   long watermark() {
     return replayedFrom == FRESH
-        ? Math.max(floor, input.watermark())
+        ? Math.max(floor, inputActedOn())
         : monitor.savedWatermark(view, replayedFrom);
   }
 
@@ -234,13 +238,23 @@ final class TaskMonitor implements TaskTap {
     }
     // A task that takes the highest saved watermark fires its timers before it says so.
     long met = step.isArrival() ? watermark : Math.max(watermark, highestSaved);
-    long passed = step == Step.FIRED ? sent : Math.max(sent, input.watermark());
+    long passed = step == Step.FIRED ? sent : Math.max(sent, inputActedOn());
     log.stepped(this, stage, step, lineage, time, key, met, passed);
+  }
+
+  @Override
+  public void releasing(boolean held) {
+    releasing = held;
+  }
+
+  private long inputActedOn() {
+    return releasing ? inputBefore : input.watermark();
   }
 
   @Override
   public void watermarkIn(int channel, long claimed) {
     channelsChanged = true;
+    inputBefore = input.watermark();
     input.onWatermark(channel, claimed);
   }
 
@@ -248,6 +262,7 @@ final class TaskMonitor implements TaskTap {
   public void idleIn(int channel, boolean idle) {
     metIdleChannel = true;
     channelsChanged = true;
+    inputBefore = input.watermark();
     input.onIdle(channel, idle);
   }
 

@@ -59,6 +59,11 @@ final class ZombieMonitor implements TaskTap {
   }
 
   @Override
+  public void releasing(boolean held) {
+    task.releasing(held);
+  }
+
+  @Override
   public void watermarkIn(int channel, long claimed) {
     task.watermarkIn(channel, claimed);
   }

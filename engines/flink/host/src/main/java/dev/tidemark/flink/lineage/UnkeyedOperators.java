@@ -5,6 +5,7 @@ import dev.tidemark.flink.doubt.TracedOperator;
 import dev.tidemark.flink.internals.GuardInternals;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.retrace.Retracing;
+import dev.tidemark.taps.StageTap;
 import dev.tidemark.taps.Stretch;
 import java.util.Map;
 import org.apache.flink.metrics.Counter;
@@ -18,6 +19,7 @@ public final class UnkeyedOperators {
 
   /** Call it once the task has made its operators, and before it opens them. */
   public static void trace(StreamTask<?, ?> task, Map<Integer, Tracing> rules, Register register) {
+    StageTap tap = RunningTask.current().host().tap();
     for (AbstractStreamOperator<?> operator : Internals.operatorsOf(task)) {
       register.doubts().retracing().attach(task, operator, new InTask(RunningTask.current()));
       GuardInternals.markHeldRecords(
@@ -26,7 +28,11 @@ public final class UnkeyedOperators {
           (lineage, time) -> {
             Runnable resume = register.keep();
             register.set(lineage, time, false);
-            return resume;
+            tap.releasing(true);
+            return () -> {
+              tap.releasing(false);
+              resume.run();
+            };
           });
       StreamConfig config = operator.getOperatorConfig();
       Tracing rule = rules.get(config.getVertexID());
