@@ -263,7 +263,7 @@ final class StarterSpec {
     if (Stream.concat(Stream.of(topic), inputs.stream().map(input -> input.topic))
         .flatMap(each -> each.end().fields().values().stream())
         .anyMatch("float"::equalsIgnoreCase)) {
-      yaml.confirm(3, "tolerance: 2e-7", "are a float's seven digits enough?");
+      yaml.weaken(3, "tolerance: 2e-7", "are a float's seven digits enough?");
     }
     Map<String, String> changed = ignored.get(topic.name());
     if (changed != null) {

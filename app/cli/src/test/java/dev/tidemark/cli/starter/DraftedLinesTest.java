@@ -18,11 +18,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DraftedLinesTest {
   private static JobSketch.End end(String topic) {
-    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "double"));
+    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "float"));
   }
 
   @ParameterizedTest
-  @CsvSource({"COMPARE, tolerance:", "WINDOW, lineage: values-only"})
+  @CsvSource({"COMPARE, tolerance:", "STAGES, tolerance:", "WINDOW, lineage: values-only"})
   void onlyAnEditConfirmsALineThatChecksLess(StarterSpec.Form form, String setting) {
     JobSketch.Input input =
         new JobSketch.Input(
@@ -30,7 +30,12 @@ class DraftedLinesTest {
     JobSketch job =
         new JobSketch(
             List.of(input),
-            List.of(new JobSketch.Output(end("sums"), JobSketch.Rows.RESULTS, null, List.of())),
+            List.of(
+                new JobSketch.Output(
+                    end("sums"),
+                    JobSketch.Rows.RESULTS,
+                    null,
+                    List.of(new JobSketch.Flow(JobSketch.Flow.Origin.INPUT, 0)))),
             List.of(),
             List.of(new JobSketch.Join("join", Map.of())),
             List.of(),

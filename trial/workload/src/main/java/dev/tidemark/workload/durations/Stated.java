@@ -173,10 +173,9 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
         List<Long> ages =
             join.kind() == Stage.JoinKind.INNER
                 ? List.of()
-                : agesIn(
-                    stage,
-                    timesOf(contract, own, ""),
-                    timesOf(contract, partners, GraphCode.PARTNER));
+                : new FormulaLengths(
+                        timesOf(contract, own, ""), timesOf(contract, partners, GraphCode.PARTNER))
+                    .in(stage.fields(), stage.filter());
         ages.forEach(
             age ->
                 all.add(
@@ -197,13 +196,6 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
                 contract, stage.name(), Kind.BOUND, bound, own, stage.key(), partners, join.key()));
       }
     }
-  }
-
-  private static List<Long> agesIn(Stage stage, Set<String> ownTimes, Set<String> partnersTimes) {
-    FormulaLengths lengths = new FormulaLengths(ownTimes, partnersTimes);
-    return Stream.concat(stage.fields().values().stream(), Stream.ofNullable(stage.filter()))
-        .flatMap(formula -> lengths.in(formula).stream())
-        .toList();
   }
 
   private static Set<String> timesOf(Contract contract, Set<String> inputs, String prefix) {
