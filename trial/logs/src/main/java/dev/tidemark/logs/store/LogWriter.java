@@ -131,6 +131,9 @@ public final class LogWriter {
    * @param plausible tells event times from stamps that are years off
    */
   public InputLog finish(InputLog.Delivery delivery, long startMillis, LongPredicate plausible) {
+    if (delivery == InputLog.Delivery.SEEDED) {
+      partitions.forEach(LogWriter::keepLastGap);
+    }
     if (delivery == InputLog.Delivery.COMMITTED
         || partitions.stream().anyMatch(each -> each.markers != null)) {
       partitions.forEach(StoredPartition::knownMarkers);
@@ -153,6 +156,16 @@ public final class LogWriter {
             byKey,
             rows.fineTimes,
             rows.lacking()));
+  }
+
+  /** Aborted records can lie only before a committed one. */
+  private static void keepLastGap(StoredPartition partition) {
+    LongArrayList gap = partition.gap;
+    if (gap != null && partition.length() > 0) {
+      int last = partition.length() - 1;
+      gap.addElements(0, partition.knownMarkers().getOrDefault(last, new long[0]));
+      partition.knownMarkers().put(last, gap.toLongArray());
+    }
   }
 
   private StoredPartition partition(int number) {

@@ -525,6 +525,22 @@ class RecordedFileTest {
   }
 
   @Test
+  void anAbortedLineAtTheEndIsPlayedToo() throws IOException {
+    String aborted = "{\"payload\": " + FIRST + ", \"aborted\": true}\n";
+    byte[] file = (FIRST + "\n" + aborted + FIRST + "\n" + aborted).getBytes(UTF_8);
+    Files.write(folder.resolve("trades.dump"), file);
+    LoadedSpec loaded = load(JSON, "workload.inputs.trades={recorded: trades.dump, partitions: 1}");
+    List<Path> archives = loaded.spec().logsOrNone().archivesOf("trades", loaded.jars());
+
+    assertThat(
+            RecordedFile.read(loaded.spec(), "trades", archives, pages)
+                .partitions()
+                .get(0)
+                .markers())
+        .hasEntrySatisfying(1, records -> assertThat(records).hasSize(2));
+  }
+
+  @Test
   void aListOfRowsIsUnreadableOnlyIfItsLineSaysSo() throws IOException {
     String input = "{fields: {n: long}, unreadable: dropped}";
     String lines = "{\"n\": 1}\n{\"payload\": \"[{\\\"n\\\": 2}]\"%s}";

@@ -6,7 +6,7 @@ import java.util.List;
 /** Walks over tokens. It never fails: what is not SQL is left for Flink to reject. */
 final class Cursor {
   private static final Token END = new Token(Token.Kind.SIGN, "", 0, 0);
-  private static final List<String> NESTING_TYPES = List.of("ROW", "MAP", "ARRAY", "MULTISET");
+  static final List<String> NESTING_TYPES = List.of("ROW", "MAP", "ARRAY", "MULTISET");
 
   private final List<Token> tokens;
   private int at;

@@ -20,6 +20,7 @@ import java.util.Set;
  * @param name the file's, for errors
  */
 public record Script(String name, String text) {
+  private static final int DEEPEST = 500;
   private static final String FOLDER = "/tidemark/script/";
 
   /** The script among a job's files, which are in Base64. */
@@ -51,9 +52,15 @@ public record Script(String name, String text) {
   public List<Statement> statements() {
     List<Statement> statements = new ArrayList<>();
     List<Token> open = new ArrayList<>();
+    int line = 1;
+    int counted = 0;
     for (Token token : Token.in(text)) {
       if (token.kind() == Token.Kind.UNCLOSED) {
         throw error(lineOf(token), "the " + token.text() + " that opens here is never closed");
+      }
+      if (open.isEmpty()) {
+        line += breaksIn(text.substring(counted, token.start()));
+        counted = token.start();
       }
       if (!token.is(";")) {
         open.add(token);
@@ -61,25 +68,49 @@ public record Script(String name, String text) {
       if (token.is(";")
           || new Cursor(open).take("EXECUTE", "STATEMENT", "SET", "BEGIN")
           || new Cursor(open).take("BEGIN", "STATEMENT", "SET")) {
-        close(open, statements);
+        close(open, line, statements);
       }
     }
-    close(open, statements);
+    close(open, line, statements);
     return statements.stream()
         .takeWhile(each -> !each.cursor().peek().isAny(List.of("QUIT", "EXIT")))
         .toList();
   }
 
-  private void close(List<Token> open, List<Statement> statements) {
+  private void close(List<Token> open, int line, List<Statement> statements) {
     if (!open.isEmpty()) {
+      refuseDeepBrackets(open, line);
       String own = text.substring(open.get(0).start(), open.get(open.size() - 1).end());
-      statements.add(new Statement(own, lineOf(open.get(0)), List.copyOf(open)));
+      statements.add(new Statement(own, line, List.copyOf(open)));
       open.clear();
     }
   }
 
+  /** Types and lists are read by recursion. */
+  private void refuseDeepBrackets(List<Token> statement, int line) {
+    int round = 0;
+    int angled = 0;
+    Token before = statement.get(0);
+    for (Token token : statement) {
+      round += token.is("(") ? 1 : token.is(")") ? -1 : 0;
+      if (token.is("<") && before.isAny(Cursor.NESTING_TYPES)) {
+        angled++;
+      } else if (token.is(">") && angled > 0) {
+        angled--;
+      }
+      if (round + angled > DEEPEST) {
+        throw error(line, "more than " + DEEPEST + " brackets are open at once");
+      }
+      before = token;
+    }
+  }
+
   private int lineOf(Token token) {
-    return 1 + (int) text.chars().limit(token.start()).filter(each -> each == '\n').count();
+    return 1 + breaksIn(text.substring(0, token.start()));
+  }
+
+  private static int breaksIn(String part) {
+    return (int) part.chars().filter(each -> each == '\n').count();
   }
 
   /** Stands for an entry point, by whose package the job's own code is told from libraries. */

@@ -35,6 +35,9 @@ record Token(Kind kind, String text, int start, int end) {
         boolean quoted = kind == Kind.STRING || kind == Kind.QUOTED_NAME;
         String text = quoted ? unquoted(match.group()) : match.group();
         tokens.add(new Token(kind, text, match.start(), match.end()));
+        if (kind == Kind.UNCLOSED && text.equals("/*")) {
+          break; // Each later one would search to the end as well.
+        }
       }
     }
     return tokens;

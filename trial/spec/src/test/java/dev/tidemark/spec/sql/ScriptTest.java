@@ -301,6 +301,15 @@ class ScriptTest {
         .hasMessageStartingWith(error);
   }
 
+  @ParameterizedTest
+  @CsvSource({"ROW<a, >", "ROW(a, )"})
+  void bracketsThatNestWithoutEndAreRefusedAtTheirLine(String open, String close) {
+    String deep = (open + " ").repeat(3_000) + "INT" + close.repeat(3_000);
+    assertThatThrownBy(() -> load(SCRIPT.replace("shop STRING", "shop " + deep), BARE))
+        .isInstanceOf(BadInputException.class)
+        .hasMessageStartingWith("job.sql:2: more than 500 brackets");
+  }
+
   @Test
   void aDamagedScriptLoadsOrIsRefusedWithAPlace() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
