@@ -1,4 +1,4 @@
-# A run of under seven trials can pass with no rescale or outage
+# A run of under seven trials from a chosen seed can pass with no rescale or outage
 
 Status: open.
 
@@ -6,8 +6,10 @@ Found by a model, [giving rescales their turn](bug-short-run-has-no-rescale.md).
 
 **Cause.** Each four seeds from a multiple of four have both faults. A verdict depends on its seed alone, and not on how many others the run has.
 
-**Why it is open.** Neither cure has been tried. Owing both would make most runs of one to three trials inconclusive, and every run of a job whose calls meet no outage. Giving each seed both changes every trial, and its cost.
+**What is mended.** A run that names no seed starts at a multiple of 16. Each of those but 0 now plans a rescale and an outage, so even one trial has both. Fifteen trials in 16 are unchanged. `FaultSearchTest` shows it.
 
-**Until then,** run at least seven trials.
+**Why it is open.** With `--seed`, or in JUnit, which starts at 0 and has 16 trials by default, a short run can still lack them. Owing both would make most such runs of one to three trials inconclusive, and every run of a job whose calls meet no outage. Giving both to seed 0 changes most of the corpus, and giving them to each seed changes every trial. Neither was tried.
+
+**Until then,** leave out `--seed`, or run at least seven trials.
 
 **Test.** `RecoveriesTest.aRunOwesNoRescaleAndNoOutage`.

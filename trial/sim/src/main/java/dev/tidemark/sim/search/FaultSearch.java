@@ -38,6 +38,7 @@ public final class FaultSearch {
   private static final double ON_BOUNDARY_SHARE = 0.6;
   private static final int SEEDS_PER_FALSE_START = 16;
   private static final int FALSE_START_SEED = 5;
+  private static final int SEEDS_PER_RUN_START = 16;
   private static final int SEEDS_PER_RESCALE = 4;
   private static final int SEEDS_PER_OUTAGE = 4;
   private static final int OUTAGE_SEED = 3;
@@ -118,14 +119,15 @@ public final class FaultSearch {
   }
 
   /**
-   * Gives one seed in four an outage of the outside systems. Other refusals are aimed at the commit
-   * protocol, and so seldom meet a write, a registry's call or a file.
+   * Gives one seed in four, and the first of a run, an outage of the outside systems. Other
+   * refusals are aimed at the commit protocol, and so seldom meet a write, a registry's call or a
+   * file.
    */
   public static List<Fault> withOutage(
       List<Fault> plan, FaultSpec spec, long seed, long durationMillis) {
     if (spec.search() == FaultSpec.Search.NONE
         || !kinds(spec).contains(FaultKind.CALL_REFUSED)
-        || Math.floorMod(seed, SEEDS_PER_OUTAGE) != OUTAGE_SEED) {
+        || (Math.floorMod(seed, SEEDS_PER_OUTAGE) != OUTAGE_SEED && !mayStartARun(seed))) {
       return plan;
     }
     Draws draws = new Draws(seed, "system-outage");
@@ -149,20 +151,35 @@ public final class FaultSearch {
     return faults;
   }
 
-  /** The last of each four seeds has a rescale, if none of the four has drawn one. */
+  /**
+   * The first seed of a run has a rescale. So has the last of each four, if none of them has drawn
+   * one.
+   */
   public static List<Fault> withRescale(
       LongFunction<List<Fault>> plans, FaultSpec spec, long seed, long durationMillis) {
     List<Fault> faults = new ArrayList<>(plans.apply(seed));
     if (spec.search() != FaultSpec.Search.NONE
         && kinds(spec).contains(FaultKind.RESCALE)
-        && Math.floorMod(seed + 1, SEEDS_PER_RESCALE) == 0
-        && LongStream.range(0, SEEDS_PER_RESCALE)
-            .mapToObj(back -> plans.apply(seed - back))
-            .flatMap(List::stream)
-            .noneMatch(fault -> fault.kind() == FaultKind.RESCALE)) {
+        && (mayStartARun(seed) || endsFourWithNoRescale(plans, seed))) {
       faults.add(midway(FaultKind.RESCALE, new Draws(seed, "rescale"), durationMillis));
     }
     return faults;
+  }
+
+  private static boolean endsFourWithNoRescale(LongFunction<List<Fault>> plans, long seed) {
+    return Math.floorMod(seed + 1, SEEDS_PER_RESCALE) == 0
+        && LongStream.range(0, SEEDS_PER_RESCALE)
+            .mapToObj(back -> plans.apply(seed - back))
+            .flatMap(List::stream)
+            .noneMatch(fault -> fault.kind() == FaultKind.RESCALE);
+  }
+
+  /**
+   * A run that names no seed starts at a hash that is lowered to such a one, and may have no other
+   * trial. Seed 0 is only ever chosen.
+   */
+  private static boolean mayStartARun(long seed) {
+    return seed != 0 && Math.floorMod(seed, SEEDS_PER_RUN_START) == 0;
   }
 
   private static Fault midway(FaultKind kind, Draws draws, long durationMillis) {

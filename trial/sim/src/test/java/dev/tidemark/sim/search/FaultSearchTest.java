@@ -77,6 +77,20 @@ class FaultSearchTest {
   }
 
   @Test
+  void theFirstSeedOfARunThatNamesNoneHasARescaleAndAnOutage() {
+    FaultSpec spec = spec(Search.TARGETED, 2);
+
+    for (long seed = 16; seed < 1_000; seed += 16) {
+      List<Fault> plan =
+          FaultSearch.withRescale(each -> plan(spec, each), spec, seed, DURATION_MILLIS);
+      assertThat(FaultSearch.withOutage(plan, spec, seed, DURATION_MILLIS))
+          .anyMatch(fault -> fault.kind() == FaultKind.RESCALE)
+          .anyMatch(
+              fault -> fault.kind() == FaultKind.CALL_REFUSED && FaultSearch.lasts(fault.salt()));
+    }
+  }
+
+  @Test
   void restartsAverageWhatTheSpecAsksFor() {
     for (double crashes : new double[] {0, 1, 2, 10}) {
       FaultSpec spec = spec(Search.TARGETED, crashes);
