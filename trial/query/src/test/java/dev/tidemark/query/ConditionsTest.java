@@ -203,7 +203,8 @@ class ConditionsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id) AS n FROM o) WHERE n <= 3 AND qty > 77777",
+        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id * 2) AS n FROM o) WHERE n <= 3 AND qty > 77777",
+        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY qty DESC) AS n FROM o) WHERE n <= 3 AND qty > 77777",
         "SELECT id FROM o JOIN (VALUES %s) AS s(shop, most) ON k = shop WHERE qty > most AND shop = 20"
       })
   void noRowIsOnALimitBehindATopNOfAllKeys_orPastALookupsFirstRows(String form)

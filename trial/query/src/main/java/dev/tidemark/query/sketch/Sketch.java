@@ -110,7 +110,9 @@ public final class Sketch {
             drawing,
             new ValueTests(contract, Objects.requireNonNull(sql)),
             frames,
-            followsRanks && Survivors.suit(plan) ? new Survivors(drawing, contract, frames) : null);
+            followsRanks && Survivors.suit(plan)
+                ? new Survivors(plan, drawing, contract, frames)
+                : null);
     sketch.rowsOf(plan).ifPresent(rows -> sketch.drawing.end(rows.stream));
     return new QuerySketch(
         sketch.drawing.graph(),

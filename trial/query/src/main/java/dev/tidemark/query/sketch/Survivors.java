@@ -8,8 +8,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AsofJoin;
 import org.apache.calcite.rel.core.Filter;
 import org.apache.calcite.rel.core.Project;
@@ -25,8 +27,9 @@ import org.apache.calcite.sql.type.SqlTypeUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Draws a filter that keeps each key's first, last or foremost row, so that no later boundary is
- * met by a row that it drops. One by an id drops only repeats, and needs no stage.
+ * Draws a filter that keeps each key's first, last or foremost row, or the foremost of all, so that
+ * no later boundary is met by a row that it drops. One by an id drops only repeats, and needs no
+ * stage.
  */
 final class Survivors {
   /**
@@ -40,10 +43,18 @@ final class Survivors {
 
   private final Map<String, Integer> frames;
 
-  Survivors(Drawing drawing, Contract contract, Map<String, Integer> frames) {
+  /** The foremost totals are those of the busiest keys, and have too many terms to be aimed. */
+  private final boolean hasTotals;
+
+  Survivors(RelNode plan, Drawing drawing, Contract contract, Map<String, Integer> frames) {
+    hasTotals = hasTotals(plan);
     this.frames = frames;
     this.drawing = drawing;
     this.contract = contract;
+  }
+
+  private static boolean hasTotals(RelNode step) {
+    return step instanceof Aggregate || step.getInputs().stream().anyMatch(Survivors::hasTotals);
   }
 
   /** A survivor has no time of its own in the sketch, so no window could take it. */
@@ -83,7 +94,7 @@ final class Survivors {
       byStream.put(stream, new Ranking(key, null, descending));
     } else if (by != null
         && SqlTypeUtil.isNumeric(order.getType())
-        && !key.isEmpty()
+        && !(key.isEmpty() && hasTotals)
         && !key.contains(by)) {
       byStream.put(stream, new Ranking(key, by, descending));
     }
@@ -105,9 +116,13 @@ final class Survivors {
   /** The stream of the rows that a filter on a rank keeps, or else the same. */
   String after(Filter filter, String stream, int rank) {
     Ranking ranking = byStream.get(stream);
-    if (ranking == null
-        || RelOptUtil.conjunctions(filter.getCondition()).stream()
-            .noneMatch(test -> keepsTheFirst(test, rank, ranking.by != null))) {
+    long kept =
+        RelOptUtil.conjunctions(filter.getCondition()).stream()
+            .mapToLong(test -> firstRowsKeptBy(test, rank))
+            .filter(rows -> rows > 0)
+            .min()
+            .orElse(0);
+    if (ranking == null || kept == 0 || (kept > 1 && ranking.by == null)) {
       return stream;
     }
     Map<String, String> fields = new LinkedHashMap<>();
@@ -119,7 +134,8 @@ final class Survivors {
       return stream;
     }
     if (ranking.by != null) {
-      frames.put(stage.name(), QuerySketch.FOREMOST);
+      int rows = ranking.key.isEmpty() ? (int) Math.min(kept, Integer.MAX_VALUE) : 1;
+      frames.put(stage.name(), rows * QuerySketch.FOREMOST);
     }
     return drawing.add(stage);
   }
@@ -131,14 +147,19 @@ final class Survivors {
     return ranking.by == null && ranking.descending ? "last" : "first";
   }
 
-  private static boolean keepsTheFirst(RexNode test, int rank, boolean orMore) {
-    return test instanceof RexCall call
+  /** Or 0 if it is no such test. */
+  private static long firstRowsKeptBy(RexNode test, int rank) {
+    if (test instanceof RexCall call
         && call.isA(List.of(SqlKind.EQUALS, SqlKind.LESS_THAN_OR_EQUAL, SqlKind.LESS_THAN))
         && call.getOperands().get(0) instanceof RexInputRef column
         && column.getIndex() == rank
-        && RexUtil.removeCast(call.getOperands().get(1)) instanceof RexLiteral most
-        && ((orMore && !call.isA(SqlKind.EQUALS))
-            || Long.valueOf(call.isA(SqlKind.LESS_THAN) ? 2 : 1)
-                .equals(most.getValueAs(Long.class)));
+        && RexUtil.removeCast(call.getOperands().get(1)) instanceof RexLiteral limit) {
+      long most = Objects.requireNonNullElse(limit.getValueAs(Long.class), 0L);
+      if (call.isA(SqlKind.EQUALS)) {
+        return most == 1 ? 1 : 0;
+      }
+      return call.isA(SqlKind.LESS_THAN) ? most - 1 : most;
+    }
+    return 0;
   }
 }

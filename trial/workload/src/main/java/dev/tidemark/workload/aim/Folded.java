@@ -74,10 +74,7 @@ final class Folded extends Node {
     if (step.frameRows() != QuerySketch.FOREMOST) {
       return members;
     }
-    int order = 0;
-    while (step.folds().get(order).function().equals("first")) {
-      order++;
-    }
+    int order = all.rankedFold();
     Node foremost = members.get(0);
     long best = NULL;
     for (Node member : members) {

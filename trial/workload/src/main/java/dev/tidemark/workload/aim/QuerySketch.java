@@ -14,6 +14,9 @@ import java.util.Map;
  */
 public record QuerySketch(
     Graph graph, Map<String, Integer> frames, List<String> unseen, Needs needs) {
-  /** In place of a frame's rows: the stage keeps the one record that has its minimum or maximum. */
+  /**
+   * In place of a frame's rows: the stage keeps the one record that has its minimum or maximum. One
+   * without a key may have a multiple of this, and keeps so many.
+   */
   public static final int FOREMOST = -1;
 }

@@ -1,12 +1,15 @@
 package dev.tidemark.workload.aim;
 
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.WindowBounds;
+import dev.tidemark.spec.stages.WindowProjection.Fold;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** Groups a slice's records. A window that reaches beyond the slice's bounds is unsure. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -22,8 +25,42 @@ record Windows(
   List<Node> all() {
     if (step.frameRows() > 0) {
       return frames();
+    } else if (step.frameRows() < 0 && key.length == 0) {
+      return foremostOfAll();
     }
     return step.shape().shape() == Stage.Shape.SESSION ? sessions() : fixed();
+  }
+
+  /** The place of the minimum or maximum among the folds of a {@link QuerySketch#FOREMOST}. */
+  int rankedFold() {
+    int order = 0;
+    while (step.folds().get(order).function().equals("first")) {
+      order++;
+    }
+    return order;
+  }
+
+  /** Each has a window of its own, so that each can be put on another boundary. */
+  private List<Node> foremostOfAll() {
+    int place = rankedFold();
+    Fold fold = step.folds().get(place);
+    ToLongFunction<Node> term = each -> each.values == null ? Type.NULL : each.values[place];
+    Comparator<Node> ascending =
+        fold.floating()
+            ? Comparator.comparingDouble(each -> Double.longBitsToDouble(term.applyAsLong(each)))
+            : Comparator.comparingLong(term);
+    List<Node> kept = new ArrayList<>();
+    for (Node record :
+        passingInOrder().stream()
+            .filter(each -> term.applyAsLong(each) != Type.NULL)
+            .sorted(fold.function().equals("min") ? ascending : ascending.reversed())
+            .limit(step.frameRows() / QuerySketch.FOREMOST)
+            .toList()) {
+      Folded alone = new Folded(record, from, to, this);
+      alone.add(record);
+      kept.add(alone);
+    }
+    return kept;
   }
 
   private List<Node> fixed() {
