@@ -8,4 +8,4 @@ Found by a model, testing the fixes to trials. [Rescaling operators with their o
 
 **Fix.** An operator with its own width keeps it, unless it has room to double. Such an operator is still never rescaled.
 
-**Test.** `OwnParallelismIT`.
+**Test.** `OwnParallelismIT`. Its first form held the capped map to the model, so its job failed with or without the fix.

@@ -24,7 +24,9 @@ class OwnParallelismIT {
     assertThat(run.of(LongStream.range(0, 4), "step=own-width-unkeyed", FAULTS).verdicts())
         .map(Verdict::outcome)
         .contains(Outcome.FAIL);
-    assertThat(run.of(LongStream.range(0, 12), "step=unkeyed-before-capped", FAULTS).verdicts())
+    // A second rescale could grow it back from one task, with no room needed.
+    String once = "faults.pinned=[{kind: rescale, point: commit-gap, checkpoint: 2}]";
+    assertThat(run.of(LongStream.range(0, 8), "step=unkeyed-after-capped", once).verdicts())
         .as("beside an operator that cannot grow")
         .map(Verdict::outcome)
         .contains(Outcome.FAIL);

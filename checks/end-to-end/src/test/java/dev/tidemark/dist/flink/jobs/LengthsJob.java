@@ -48,12 +48,13 @@ public final class LengthsJob {
                   .process(new HandKeptState.FreshPartner(length.toMillis()));
           case "own-width" -> keyed.process(new Total(0)).setParallelism(3);
           case "own-width-unkeyed" -> keyed.process(new HandKeptState.Totals()).setParallelism(3);
-          case "unkeyed-before-capped" ->
-              keyed
-                  .process(new HandKeptState.Totals())
+          case "unkeyed-after-capped" ->
+              events
                   .map(Row::copy)
                   .setParallelism(3)
-                  .setMaxParallelism(3);
+                  .setMaxParallelism(3)
+                  .keyBy(row -> row.key)
+                  .process(new HandKeptState.Totals());
           case "rare" -> keyed.process(new Rare(length.toMillis(), false));
           case "after-quiet" -> keyed.process(new Rare(length.toMillis(), true));
           case "first" -> events.keyBy(row -> row.count).process(new FirstOfItsId(length, false));
