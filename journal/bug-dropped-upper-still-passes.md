@@ -9,7 +9,7 @@ Status: fixed.
 **Fix.** One key is `Mixed` if a query lowers it, and one has spaces around it if a query trims it. A stated schema's strings are respelled, and its enums are not.
 Two keys that differ only in case were dropped, since a right job's table in MySQL would take them for one.
 
-**Left.** By the code, a lost `LOWER` on both sides of a join still passes, if no row shows the key.
+**Left.** [A join that loses its `LOWER`](bug-join-that-loses-its-lower-passes.md).
 
 **Cost.** Such specs draw other events than before.
 

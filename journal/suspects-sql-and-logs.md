@@ -8,7 +8,7 @@ A review of 0.7.0 predicted siblings of its bugs, and testers left leads. A mode
 | Suspect | What holds it |
 |---|---|
 | A script may name any `table-name` | `AgreedTablesTest.ofAllValuesTypesAndSizesOnlyTheFreeOnesMayChange` |
-| An idle time-out that is added after `init` is adopted | It is, since the file has no `SET`. Tried: 8 of 8 inconclusive over late events. Where it makes no event late it would pass, so state `idleness` |
+| An idle time-out that is added after `init` is adopted | [It is, and that is open](bug-changed-idle-time-out-is-adopted.md) |
 | Any `TIMESTAMPADD` excuses a local zone | [Fixed](bug-local-zone-not-refused.md) |
 | Binary keys merge | `RecordedFileTest.aBinaryKeyIsNotTakenForText` |
 | A renamed `or null` field reads as null | `LinkTest.aFieldThatNoRowHasKeepsARunFromPassingIfItMayBeUsed` |

@@ -169,6 +169,17 @@ class ConditionsTest {
         .isEqualTo(right.rowsOf(right.query));
   }
 
+  @Test
+  void noTwoKeysOfAJoinDifferOnlyInCase() throws SQLException {
+    String sql = "SELECT id, COUNT(*) AS n FROM o JOIN f ON LOWER(o.k) = LOWER(f.k) GROUP BY id";
+    Trial right = Trial.of(sql);
+
+    assertThat(right.rowsOf(Trial.of(sql.replace("LOWER", "")).query))
+        .as("expected to fail: join-that-loses-its-lower-passes")
+        .isNotEmpty()
+        .isEqualTo(right.rowsOf(right.query));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"ASC", "DESC"})
   void theRowThatADeduplicationKeepsIsOnALaterBoundary(String order) throws SQLException {

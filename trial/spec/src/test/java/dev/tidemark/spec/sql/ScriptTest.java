@@ -311,6 +311,13 @@ class ScriptTest {
   }
 
   @Test
+  void anIdleTimeOutThatChangesAfterInitBecomesTheContracts() throws IOException {
+    assertThat(loadAgreed(SCRIPT.replace("'2 min'", "'2 s'")).contract())
+        .as("expected to fail: changed-idle-time-out-is-adopted")
+        .isNotEqualTo(loadAgreed(SCRIPT).contract());
+  }
+
+  @Test
   void aDamagedScriptLoadsOrIsRefusedWithAPlace() throws IOException {
     SplittableRandom random = new SplittableRandom(1);
     for (int round = 0; round < 2_000; round++) {
