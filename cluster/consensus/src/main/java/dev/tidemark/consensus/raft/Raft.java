@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftConfigurationProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
@@ -225,13 +226,22 @@ public final class Raft implements AutoCloseable {
    */
   public List<Member> possibleVoters() {
     RaftConfiguration newest = division.getRaftConf();
-    RaftConfigurationProto committed = hooks.committedMembership().getConfigurationEntry();
+    LogEntryProto applied = hooks.committedMembership();
+    RaftConfigurationProto committed = applied.getConfigurationEntry();
     List<RaftPeer> peers = new ArrayList<>(ProtoUtils.toRaftPeers(committed.getPeersList()));
     peers.addAll(ProtoUtils.toRaftPeers(committed.getOldPeersList()));
+    // A leader begins a change only once the one before is committed, applied here or not.
+    internals
+        .lastChange(applied.getIndex(), newest.getLogEntryIndex())
+        .ifPresent(change -> peers.removeIf(peer -> !names(change, peer)));
     peers.removeIf(peer -> peer.getId().equals(division.getId()));
     peers.addAll(0, newest.getPreviousPeers());
     peers.addAll(0, newest.getCurrentPeers());
     return Protos.members(peers.stream().distinct().toList());
+  }
+
+  private static boolean names(RaftConfiguration joint, RaftPeer peer) {
+    return joint.getPreviousPeers().contains(peer) || joint.getCurrentPeers().contains(peer);
   }
 
   public Optional<Member> leader() {

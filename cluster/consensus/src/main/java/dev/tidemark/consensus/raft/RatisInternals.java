@@ -4,15 +4,17 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.NavigableMap;
 import java.util.Optional;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.util.MemoizedCheckedSupplier;
 
 /**
- * What Ratis has no public handle for: its storage, its applier, and the steps of an election. This
- * is the only reflection, and all of it is looked up at the start, so a release of Ratis that lacks
- * any fails at once.
+ * What Ratis has no public handle for: its storage, its applier, its memberships, and the steps of
+ * an election. This is the only reflection, and all of it is looked up at the start, so a release
+ * of Ratis that lacks any fails at once.
  */
 final class RatisInternals {
   private final RaftServer.Division division;
@@ -20,6 +22,8 @@ final class RatisInternals {
   private final Object state;
   private final Object applier;
   private final Field applierState;
+  private final Object membershipLock;
+  private final NavigableMap<?, ?> memberships;
   private final Method isRunning;
   private final Method changeToCandidate;
   private final Method changeToFollower;
@@ -37,8 +41,10 @@ final class RatisInternals {
       role = method(server, "getRole").invoke(division);
       state = method(server, "getState").invoke(division);
       applier = method(state.getClass(), "getStateMachineUpdater").invoke(state);
-      applierState = applier.getClass().getDeclaredField("state");
-      applierState.setAccessible(true);
+      applierState = field(applier, "state");
+      membershipLock = field(state, "configurationManager").get(state);
+      memberships =
+          (NavigableMap<?, ?>) field(membershipLock, "configurations").get(membershipLock);
       isRunning = method(server, "isRunning");
       changeToCandidate = method(server, "changeToCandidate", boolean.class);
       changeToFollower =
@@ -67,11 +73,9 @@ final class RatisInternals {
       throws IOException {
     try {
       Object state = method(division.getClass(), "getState").invoke(division);
-      Field field = state.getClass().getDeclaredField("raftStorage");
-      field.setAccessible(true);
       MemoizedCheckedSupplier<RatisStorage, IOException> ours =
           MemoizedCheckedSupplier.valueOf(() -> storage);
-      field.set(state, ours);
+      field(state, "raftStorage").set(state, ours);
     } catch (ReflectiveOperationException e) {
       throw new IOException("This version of Ratis keeps its storage in another way: " + e, e);
     }
@@ -91,6 +95,17 @@ final class RatisInternals {
       return applierState.get(applier).toString().equals("RELOAD");
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("It was made accessible", e);
+    }
+  }
+
+  /** The last joint membership in the log that lies after one index and not after another. */
+  Optional<RaftConfiguration> lastChange(long after, long upTo) {
+    synchronized (membershipLock) {
+      return memberships.descendingMap().values().stream()
+          .map(RaftConfiguration.class::cast)
+          .filter(each -> each.getLogEntryIndex() > after && each.getLogEntryIndex() <= upTo)
+          .filter(each -> !each.getPreviousPeers().isEmpty())
+          .findFirst();
     }
   }
 
@@ -139,6 +154,12 @@ final class RatisInternals {
     } catch (IllegalAccessException e) {
       throw new IllegalStateException("It was made accessible", e);
     }
+  }
+
+  private static Field field(Object owner, String name) throws NoSuchFieldException {
+    Field field = owner.getClass().getDeclaredField(name);
+    field.setAccessible(true);
+    return field;
   }
 
   private static Method method(Class<?> owner, String name, Class<?>... parameters)

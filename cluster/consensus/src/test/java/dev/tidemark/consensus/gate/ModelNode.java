@@ -123,6 +123,12 @@ final class ModelNode {
     Set<Integer> voters = new TreeSet<>();
     if (disk.committed() > 0) {
       voters.addAll(membersIn(disk.log().subList(0, disk.committed()), world.founders).all());
+      disk.log().stream()
+          .skip(disk.committed())
+          .map(Entry::members)
+          .filter(members -> members != null && members.isJoint())
+          .reduce((earlier, later) -> later)
+          .ifPresent(change -> voters.retainAll(change.all()));
       voters.remove(index);
     }
     voters.addAll(members().all());
