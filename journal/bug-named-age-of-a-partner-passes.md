@@ -7,6 +7,7 @@ Status: fixed.
 **Cause.** [`FormulaLengths`](bug-length-in-a-formula-passes.md) read each formula alone, so no span was stretched to six hours. Nor did it see an age that was divided into seconds.
 
 **Fix.** It follows a name to the field above, looks through roundings, and keeps each term's divisor.
+A second model found that the first fix missed `coalesce`, `greatest` and a limit of `6 * hour`, which it now reads too.
 
 **Cost.** Such specs get longer spans.
 

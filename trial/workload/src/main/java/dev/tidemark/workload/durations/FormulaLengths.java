@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
  */
 record FormulaLengths(Set<String> ownTimes, Set<String> partnersTimes) {
   private static final Set<String> ORDERS = Set.of("<", "<=", ">", ">=");
-  private static final Set<String> SUMS = Set.of("+", "-", "abs");
+  private static final Set<String> SUMS_AND_CHOICES =
+      Set.of("+", "-", "abs", "coalesce", "greatest", "least");
   private static final Set<String> ROUNDINGS =
       Set.of("round", "round_even", "floor", "ceil", "trunc");
 
@@ -53,7 +54,8 @@ record FormulaLengths(Set<String> ownTimes, Set<String> partnersTimes) {
             && time.isPresent()
             && oneOf(partnersTimes, terms).isPresent()
         ? terms.stream()
-            .map(term -> Math.round(constant(term.value) / term.divisor * time.get().divisor))
+            .map(
+                term -> Math.round(constant(term.value, above) / term.divisor * time.get().divisor))
             .filter(millis -> millis > 0)
         : call.arguments().stream().flatMap(argument -> in(argument, above));
   }
@@ -73,23 +75,27 @@ record FormulaLengths(Set<String> ownTimes, Set<String> partnersTimes) {
       return itself.stream();
     }
     List<Expression> arguments = call.arguments();
-    if (SUMS.contains(call.function())) {
+    if (SUMS_AND_CHOICES.contains(call.function())) {
       return arguments.stream().flatMap(argument -> termsOf(argument, above));
     }
     if (ROUNDINGS.contains(call.function())) {
       return termsOf(arguments.get(0), above);
     }
-    double divisor = call.function().equals("/") ? constant(arguments.get(1)) : 0;
+    double divisor = call.function().equals("/") ? constant(arguments.get(1), above) : 0;
     return divisor > 0
         ? termsOf(arguments.get(0), above).map(term -> new Term(term.value, term.divisor * divisor))
         : itself.stream();
   }
 
   /** Or 0 if it is none. */
-  private static double constant(Expression term) {
+  private static double constant(Expression term, Map<String, List<Term>> above) {
+    if (term instanceof Expression.Name name) {
+      List<Term> terms = above.getOrDefault(name.name(), List.of());
+      return terms.size() == 1 ? constant(terms.get(0).value, Map.of()) / terms.get(0).divisor : 0;
+    }
     if (term instanceof Call call && call.function().equals("*")) {
       return call.arguments().stream()
-          .mapToDouble(FormulaLengths::constant)
+          .mapToDouble(factor -> constant(factor, above))
           .reduce(1, (one, other) -> one * other);
     }
     return term instanceof Expression.Numeral number ? number.value().abs().doubleValue() : 0;
