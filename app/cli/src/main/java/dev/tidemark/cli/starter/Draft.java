@@ -96,7 +96,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Slot slot)
       throws IOException, InterruptedException {
     StarterSpec spec = new StarterSpec(survey, form, ignored);
-    String yaml = spec.write(job.pipeline());
+    String yaml = Tolerances.withoutNeedless(spec.write(job.pipeline()), job.folder);
     try {
       String runnable =
           BareSpec.nearest(yaml, job.pipeline(), survey.job(), form == StarterSpec.Form.COMPARE);
