@@ -5,6 +5,7 @@ import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.DraftMark;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.CalledHazards;
@@ -29,6 +30,7 @@ import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A spec that has been tried in a few small trials.
@@ -42,6 +44,8 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Pattern.compile("rows of '(\\S+)' differ even between runs .*which differ in (.*?)\\. They");
   private static final Pattern CHANGED =
       Pattern.compile("with a wrong '([^']+)'\\. If the job means to change it");
+  private static final String THROWS =
+      "The job keeps throwing. If production has no such records, describe their fields or write a generator. ";
   private static final String SMALL = "workload.events=4000";
   private static final String CONFIRMED = "assume.unconfirmed-draft=true";
 
@@ -55,7 +59,10 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
           Assumption.SAME_PLAN,
           Assumption.HARMLESS_POOLS);
 
-  /** In the first of these forms that gets a verdict, or else in the first. */
+  /**
+   * In the first of these forms that gets a verdict, or else in the first. A crash loop is a
+   * verdict: a form under which the job does not throw only lacks the records that it throws on.
+   */
   static Draft of(List<StarterSpec.Form> forms, Deployment job, Survey survey, Slot slot)
       throws IOException, InterruptedException {
     Map<String, Map<String, String>> ignored = new HashMap<>();
@@ -63,11 +70,28 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     do {
       first = of(forms.get(0), ignored, job, survey, slot);
     } while (first.obstacle.filter(why -> ignoresMore(why, ignored)).isPresent());
-    if (first.obstacle.isEmpty() || forms.size() == 1) {
+    if (first.obstacle.isEmpty() || first.obstacle.get().startsWith(THROWS) || forms.size() == 1) {
       return first;
     }
     Draft other = of(forms.subList(1, forms.size()), job, survey, slot);
-    return other.obstacle.isEmpty() ? other : first;
+    if (other.obstacle.isPresent()) {
+      return first;
+    }
+    // A draft of stages with no window says itself what it leaves out.
+    return forms.get(0) == StarterSpec.Form.STAGES
+        ? other.insteadOfStages(first.obstacle.get())
+        : other;
+  }
+
+  private Draft insteadOfStages(String why) {
+    String what = "windows and late events, since a draft of stages got no verdict: " + why;
+    return new Draft(
+        yaml.replaceFirst(
+            "(?m)^(  compare: fault-free +# )",
+            "$1" + DraftMark.BY_HAND + ": in place of stages, "),
+        Stream.concat(leftOut.stream(), Stream.of(what)).toList(),
+        hazards,
+        obstacle);
   }
 
   /**
@@ -204,9 +228,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     Optional<String> obstacle = Optional.empty();
     for (Verdict verdict : verdicts) {
       if (verdict.ending() == Ending.Kind.CRASH_LOOP) {
-        return Optional.of(
-            "The job keeps throwing. If production has no such records, describe their fields or write a generator. "
-                + verdict.reason());
+        return Optional.of(THROWS + verdict.reason());
       }
       if (verdict.outcome() == Outcome.FAIL) {
         return Optional.empty();
