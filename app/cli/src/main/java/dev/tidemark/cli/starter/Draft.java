@@ -44,6 +44,8 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Pattern.compile("rows of '(\\S+)' differ even between runs .*which differ in (.*?)\\. They");
   private static final Pattern CHANGED =
       Pattern.compile("with a wrong '([^']+)'\\. If the job means to change it");
+  private static final Pattern NOT_ONE_ROW =
+      Pattern.compile("was emitted twice in one firing|was not emitted when its window fired");
   private static final String THROWS =
       "The job keeps throwing. If production has no such records, describe their fields or write a generator. ";
   private static final String SMALL = "workload.events=4000";
@@ -130,7 +132,12 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
               .filter(each -> each.assumption() != Assumption.UNCONFIRMED_DRAFT)
               .collect(Collectors.partitioningBy(each -> STAND_INS.contains(each.assumption())));
       yaml += assumptions(hazards.getOrDefault(true, List.of()));
-      yaml = strictest(yaml, job, slot);
+      Map<String, String> letOff = new TreeMap<>();
+      yaml = strictest(yaml, letOff, job, slot);
+      List<String> leftOut = new ArrayList<>(spec.leftOut());
+      letOff.forEach(
+          (stage, why) ->
+              leftOut.add("how many records a firing of %s emits. %s".formatted(stage, why)));
       List<Verdict> verdicts =
           yaml.contains(SpecOptions.FILL_IN)
               ? List.of()
@@ -143,7 +150,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       }
       return new Draft(
           yaml,
-          spec.leftOut(),
+          leftOut,
           HazardList.of(hazards.getOrDefault(false, List.of()), Assume.DEFAULT, Console.style()),
           obstacle(verdicts));
     } catch (BadInputException refusal) {
@@ -155,18 +162,42 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     }
   }
 
-  /** A window is let off its one record for each firing only if a trial shows the need. */
-  private static String strictest(String yaml, Deployment job, Slot slot)
+  /**
+   * A window is let off its one record for each firing only if a trial shows the need.
+   *
+   * @param letOff gets what showed that, by stage
+   */
+  private static String strictest(
+      String yaml, Map<String, String> letOff, Deployment job, Slot slot)
       throws IOException, InterruptedException {
-    String strict = StarterStages.withOneRowEach(yaml);
+    String strict = StarterStages.withOneRowEach(yaml, letOff.keySet());
     if (strict.equals(yaml) || yaml.contains(SpecOptions.FILL_IN)) {
       return yaml;
     }
     Verdict calm = slot.run(Subject.of(load(strict, job, CONFIRMED, "faults.search=none")), 1);
-    // A wrong value says nothing of how many records a firing has.
-    return calm.findings().stream().anyMatch(found -> found.kind() != FindingKind.WRONG_TOTAL)
-        ? yaml
-        : strict;
+    for (Finding found : calm.findings()) {
+      if (found.stage() != null
+          && NOT_ONE_ROW.matcher(found.message()).find()
+          && letOff.putIfAbsent(found.stage(), found.message()) == null) {
+        return strictest(yaml, letOff, job, slot);
+      }
+    }
+    // A firing that goes to a side output shows only later, as a record that is missing there.
+    Optional<Finding> unplaced = calm.findings().stream().filter(Draft::mayBeOfRows).findFirst();
+    if (unplaced.isEmpty() || calm.findings().stream().anyMatch(Draft::isOfARollUp)) {
+      return strict;
+    }
+    letOff.put("any window", unplaced.get().message());
+    return yaml;
+  }
+
+  private static boolean mayBeOfRows(Finding found) {
+    return found.kind() != FindingKind.WRONG_TOTAL && found.kind() != FindingKind.CRASH_LOOP;
+  }
+
+  /** The job counts an update beside the total that it replaces, which no draft may excuse. */
+  private static boolean isOfARollUp(Finding found) {
+    return found.message().contains("say 'updates: add'");
   }
 
   private static LoadedSpec load(String yaml, Deployment job, String... sets) {

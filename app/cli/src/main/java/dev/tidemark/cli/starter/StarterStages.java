@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -42,11 +43,15 @@ final class StarterStages {
     return job.stages().stream().anyMatch(stage -> stage.kind().isWindow());
   }
 
-  /** The same draft, in which each firing of a window owes exactly one record. */
-  static String withOneRowEach(String draft) {
-    return draft.replaceAll(
-        "(?m)^( +)" + ANY_ROWS + " .*",
-        "$1# " + ANY_ROWS + " # if a firing may emit no record, or several");
+  /** The same draft, in which each firing of any other window owes exactly one record. */
+  static String withOneRowEach(String draft, Set<String> except) {
+    return Pattern.compile("(?m)^( {4}(\\S+):\\n(?: {6}.*\\n)*? +)" + ANY_ROWS + " .*")
+        .matcher(draft)
+        .replaceAll(
+            window ->
+                except.contains(window.group(2))
+                    ? "$0"
+                    : "$1# " + ANY_ROWS + " # if a firing may emit no record, or several");
   }
 
   /** Flink names an operator after its classes, as in {@code Window(Tumbling..., Sum)}. */

@@ -21,6 +21,17 @@ class DraftHidesNothingIT {
     assertThat(said).contains("The job keeps throwing", "cannot write a late event");
   }
 
+  @Test
+  void onlyTheWindowThatEmitsSeveralRecordsIsLetOff() throws Exception {
+    String said = init("--rolled-up-rows", "2");
+
+    assertThat(Files.readAllLines(spec()))
+        .map(line -> line.strip().split(" # ", 2)[0].strip())
+        .containsSubsequence("visits:", "# rows: any", "roll-up:", "rows: any");
+    assertThat(said).containsPattern("NOT CHECKED: .*roll-up.*emitted twice in one firing");
+    assertThat(new Tidemark(folder).run("check", spec()).expect(1).out()).contains("updates: add");
+  }
+
   private Path spec() {
     return folder.resolve("tidemark.yaml");
   }
