@@ -224,8 +224,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One rule decides what is green](one-rule-for-green.md)
 - [The promises that the manual had dropped](promises-that-the-manual-dropped.md)
 - [The planted bugs' rates in 0.8.0](rates-of-0.8.0.md)
+- [Dumps from the real kcat, and files as people save them](real-dumps-and-variants.md)
 - [When recorded records come, and where the faults fall](recorded-arrivals.md)
 - [Rougher inputs, which leave saved cases alone](rough-inputs.md)
+- [The predicted siblings and the leads of SQL and logs](suspects-sql-and-logs.md)
 - [A trial decides whether the deployed release keeps the contract](upgrades-across-contracts.md)
 - [What the fixes of 0.8.0 cost](what-0.8.0-costs.md)
 - [Faults that no trial has, and why no job is refused for them](what-no-trial-has.md)
@@ -234,26 +236,29 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Bugs that are open
 
-- [A job that reads a static map of a million objects nearly hangs](bug-census-stalls-large-static-table.md)
+- [A script's changed idle time-out becomes its contract](bug-changed-idle-time-out-is-adopted.md)
 - [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
-- [A run of under seven trials can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
+- [Behind a join, the guard reopens windows if very many events are late](bug-dense-stragglers-refute-sound-watermark.md)
+- [A run of under seven trials from a chosen seed can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
-- [The guard drops events if a decoder that only Jackson calls moves their times back](bug-guard-misses-decoder-that-a-library-calls.md)
 - [The guard drops a few events if a schema or a file moves their times back](bug-guard-misses-shift-outside-the-code.md)
-- [The guard keeps a job from starting if its decoder calls a large library, such as fastjson2](bug-guard-stalls-main-on-third-party-library.md)
-- [A job that hashes a very large immutable set for each record nearly hangs](bug-kept-hash-is-walked-for-each-record.md)
-- [A static under a lock that is taken twice is called racy](bug-lock-taken-twice-is-no-lock.md)
-- [A harmless change to a decoder makes the guard reopen windows, and fails the upgrade](bug-ordinary-commit-fails-guarded-upgrade.md)
+- [Before sessions, the guard drops events that an unseen change moves back by under 15 minutes](bug-guard-misses-small-shift-before-sessions.md)
+- [A join that loses its LOWER passes](bug-join-that-loses-its-lower-passes.md)
+- [Sizes of 0.7.0 that are numbers are split if each had its own rebuild](bug-numbered-sizes-of-rebuilds-are-split.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
+- [A race in the last rows of a very large table passes](bug-races-in-a-large-tables-last-rows.md)
 - [A race on a known library's static field passes](bug-races-in-a-librarys-statics.md)
 - [A rare bug hides behind a listed one of its kind](bug-rare-bug-hides-behind-listed-one.md)
 - [An upgrade is inconclusive if neither release runs on the other's records](bug-releases-with-no-common-world.md)
-- [The guard restores no watermark in any deployment if a decoder holds a `SimpleDateFormat`](bug-same-jar-reopens-windows-with-date-format.md)
 - [A script without agreed tables follows its own mistakes](bug-script-without-agreed-tables-passes.md)
 - [A wrong short timer can hide behind a long one](bug-short-timer-hides-behind-a-long-one.md)
 - [A sick machine is still believed alone in some cases](bug-sick-machine-is-believed-alone.md)
 - [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
-- [A wrong limit passes behind a top-N of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
+- [A wrong date for the event time, or a lost ABS of a total, passes](bug-some-dates-and-signs-are-not-drawn.md)
+- [A wrong limit passes behind some ranks of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
+- [Some standard trials do not fit 512 MiB](bug-standard-trial-outgrows-512-mib.md)
+- [A static table that each task loads anew is called racy](bug-table-that-each-task-loads-is-called-racy.md)
+- [After a full stop, all can wait for the member that was removed last](bug-unapplied-last-removal-is-waited-for.md)
 
 ## Bugs that were fixed in 0.8.0
 
@@ -261,6 +266,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`cluster add` beside a dead member stalls if the newcomer restarts](bug-add-beside-a-dead-member-stalls.md)
 - [A guarded job that added a topic was told to add its guard](bug-added-topic-is-told-to-add-its-guard.md)
 - [A main method that dies once its topic exists passed](bug-admin-creates-a-topic-that-exists.md)
+- [A build with a determinism alarm passes at a smaller size](bug-alarm-counts-at-one-size-only.md)
 - [An alarm now and then names no event](bug-alarm-loses-its-event.md)
 - [Any team can take the name of a pipeline's mutants](bug-any-team-claims-mutants.md)
 - [Any wait flushed all of a producer's records](bug-any-wait-flushes-the-producer.md)
@@ -281,12 +287,14 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A wrong threshold passed behind a top-N](bug-boundary-behind-a-top-n-passes.md)
 - [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
 - [Late rows that are not JSON passed under `format: json`](bug-broken-json-in-copied-output-passes.md)
+- [A commit passes on other seeds beside the finding of a cancelled run](bug-cancel-leaves-finding-undecided.md)
 - [An operator that could not grow kept all others from growing](bug-capped-operator-stops-all-scale-ups.md)
 - [A mended case failed under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
 - [A saved case replayed the old script after it was mended](bug-case-keeps-the-old-script.md)
 - [A saved case passed while its bug was still there](bug-case-passes-with-its-bug.md)
 - [A write that copied an id from PostgreSQL's catalog could not replay](bug-catalog-id-does-not-replay.md)
 - [A catch that swallowed a chained `FileSink`'s errors passed](bug-catch-around-file-sink-passes.md)
+- [A large static table nearly stopped the trials](bug-census-stalls-large-static-table.md)
 - [A chain hid the aborted rows of a transactional upsert topic](bug-chain-hides-aborted-upserts.md)
 - [A topic that was keyed by another field spread the reader's keys unseen](bug-chain-keyed-by-another-field-passes.md)
 - [A chain passed though its reader misread every row](bug-chain-misfit-passes.md)
@@ -308,6 +316,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A query took any computed event time for an alias](bug-computed-event-time-misread.md)
 - [A query's `CONCAT_WS` left a separator before a last null](bug-concat-ws-trailing-null.md)
 - [`confirm` accepted a drafted tolerance with all the other lines](bug-confirm-accepts-a-tolerance.md)
+- [A bare `confirm` accepted a tolerance for floats](bug-confirm-accepts-float-tolerance.md)
 - [The shipped containers ran jobs with no isolation](bug-containers-run-jobs-unisolated.md)
 - [Four counters told a job what its runner had run before](bug-counters-outlive-a-trial.md)
 - [A crash loop was blamed on a fault's exception](bug-crash-loop-blames-a-faults-exception.md)
@@ -323,6 +332,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A damaged spill file failed a right job for good](bug-damaged-spill-fails-right-job.md)
 - [The dashboard's token read the default team's jars](bug-dashboard-token-reads-default-teams-jars.md)
 - [Successive transactions got the same `now()`](bug-database-clock-stands-still.md)
+- [`>` passed for `>=` against a date](bug-date-limit-never-met.md)
 - [A migration in contract.ddl was ignored](bug-ddl-file-ignores-later-statements.md)
 - [Another partitioner, or another path in a URL, passed](bug-ddl-options-not-compared.md)
 - [`declare-gone` presents a retired key](bug-declare-gone-picks-retired-key.md)
@@ -339,9 +349,11 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A job that cleans a field before its window failed its own draft](bug-draft-fails-job-that-maps-before-window.md)
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
 - [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
+- [A script that forgot ABS, or a test for negative amounts, passed](bug-dropped-abs-passes.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
 - [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
 - [A script that forgot UPPER and TRIM passed](bug-dropped-upper-passes.md)
+- [A lost LOWER or TRIM still passed on a key, and in an Avro string](bug-dropped-upper-still-passes.md)
 - [An election forgets a finding that waits for its witness](bug-election-forgets-withheld-finding.md)
 - [An empty loop that waited for a send never ended](bug-empty-loop-on-a-send-hangs.md)
 - [An endless job with no `finish()` failed at the input's end](bug-end-of-input-fails-endless-job.md)
@@ -355,6 +367,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Exports lacked the records' keys](bug-exports-lack-record-keys.md)
 - [A failed commit passed in the middle of an upgrade](bug-failed-commit-passes-mid-upgrade.md)
 - [Content that had failed ran out of runs](bug-failed-content-runs-out-of-runs.md)
+- [A rebuild that failed passes under a new label](bug-failed-rebuild-passes-under-new-label.md)
 - [A failed run turned green when the size that had failed expired](bug-failed-run-turns-green-when-other-size-expires.md)
 - [A failure from before the upgrade did not reach a new label](bug-failure-from-before-upgrade-is-not-shared.md)
 - [Right watermarks fail before a ChangelogNormalize](bug-false-bad-watermark.md)
@@ -375,6 +388,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A follower redirects a wrong password](bug-follower-redirects-a-wrong-password.md)
 - [A forgotten deduplication passed when the totals were ignored](bug-forgotten-dedup-passes.md)
 - [A contract with formulas was barred as one that proves nothing](bug-formulas-count-as-proving-nothing.md)
+- [A script differed from the tables that `init` had just copied from it](bug-fresh-draft-differs-from-its-own-url.md)
 - [A frozen coordinator's time counts towards retention](bug-frozen-time-counts-as-retention.md)
 - [A gate waited for a long run of the same content](bug-gate-waits-for-long-run-of-same-content.md)
 - [A commit expires seconds after its gate passed](bug-gated-commit-expires-for-good.md)
@@ -384,11 +398,13 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [With chaining off, the guard chained earlier sinks, and a source lost its state](bug-guard-chains-earlier-sinks.md)
 - [The guard took away a window's maximum parallelism](bug-guard-drops-max-parallelism.md)
 - [The guard missed ordinary changes of a timestamp assigner](bug-guard-misses-changed-assigner.md)
+- [The guard dropped events if a decoder that only Jackson calls moved their times back](bug-guard-misses-decoder-that-a-library-calls.md)
 - [The guard dropped a few events if a new decoder moved their times back](bug-guard-misses-shift-outside-the-assigner.md)
 - [The guard missed a shift back in time that left some records ahead](bug-guard-misses-small-shift-of-time.md)
 - [The guard dropped a topic that was added behind a `HybridSource`](bug-guard-misses-topic-of-hybrid-source.md)
 - [A guarded job with `readFile` was refused](bug-guard-parts-file-monitor-from-reader.md)
 - [Two of the guard's refusals gave advice that could not be followed](bug-guard-refusals-advice-fails.md)
+- [The guard kept a job from starting if its decoder called a large library, such as fastjson2](bug-guard-stalls-main-on-third-party-library.md)
 - [With sessions, a fixed job id or at-least-once checkpoints, the guard dropped a deployment's old events](bug-guard-stop-is-off-for-some-jobs.md)
 - [The guard stopped a job whose window would have counted every record](bug-guard-stops-job-that-drops-nothing.md)
 - [A newer guard changed the ids within an earlier sink](bug-guard-upgrade-loses-sinks-state.md)
@@ -405,11 +421,15 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A held record with the id 0 could not be followed](bug-held-record-with-id-zero.md)
 - [The guard lost the records that it held if an idle job ended](bug-held-records-lost-when-idle-job-ends.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
+- [A private helper under its callers' lock was called racy](bug-helper-under-its-callers-lock-is-called-racy.md)
 - [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
+- [A sink on HikariCP got no verdict with MySQL](bug-hikari-on-mysql-is-never-judged.md)
 - [A sink on HikariCP spun until the watchdog ended it](bug-hikari-pool-spins.md)
 - [Held rows passed under a query of sessions, running totals or as-of joins](bug-hold-passes-under-other-queries.md)
+- [A very deep type crashed the command, and a huge script stalled it](bug-huge-script-overflows-the-stack.md)
 - [A changelog into Iceberg never passed](bug-iceberg-changelog-never-passes.md)
 - [A repeated Iceberg commit that changed nothing failed](bug-iceberg-idempotent-upsert-fails.md)
+- [An upgrade to another catalog of one server passed](bug-iceberg-upgrade-to-another-prefix-passes.md)
 - [The wait at a trial's end made held rows late](bug-idle-wait-at-the-end-makes-rows-late.md)
 - [Generated ids always rose](bug-ids-always-rise.md)
 - [An ignored field, or a session, failed a job that skips or filters](bug-ignored-field-fails-other-habits.md)
@@ -433,8 +453,10 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A rerun in JUnit passed a spec that no trial had tested](bug-junit-rerun-passes-untested-spec.md)
 - [JUnit skipped the cases in a subfolder](bug-junit-skips-cases-in-subfolders.md)
 - [A job whose rows Kafka 4 refuses passed](bug-kafka-4-refuses-future-timestamps.md)
+- [A kept hash was worked out again for each record](bug-kept-hash-is-walked-for-each-record.md)
 - [With `--known`, an unchanged job was called worse](bug-known-calls-unchanged-job-worse.md)
 - [Some equal collections and annotations still hashed apart](bug-large-collections-hash-apart.md)
+- [Aborted lines at the end of a recorded partition were not played](bug-last-aborted-lines-are-dropped.md)
 - [Late rows with negated amounts pass](bug-late-output-values-not-compared.md)
 - [A late copy of `team set` undid a later one](bug-late-team-set-undoes-a-later-one.md)
 - [A join that releases several records at once never passes](bug-latest-join-that-waits-never-passes.md)
@@ -444,6 +466,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A failure that a leak caused was dropped with no alarm](bug-leaks-failure-raises-no-alarm.md)
 - [A length of time in a formula, or behind a subquery's name, was no target](bug-length-in-a-formula-passes.md)
 - [A library's deep recursion could pass warm and overflow cold](bug-library-recursion-is-not-counted.md)
+- [A wrong limit passed behind a top-N of all keys](bug-limit-behind-a-top-n-of-all-keys-passes.md)
 - [A job that was wrong exactly on a limit passed, if its model kept one total over all keys](bug-limit-on-all-keys-total-passes.md)
 - [A pipeline behind a link was skipped](bug-linked-pipeline-is-skipped.md)
 - [A listed kind of finding hid a new bug](bug-listed-kind-hides-new-bug.md)
@@ -455,6 +478,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A listed problem upstream let a job through that never ran](bug-listed-upstream-problem-leaves-job-unrun.md)
 - [A query in a local zone was not refused](bug-local-zone-not-refused.md)
 - [With `--known`, a rare listed problem could grow far worse](bug-lock-misses-far-harder-strike.md)
+- [A lock that was taken twice counted as none](bug-lock-taken-twice-is-no-lock.md)
 - [A lone node forgets verdicts if its log is cut](bug-lone-node-forgets-cut-log.md)
 - [Sixteen long lists at once kill the leader](bug-long-lists-kill-coordinators.md)
 - [A long run expires as it ends](bug-long-run-expires-as-it-ends.md)
@@ -480,6 +504,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A MySQL table with a row format was refused](bug-mysql-row-format-is-refused.md)
 - [A right job failed once its table said `tinyint(1)`](bug-mysql-tinyint1-fails-right-job.md)
 - [A number in MySQL's `tinyint(1)` was read as a boolean](bug-mysql-tinyint1-number-fails-right-job.md)
+- [A wrong age of a partner passed if a field gave it a name](bug-named-age-of-a-partner-passes.md)
 - [A team that knows a chunk's digest can claim it, and read it](bug-named-digest-opens-other-teams-chunk.md)
 - [A file with no extension existed before the sink made it, and could not be appended to](bug-named-file-is-taken-for-a-folder.md)
 - [A sink that checks its volume failed if the folder's name had a dot](bug-named-folder-is-taken-for-a-file.md)
@@ -503,6 +528,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [One late record in a recording excused every row under a query](bug-one-late-record-excuses-all-rows.md)
 - [One old timestamp drew every fault away from a recording](bug-one-old-stamp-draws-faults-away.md)
 - [An open tie in a frame failed a right script](bug-open-tie-in-over-fails.md)
+- [A harmless change to a decoder made the guard reopen windows, and failed the upgrade](bug-ordinary-commit-fails-guarded-upgrade.md)
 - [A replay on another JDK raised an alarm, and did not say why](bug-other-jdk-does-not-replay.md)
 - [Another output's `max-delay` excused late totals](bug-other-outputs-max-delay-excuses-late-rows.md)
 - [An outdated `authority.yaml` puts a retired authority back into the files](bug-outdated-keys-bring-back-retired-authority.md)
@@ -514,6 +540,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A leader that was paused refuses a new token](bug-paused-leader-refuses-new-token.md)
 - [The dashboard was green for a broken commit](bug-pipelines-page-is-green-for-broken-commit.md)
 - [A sink that lost a row at each restart of PostgreSQL passed](bug-postgres-restart-has-another-state.md)
+- [After a power cut during an add, all waited for a member that was removed long before](bug-power-cut-after-add-waits-for-removed-member.md)
 - [The printed replay command changed a value](bug-printed-replay-indents-a-value.md)
 - [A producer took settings that Kafka refuses](bug-producer-takes-settings-that-kafka-refuses.md)
 - [Files of Protobuf were split where only the writer could](bug-protobuf-files-are-split-by-the-writer.md)
@@ -529,6 +556,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
 - [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
 - [Three kinds of sound JSON in a recording failed a right script](bug-recorded-json-misread.md)
+- [A recorded -0.0 still failed a right script, in a key or behind an alias](bug-recorded-minus-zero-still-fails.md)
 - [A small recorded table cut six hours of generated events to 20 seconds](bug-recorded-side-input-cuts-the-span.md)
 - [A field that no recorded record had barred no pass under compare](bug-recording-lacks-field-under-compare.md)
 - [On a recording, a job that dropped every record passed](bug-recording-passes-job-that-writes-nothing.md)
@@ -558,11 +586,13 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A retry of an old commit cancelled the gate of a newer one](bug-retry-cancels-newer-commit.md)
 - [A revoked token declares a member gone](bug-revoked-admin-declares-member-gone.md)
 - [A blank node gives jars to a revoked token](bug-revoked-token-reads-jars.md)
+- [A right build inherits the failure of one whose stamp was read](bug-right-build-inherits-failure-of-read-stamp.md)
 - [A roll-up counted an extended session twice](bug-roll-up-counts-superseded-total.md)
 - [A roll-up with no fields, or by the clock, counted a total twice](bug-roll-up-without-fields-counts-twice.md)
 - [A rolled-back row with a stale partner, or none, passed](bug-rolled-back-row-with-stale-partner-passes.md)
 - [A query's `ROW` became the address of an array](bug-row-column-in-query.md)
 - [Options that choose rows counted as tuning](bug-row-selecting-options-count-as-tuning.md)
+- [The guard restored no watermark in any deployment if a decoder held a `SimpleDateFormat`](bug-same-jar-reopens-windows-with-date-format.md)
 - [Records of an old schema were played under the id of the new one](bug-schema-ids-ignored.md)
 - [A script's number of keys counted as another contract](bug-script-keys-count-as-another-contract.md)
 - [A script on the wrong topic passed](bug-script-on-wrong-topic-passes.md)
@@ -582,6 +612,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A watermark that waits a minute for five seconds passes](bug-slow-watermark-passes.md)
 - [A small disk keeps no release to replay with](bug-small-disk-keeps-no-release.md)
 - [A wrong job passed in a small heap](bug-small-heap-passes-wrong-job.md)
+- [Behind a join, stragglers made the guard give up a sound watermark](bug-sorted-stragglers-refute-sound-watermark.md)
 - [A trial made its own sparse input late](bug-sparse-input-always-late.md)
 - [A sorter that releases all that is due fails as a stage](bug-stage-model-draining-timer-fails.md)
 - [Combined updates fail under stages](bug-stages-combined-updates-fail.md)
@@ -590,21 +621,26 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A window that writes every final total twice passes under stages](bug-stages-repeated-firing-passes.md)
 - [A window's side output fails at the next stage](bug-stages-window-side-output-fails.md)
 - [A source that started in the middle of a recording read all of it](bug-start-timestamp-is-ignored.md)
+- [A list of values that the spec stated got other spellings](bug-stated-values-are-respelled.md)
 - [A story left out the event that was doubled](bug-story-leaves-out-its-event.md)
 - [`strength` counted a changed uid as killed, though the gate passed it](bug-strength-counts-uid-as-killed.md)
 - [`strength` planted mistakes in the model's helper](bug-strength-mutates-models-helper.md)
 - [`strength` scored a job whose run could not pass](bug-strength-scores-job-that-cannot-pass.md)
 - [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
+- [A table that was loaded once in `open` was called racy](bug-table-loaded-once-is-called-racy.md)
 - [A script that skipped empty keys was inconclusive](bug-test-for-an-empty-key-is-never-met.md)
+- [A right script's verdict hung on its recording's first record](bug-text-format-behind-a-filter-is-undecided.md)
 - [A test of a text that never held was not even listed](bug-text-function-test-unlisted.md)
 - [No generated text was empty or had a separator](bug-text-is-never-empty-or-tabbed.md)
 - [Code that two tasks share could see the clock go back](bug-tick-turns-a-machines-clock-back.md)
 - [A query meant Flink 2.3 for a script on an older release](bug-time-cast-fails-before-flink-2.3.md)
 - [A top-N whose limit cut no row counted as proved](bug-top-n-limit-never-reached.md)
+- [A right job was inconclusive if its model kept a total by another key than its input's, or over all keys](bug-total-over-several-keys-is-undecided.md)
 - [A transaction's flush threw for a job that ignored its records' errors](bug-transactional-flush-throws-for-the-job.md)
 - [Sinks on two Kafka clusters fenced each other](bug-two-clusters-share-transactional-ids.md)
 - [Two consumers passed though no trial moved from one to the other](bug-two-consumers-pass-without-an-upgrade.md)
 - [Iceberg beside a Kafka connector was taken for a stale build](bug-two-copies-of-zstd-are-rival-builds.md)
+- [Two Iceberg tables with one last name counted as one table in two places](bug-two-iceberg-tables-with-one-last-name.md)
 - [A formatter or a metric in an assigner turned the guard off](bug-unchanged-assigner-reopens-windows.md)
 - [A sink that never flushed its Kafka transaction passed](bug-unflushed-kafka-transaction-passes.md)
 - [An unkeyed process function made wrong rows inconclusive](bug-unkeyed-function-excuses-wrong-rows.md)
@@ -619,6 +655,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An upgrade that adds a shuffle fails under two stages](bug-upgrade-of-two-stages-fails.md)
 - [The deployed release ran at the new commit's parallelism](bug-upgrade-runs-deployed-at-new-parallelism.md)
 - [A build with another stamp was taken for the deployed one](bug-upgrade-skipped-for-stamp-that-job-reads.md)
+- [The upgrade splits some sizes of a commit of 0.7.0](bug-upgrade-splits-sizes-of-earlier-labels.md)
 - [An output that was split over two folders passed](bug-upgrade-to-another-folder-passes.md)
 - [An upgrade to another Kafka cluster passed](bug-upgrade-to-another-kafka-cluster-passes.md)
 - [An upgrade to another Iceberg warehouse passed](bug-upgrade-to-another-warehouse-passes.md)
@@ -626,13 +663,16 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [An upsert kept a row that had left its filter](bug-upsert-keeps-row-that-left-its-filter.md)
 - [An upsert with a list failed for skipping an unchanged row](bug-upsert-with-a-list-cannot-skip-unchanged.md)
 - [An upsert that skips an unchanged row fails](bug-upsert-without-unchanged-rows-fails.md)
+- [A script could change `store_id` in its sink's address](bug-url-parameter-that-names-a-store-is-free.md)
 - [An unlocked static passed if its use lay between two locked blocks](bug-use-between-two-locked-blocks-passes.md)
 - [`bugs` and `soak` ran several variants of a job in one runner](bug-variants-share-a-runner.md)
 - [A warm runner hid a stack overflow](bug-warm-runner-hides-stack-overflow.md)
+- [A flag for warning once was called racy](bug-warn-once-flag-is-called-racy.md)
 - [A watermark that waited less than a minute too long passed under a query and `compare`](bug-watermark-seconds-behind-passes.md)
 - [The query of `flink-sql` often missed its own rounding](bug-wide-rounding-of-a-total-is-missed.md)
 - [A wider Avro decimal misread each amount, and agreed](bug-widened-avro-decimal-passes.md)
 - [A source could not widen FLOAT to DOUBLE](bug-widened-source-is-barred.md)
+- [A `windowAll` after a guarded window was barred in some seeds](bug-window-all-after-guarded-window-is-barred.md)
 - [A right sink failed for the word "temp" in its files' names](bug-word-in-file-name-loses-rows.md)
 
 ## Bugs that were fixed in 0.7.0

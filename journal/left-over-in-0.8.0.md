@@ -9,7 +9,7 @@ Each needs reproducing, and then its own page.
 - An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
 - Sources, lookups and custom partitioners with their own parallelism are never rescaled.
 - Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
-- A script that drops `ABS`, or `LOWER` or `TRIM` of a free text, was not tried. A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
+- A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
 - A short recording can miss a join's wrong bound. A chain compares topics only between two scripts.
 - MySQL's gap locks outside prepared transactions, a null set to null, Debezium's truncates and snapshots, torn lines, and refused commits of offsets are not modelled.
@@ -21,12 +21,15 @@ Each needs reproducing, and then its own page.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
 - A static cache whose helpers are called only from another file is taken for racy. A known library's shared id generator can see the clock go back.
+- A total over several keys that reaches its limit only after 100,000 of over 200,000 events is inconclusive. A partner's age of 30 days makes a trial take minutes.
+- A join on a recorded -0.0 can fail, and so can a job's own draft if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided. A saved case respells recorded JSON numbers.
 - `flink-changelog` at the standard size did not end in 8 minutes.
 
 ## Production and the cluster
 
 - Above a guard, an implicit rebalance stays unaligned if one parallelism is left to the cluster, and can lose events in a rescale as without it. Behind a `FileSource`, an earlier guard's savepoint starts without its watermark.
-- All workers share one key.
+- A static initializer that blocks stalls `main` while the guard reads a decoder.
+- All workers share one key. A flipped bit in the state's files is noticed only once it is read.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
 - A finding that comes when no run of its seed goes on is dropped. Two rebuilds first submitted at the same moment at two sizes share no failure until one is repeated.
 - Jetty's own 400 and 414 are HTML. `explain` often marks no operator.
