@@ -348,6 +348,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
 - [A job that cleans a field before its window failed its own draft](bug-draft-fails-job-that-maps-before-window.md)
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
+- [A draft hid a roll-up that counts twice](bug-draft-hides-roll-up-that-counts-twice.md)
 - [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
 - [A script that forgot ABS, or a test for negative amounts, passed](bug-dropped-abs-passes.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
@@ -383,6 +384,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Tasks got the date parser that main made in 2003](bug-flinks-date-format-keeps-mains-century.md)
 - [Flink's Guava kept an enum of an earlier trial](bug-flinks-guava-keeps-old-enum.md)
 - [Flink's Jackson ignored the trial's locale](bug-flinks-jackson-ignores-the-locale.md)
+- [A float in the input spoilt the draft](bug-float-in-the-input-spoils-the-draft.md)
 - [A jar that had lost its folders got the earlier build's pass](bug-folder-entries-are-no-content.md)
 - [A query that filters by a folder's column fails a right job](bug-folder-named-in-where-fails-right-job.md)
 - [A follower redirects a wrong password](bug-follower-redirects-a-wrong-password.md)
@@ -434,6 +436,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Generated ids always rose](bug-ids-always-rise.md)
 - [An ignored field, or a session, failed a job that skips or filters](bug-ignored-field-fails-other-habits.md)
 - [State that Flink refuses to restore is restored](bug-incompatible-avro-state-restores.md)
+- [`init` saw a crash on late events, and drafted a contract without them](bug-init-drops-a-crash-on-late-events.md)
 - [`init`'s draft sent no null](bug-init-drops-null.md)
 - [`init` left a lookup's table out of the agreed tables](bug-init-omits-lookup-table.md)
 - [A test of an inquest's alarm rested on the order of trials](bug-inquest-test-rests-on-order.md)
