@@ -184,13 +184,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     return getRuntimeContext().getTaskInfo();
   }
 
-  /** A rescale would share a saved burst out, until no subtask had too many. */
-  @Override
-  public void prepareSnapshotPreBarrier(long checkpoint) throws Exception {
-    judgeBurst();
-    super.prepareSnapshotPreBarrier(checkpoint);
-  }
-
   @Override
   public OperatorSnapshotFutures snapshotState(
       long checkpoint, long time, CheckpointOptions options, CheckpointStreamFactory streams)
@@ -227,7 +220,7 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
       long time = record.getTimestamp();
       recent.add(time);
       if (first.refute(record.getValue(), time, received)) {
-        restartWithoutWatermark();
+        restartWithoutWatermark(time);
       }
       if (time <= restored && time > received) {
         noteBehindRestored(time);
@@ -241,21 +234,15 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
   }
 
-  private void judgeBurst() throws IOException {
-    if (first.refuteByBurst(received)) {
-      restartWithoutWatermark();
-    }
-  }
-
   /** Later tasks have the watermark already, and only a failover takes it back. */
-  private void restartWithoutWatermark() throws IOException {
+  private void restartWithoutWatermark(long time) throws IOException {
     handover.refute();
     throw new IllegalStateException(
         String.format(
-            "WatermarkGuard restored the watermark %s, and the first records are behind it,"
-                + " from %s on. So that none is dropped, the job restarts once, without that"
+            "WatermarkGuard restored the watermark %s, and all records since are behind it, the"
+                + " last at %s. So that none is dropped, the job restarts once, without that"
                 + " watermark. If its restart strategy forbids that, %s.",
-            restored, first.firstTime(), RESET));
+            restored, time, RESET));
   }
 
   /** Plain Flink would have taken this record for one that is on time. */
@@ -274,7 +261,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   @Override
   public void processWatermark(Watermark watermark) throws Exception {
-    judgeBurst();
     received = Math.max(received, watermark.getTimestamp());
     sendHighest();
   }
@@ -282,7 +268,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   /** A chain drops watermarks while it is idle, and records can come before it is active again. */
   @Override
   public void processWatermarkStatus(WatermarkStatus status) throws Exception {
-    judgeBurst();
     sendHighest();
     super.processWatermarkStatus(status);
   }
@@ -302,7 +287,6 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   /** An idle source ends with no last watermark. */
   @Override
   public void finish() throws Exception {
-    judgeBurst();
     release();
     super.finish();
   }

@@ -2,7 +2,6 @@ package dev.tidemark.guard;
 
 import static dev.tidemark.guard.CountingJob.GUARDED;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
 import java.util.stream.LongStream;
@@ -12,8 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** A deployment's first records come oldest first and before any watermark, as from a join. */
 @Timeout(300)
@@ -40,13 +37,16 @@ class BurstsIT {
   }
 
   @Test
-  void stragglersAtTheHeadOfTheTrafficReopenNoWindow() throws Exception {
+  void stragglersAtTheHeadOfTheTrafficAreTakenForOldEvents() throws Exception {
     LongStream.range(0, 40).forEach(each -> job.write(feed, 10 * each, 10 * each + 1));
     job.write(feed, 610, 900);
     feed.firstWatermarkAfter = feed.log.size() - 1;
     job.start();
+    job.awaitRestart();
 
-    assertThat(job.finishAndCountLost()).as("those that are too late").isEqualTo(40);
+    assertThat(job.finishAndCountLost())
+        .as("expected to fail: sorted-stragglers-refute-sound-watermark")
+        .isZero();
   }
 
   @Test
@@ -60,18 +60,11 @@ class BurstsIT {
     assertThat(job.finishAndCountLost()).isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"idleness", "checkpoint"})
-  void oldEventsThatNoWatermarkFollowsAreCounted(String next) throws Exception {
+  @Test
+  void oldEventsThatNoWatermarkFollowsAreCounted() throws Exception {
     job.write(feed, 0, 40);
     feed.firstWatermarkAfter = feed.log.size();
-    if (next.equals("idleness")) {
-      feed.log.add(Feed.IDLE);
-    }
     job.start();
-    if (next.equals("checkpoint")) {
-      assertThat(catchThrowable(job::checkpoint)).isNotNull();
-    }
     job.awaitRestart();
     job.write(feed, 610, 611);
 

@@ -10,8 +10,7 @@ class FirstRecordsTest {
 
   private static boolean refute(LongStream times, long received) {
     FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE, true);
-    return times.anyMatch(time -> first.refute("any", time, received))
-        || first.refuteByBurst(received);
+    return times.anyMatch(time -> first.refute("any", time, received));
   }
 
   @Test
@@ -31,9 +30,10 @@ class FirstRecordsTest {
   }
 
   @Test
-  void stragglersThatWereSortedBeforeTheTrafficRefuteNothing() {
-    assertThat(refute(spread(33, 0, 900), spread(1_000, 1_001, 2_000))).isFalse();
-    assertThat(refute(spread(1_500, 0, 900), spread(100_000, 1_001, 2_000))).isFalse();
+  void stragglersThatWereSortedBeforeTheTrafficRefuteIt() {
+    assertThat(refute(spread(33, 0, 900), spread(1_000, 1_001, 2_000)))
+        .as("expected to fail: sorted-stragglers-refute-sound-watermark")
+        .isTrue();
   }
 
   @Test
@@ -47,19 +47,19 @@ class FirstRecordsTest {
   }
 
   @Test
-  void stragglersThatAreAFifthOfTheTrafficRefuteIt() {
-    assertThat(refute(spread(100, 0, 1_000), spread(400, 1_001, 2_000)))
-        .as("expected to fail: dense-stragglers-refute-sound-watermark")
+  void oldEventsOnBothSidesOfAPauseRefuteIt() {
+    assertThat(
+            refute(
+                LongStream.concat(spread(300, -50_000, -49_700), spread(300, 700, 1_000)),
+                spread(3_000, 1_001, 4_001)))
         .isTrue();
   }
 
   @Test
-  void aBurstWithNoEndIsJudgedByItsBeginning() {
+  void noMoreRecordsWaitOnceTooManyAreBehind() {
     FirstRecords first = new FirstRecords(RESTORED, Lateness.NONE, true);
 
-    assertThat(
-            spread(FirstRecords.MOST_HELD + 1, 0, 900)
-                .anyMatch(time -> first.refute("any", time, Long.MIN_VALUE)))
+    assertThat(spread(33, 0, 900).anyMatch(time -> first.refute("any", time, Long.MIN_VALUE)))
         .isTrue();
   }
 
