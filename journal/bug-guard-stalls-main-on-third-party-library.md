@@ -7,12 +7,12 @@ Status: fixed.
 **Cause.** [The digest of decoders](bug-guard-misses-shift-outside-the-assigner.md) read every unlisted library, with no bound. Held values that all refer to each other stalled it too,
 and a long chain of them, or an `Error` from a static initializer, ended `main`.
 
-**Fix.** The digest has a `Budget`, in steps and not time, so that it is the same on any machine. If a small one runs out, it starts again with a larger one, and reads only the packages that begin as a function's does, such as `com.acme`.
-If that runs out too, or anything is thrown but a failure of the JVM, the code counts as unreadable: the job starts, the guard covers only failovers, and a run says so.
+**Fix.** The digest has a `Budget`, in steps and not time, so that it is the same on any machine. It skips more libraries by name.
+If the budget runs out, or anything is thrown but a failure of the JVM, the code counts as unreadable: the job starts, the guard covers only failovers, and a run says so.
 
-**A wrong guess.** One budget for both attempts had to be large enough for a job's own code. A job that called Byte Buddy then waited 15 s at each submission.
+**A wrong guess.** A second attempt that read only the packages of the job's functions [lost events](bug-shift-in-sibling-package-unseen.md).
 
-**Cost.** With fastjson2, JsonPath, jsoup, SnakeYAML or Byte Buddy, the digest takes 0.4 to 1.7 s. [An edit in packages that are left unread is not seen](bug-guard-misses-shift-outside-the-code.md).
+**Cost.** A large library that is not listed spends the budget at each submission. That took 15 s with Byte Buddy, before it was listed.
 To read a computed constant, the digest initializes its class in the client, and waits for that.
 
 **Tests.** `DecodersTest` calls Byte Buddy. `StampsTest` has the values and the initializer.

@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** [The digest of decoders](bug-guard-misses-shift-outside-the-assigner.md) counted any library call whose result is dropped.
 
-**Fix.** It leaves out checks of arguments, and the filling of a collection that no time is read from, under any name. Both commits pass 16 of 16 trials.
+**Fix.** It leaves out checks of arguments, and the filling of a collection that no time is read from, under any name, [unless a library might read it](bug-shift-through-a-filled-map-unseen.md). Both commits pass 16 of 16 trials.
 
 **Cost.** Other such calls still count, since a library may change what it is given. `tidemark.guard.unchanged-times` vouches for such a release.
 

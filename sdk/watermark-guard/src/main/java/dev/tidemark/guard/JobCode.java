@@ -27,7 +27,8 @@ final class JobCode {
   private static final int CLASS_VERSION_BYTE = 7;
   private static final Pattern LIBRARIES =
       Pattern.compile(
-          "\\[|(javax?|jdk|sun|scala|kotlin|org/(apache|joda|slf4j)|com/(google|fasterxml)|io/confluent)/");
+          "\\[|(javax?|jdk|sun|scala|kotlin|org/(apache|joda|slf4j)|com/(google|fasterxml)|io/confluent"
+              + "|com/(alibaba/fastjson2?|jayway/jsonpath)|net/(bytebuddy|minidev)|org/(jsoup|yaml))/");
 
   /**
    * The types through which a library calls the job while it decodes. Records are not among them.
@@ -36,21 +37,9 @@ final class JobCode {
       Pattern.compile(
           "java\\.util\\.function\\..*|.*(Deserializer|Converter|Adapter|AdapterFactory|Module|ThreadLocal|CacheLoader)");
 
-  private final boolean ownPackagesOnly;
-  private final Set<String> ownRoots = new LinkedHashSet<>();
   private final Map<String, Map<String, List<MethodNode>>> methodsByName = new HashMap<>();
   private final Set<ClassLoader> loaders = new LinkedHashSet<>();
   private final Map<String, List<ClassNode>> lineages = new HashMap<>();
-
-  /** The job's own packages are those that begin as a function's does, such as {@code com.acme}. */
-  JobCode(boolean ownPackagesOnly) {
-    this.ownPackagesOnly = ownPackagesOnly;
-  }
-
-  private static String root(String name) {
-    int first = name.indexOf('/');
-    return name.substring(0, Math.max(first, name.indexOf('/', first + 1)) + 1);
-  }
 
   static boolean isLibrary(Class<?> type) {
     return type.getClassLoader() == null
@@ -61,17 +50,12 @@ final class JobCode {
   String nameOf(Class<?> type) {
     if (type.getClassLoader() != null) {
       loaders.add(type.getClassLoader());
-      // A lambda's name ends in a slash and an address.
-      ownRoots.add(root(type.getName().replaceFirst("/.*", "").replace('.', '/')));
     }
     return Type.getInternalName(type);
   }
 
   /** A class and then its parents, as far as they are the job's. */
   List<ClassNode> lineage(String name) {
-    if (ownPackagesOnly && !ownRoots.contains(root(name))) {
-      return List.of();
-    }
     List<ClassNode> lineage = lineages.get(name);
     if (lineage == null) {
       lineage = new ArrayList<>();

@@ -42,6 +42,9 @@ final class Slice {
   private static final Pattern COLLECTIONS =
       Pattern.compile("java/util/\\w*(Collection|List|Set|Map)");
   private static final Set<String> FILLS = Set.of("add", "addAll", "put", "putAll", "putIfAbsent");
+  private static final Pattern PLAIN_VALUES =
+      Pattern.compile(
+          "\\[*(.|Ljava/(lang/(String|CharSequence|Class|Long|Integer)|(time|math|nio)/.*);)");
 
   /** The methods that Flink or a library calls, in the order in which they were found. */
   final Set<MethodNode> entries = new LinkedHashSet<>();
@@ -59,6 +62,12 @@ final class Slice {
   /** Those whose value may also be known by another name. */
   private final Set<String> fieldsShared = new HashSet<>();
 
+  /** The methods that can be reached without a library's call to a hook. */
+  private final Set<MethodNode> direct = new HashSet<>();
+
+  /** Whether a library may be given an object of the job, and read any field by reflection. */
+  private boolean exposed;
+
   private int settledSize;
 
   Slice(JobCode code, Budget budget) {
@@ -67,6 +76,11 @@ final class Slice {
   }
 
   void enter(MethodNode method) {
+    direct.add(method);
+    addEntry(method);
+  }
+
+  private void addEntry(MethodNode method) {
     operands(method);
     entries.add(method);
     resultCounts.add(method);
@@ -88,7 +102,7 @@ final class Slice {
         .forEach(
             hook -> {
               addReceiver(type);
-              enter(hook);
+              addEntry(hook);
             });
   }
 
@@ -114,6 +128,10 @@ final class Slice {
 
   boolean counts(AbstractInsnNode step) {
     return counted.contains(step);
+  }
+
+  boolean isDirect(MethodNode method) {
+    return direct.contains(method);
   }
 
   /** By name alone, since a library may copy a field to its namesake in another class. */
@@ -154,6 +172,8 @@ final class Slice {
         + receivers.size()
         + fieldsRead.size()
         + fieldsShared.size()
+        + direct.size()
+        + (exposed ? 1 : 0)
         + counted.size()
         + resultCounts.size()
         + effectCounts.size();
@@ -164,6 +184,9 @@ final class Slice {
     Operands operands = operands(method);
     List<MethodNode> callees = callees(step);
     callees.forEach(this::operands);
+    if (isDirect(method)) {
+      direct.addAll(callees);
+    }
     if (step.getOpcode() == Opcodes.NEW) {
       addReceiver(((TypeInsnNode) step).desc);
     } else if (step.getOpcode() == Opcodes.PUTFIELD
@@ -181,6 +204,7 @@ final class Slice {
     if (!counts(step)) {
       return;
     }
+    exposed = exposed || mayExpose(step);
     List<Set<AbstractInsnNode>> makers = operands.of(step);
     for (int operand = 0; operand < makers.size(); operand++) {
       if (!callsTheJob(step) || anyUses(callees, operand)) {
@@ -193,7 +217,9 @@ final class Slice {
     if (step.getOpcode() == Opcodes.GETFIELD || step.getOpcode() == Opcodes.GETSTATIC) {
       FieldInsnNode read = (FieldInsnNode) step;
       fieldsRead.add(read.name);
-      code.methods(read.owner).filter(setter -> setsUnseen(setter, read.name)).forEach(this::enter);
+      code.methods(read.owner)
+          .filter(setter -> setsUnseen(setter, read.name))
+          .forEach(isDirect(method) ? this::enter : this::addEntry);
       for (ClassNode owner : code.lineage(read.owner)) {
         enterClassesIn(owner.visibleAnnotations);
         owner.fields.stream()
@@ -280,8 +306,24 @@ final class Slice {
     return opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE;
   }
 
+  /** Collections and Flink's collector only pass on what they are given. */
+  private boolean mayExpose(AbstractInsnNode step) {
+    if (!(step instanceof MethodInsnNode) || callsTheJob(step)) {
+      return false;
+    }
+    MethodInsnNode call = (MethodInsnNode) step;
+    if (COLLECTIONS.matcher(call.owner).matches()
+        || call.owner.equals("org/apache/flink/util/Collector")) {
+      return false;
+    }
+    return !code.lineage(call.owner).isEmpty()
+        || Stream.of(Type.getArgumentTypes(call.desc))
+            .anyMatch(type -> !PLAIN_VALUES.matcher(type.getDescriptor()).matches());
+  }
+
   private boolean fillsWhatIsUnread(MethodInsnNode call, Operands operands) {
-    return FILLS.contains(call.name)
+    return !exposed
+        && FILLS.contains(call.name)
         && COLLECTIONS.matcher(call.owner).matches()
         && operands.origins(call, 0).stream()
             .allMatch(origin -> isNewAndUnread(origin) || isUnreadField(origin));

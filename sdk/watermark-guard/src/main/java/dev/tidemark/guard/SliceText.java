@@ -82,7 +82,7 @@ final class SliceText {
     addAnnotations(slice.parameterAnnotations(method));
     for (AbstractInsnNode step : method.instructions) {
       if (slice.counts(step) && isSpelled(step)) {
-        addStep(step);
+        addStep(method, step);
         slice
             .leaps(method, step)
             .forEach(leap -> add(leap.stream().filter(SliceText::isSpelled).count()));
@@ -129,7 +129,7 @@ final class SliceText {
     }
   }
 
-  private void addStep(AbstractInsnNode step) throws IllegalAccessException {
+  private void addStep(MethodNode method, AbstractInsnNode step) throws IllegalAccessException {
     for (MethodNode callee : slice.callees(step)) {
       addMethod(callee);
     }
@@ -146,7 +146,7 @@ final class SliceText {
         }
       }
     } else if (step instanceof FieldInsnNode) {
-      addField((FieldInsnNode) step);
+      addField(method, (FieldInsnNode) step);
     } else if (step instanceof LdcInsnNode) {
       Object constant = ((LdcInsnNode) step).cst;
       add(constant instanceof Type ? "class" : ofValue(constant));
@@ -163,14 +163,20 @@ final class SliceText {
     }
   }
 
-  /** The compiler inlines literal numbers and texts, but not computed ones, durations or zones. */
-  private void addField(FieldInsnNode use) throws IllegalAccessException {
+  /**
+   * The compiler inlines literal numbers and texts, but not computed ones, durations or zones. To
+   * read one initializes its class. A library's hook may need what only a task sets up, so there
+   * the initializer's code has to do.
+   */
+  private void addField(MethodNode method, FieldInsnNode use) throws IllegalAccessException {
     add(use.name);
     for (ClassNode owner : code.lineage(use.owner)) {
       owner.fields.stream()
           .filter(field -> field.name.equals(use.name))
           .forEach(field -> addAnnotations(field.visibleAnnotations));
-      if (use.getOpcode() == Opcodes.GETSTATIC && PLAIN_TYPES.matcher(use.desc).matches()) {
+      if (slice.isDirect(method)
+          && use.getOpcode() == Opcodes.GETSTATIC
+          && PLAIN_TYPES.matcher(use.desc).matches()) {
         addConstant(code.load(owner.name).orElse(Object.class), use);
       }
     }

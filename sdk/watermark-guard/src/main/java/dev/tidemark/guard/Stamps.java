@@ -49,32 +49,22 @@ final class Stamps {
           "createWatermarkGenerator",
           "getCurrentWatermark");
 
-  private static final long WITH_LIBRARIES = 2_000_000;
-  private static final long OWN_PACKAGES = 40_000_000;
+  private static final long BUDGET = 40_000_000;
 
-  private final JobCode code;
-  private final Slice slice;
+  private final JobCode code = new JobCode();
+  private final Slice slice = new Slice(code, new Budget(BUDGET));
   private final Set<Object> open = Collections.newSetFromMap(new IdentityHashMap<>());
   private final Set<Class<?>> entered = new HashSet<>();
   private final ByteArrayOutputStream text = new ByteArrayOutputStream();
 
-  private Stamps(JobCode code, long budget) {
-    this.code = code;
-    this.slice = new Slice(code, new Budget(budget));
-  }
+  private Stamps() {}
 
   /** Null if the assigner cannot be made outside a task, or something cannot be read. */
   static @Nullable String of(WatermarkStrategy<?> strategy, List<Object> before) {
     try {
       Object assigner = strategy.createTimestampAssigner(UnregisteredMetricsGroup::new);
       boolean blind = BLIND_ASSIGNERS.matcher(assigner.getClass().getName()).matches();
-      List<Object> functions = List.of(assigner, blind ? List.of() : before);
-      try {
-        return new Stamps(new JobCode(/* ownPackagesOnly= */ false), WITH_LIBRARIES)
-            .digest(functions);
-      } catch (Budget.SpentException withLibraries) {
-        return new Stamps(new JobCode(/* ownPackagesOnly= */ true), OWN_PACKAGES).digest(functions);
-      }
+      return new Stamps().digest(List.of(assigner, blind ? List.of() : before));
     } catch (Throwable unreadable) {
       // The job's static initializers may throw anything. Only a broken JVM ends its start.
       if (unreadable instanceof VirtualMachineError

@@ -78,7 +78,8 @@ class DecodersTest {
           "        .map(payment -> { /*below*/ return payment; })",
           "        .union(flink.addSource(older));",
           "  }",
-          "}");
+          "}",
+          "package time; public class Zones { public static long shift() { return 0; } }");
 
   @TempDir private static Path folder;
   private static Set<String> saved;
@@ -96,10 +97,20 @@ class DecodersTest {
       source = source.replace(edits.get(next), edits.get(next + 1));
     }
     Path classes = Files.createTempDirectory(folder, "release");
-    Path file = Files.writeString(classes.resolve("Job.java"), source);
+    int second = source.indexOf("package time;");
+    Path job = Files.writeString(classes.resolve("Job.java"), source.substring(0, second));
+    Path zones = Files.writeString(classes.resolve("Zones.java"), source.substring(second));
     assertThat(
             ToolProvider.getSystemJavaCompiler()
-                .run(null, null, null, "-proc:none", file.toString()))
+                .run(
+                    null,
+                    null,
+                    null,
+                    "-proc:none",
+                    "-d",
+                    classes.toString(),
+                    job.toString(),
+                    zones.toString()))
         .isZero();
     ClassLoader own = Thread.currentThread().getContextClassLoader();
     try (var loader = new URLClassLoader(new URL[] {classes.toUri().toURL()})) {
@@ -189,6 +200,27 @@ class DecodersTest {
             "var all = new ArrayList<Long>(); payment.lags = all; payment.lags.add(41L);"
                 + " payment.time -= all.get(0);"),
         List.of(
+            "interface Unit",
+            "static class Envelope { public Map<String, Long> all = new HashMap<>(); } interface Unit",
+            "/*last*/",
+            "var out = new Envelope(); out.all.put(\"lag\", 41L); payment.time -= new "
+                + jackson
+                + "databind.ObjectMapper().valueToTree(out).findValue(\"lag\").asLong();"),
+        List.of(
+            "interface Unit",
+            "static class Envelope { public List<Long> lags; } interface Unit",
+            "/*last*/",
+            "var all = new ArrayList<Long>(); all.add(41L); var out = new Envelope(); out.lags = all;"
+                + " payment.time -= new "
+                + jackson
+                + "databind.ObjectMapper().valueToTree(List.of(out)).at(\"/0/lags/0\").asLong();"),
+        List.of(
+            "interface Unit",
+            "static class Lag extends ThreadLocal<Long> { static final long LAG = Long.parseLong(\"41\");"
+                + " protected Long initialValue() { return LAG; } } interface Unit",
+            "/*last*/",
+            "payment.time -= ((ThreadLocal<Long>) new Lag()).get();"),
+        List.of(
             "/*last*/",
             "payment.time -= new ThreadLocal<Long>() {"
                 + " protected Long initialValue() { return 41L; } }.get();"),
@@ -217,11 +249,25 @@ class DecodersTest {
 
   @Test
   @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
-  void aLargeLibraryThatIsNotWellKnownIsLeftUnread() throws Exception {
+  void aLargeLibraryIsLeftUnread() throws Exception {
     aDecoderIsTheSameUntilItIsEdited(
         List.of(
             "/*last*/",
             "payment.time -= 41 + new net.bytebuddy.ByteBuddy()"
+                + ".subclass(Object.class).make().getBytes().length;"));
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void anotherPackageOfTheJobCountsBesideALargeLibrary() throws Exception {
+    aDecoderIsTheSameUntilItIsEdited(
+        List.of(
+            "import java.util.*;",
+            "import java.util.*; import time.Zones;",
+            "return 0;",
+            "return 41;",
+            "/*last*/",
+            "payment.time -= Zones.shift() + new net.bytebuddy.ByteBuddy()"
                 + ".subclass(Object.class).make().getBytes().length;"));
   }
 

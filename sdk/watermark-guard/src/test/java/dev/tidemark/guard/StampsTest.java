@@ -186,6 +186,29 @@ class StampsTest {
     assertThat(digest((event, none) -> event - OnlyInATask.SHIFT)).isNull();
   }
 
+  private static final class Settings {
+    static String shift = "";
+  }
+
+  private static final class Shift extends ThreadLocal<Long> {
+    static final long MILLIS = Long.parseLong(Settings.shift);
+
+    @Override
+    protected Long initialValue() {
+      return MILLIS;
+    }
+  }
+
+  @Test
+  void aClassThatOnlyALibraryCallsIsLeftForTheTaskToInitialize() {
+    Assigner assigner = (event, none) -> event - new Shift().get();
+    String digest = digest(assigner);
+    Settings.shift = "3";
+
+    assertThat(assigner.extractTimestamp(10L, 0)).isEqualTo(7);
+    assertThat(digest).isNotNull();
+  }
+
   @Test
   void aLongChainOfValuesStopsNoJob() {
     Venue first = new Venue();
