@@ -22,6 +22,12 @@ final class HeldLocks {
   private static final Pattern CALLS_AT_ONCE =
       Pattern.compile("forEach.*|compute.*|merge|removeIf|replaceAll|ifPresent|orElseGet");
 
+  /** Results that cannot be the guarded object, or a view of it. */
+  private static final Pattern RETURNS_A_VALUE =
+      Pattern.compile(
+          ".*\\)(.|Ljava/(lang/(String|Boolean|Character|Byte|Short|Integer|Long|Float|Double)"
+              + "|math/\\w+|time/\\w+|util/Date);)");
+
   private final boolean isPrivate;
   private final List<LockedMethod> methods = new ArrayList<>();
   private final List<LockedMethod> initialisers = new ArrayList<>();
@@ -77,7 +83,11 @@ final class HeldLocks {
       boolean changes,
       Set<LockedMethod> followed,
       List<Set<String>> ways) {
-    Set<String> here = method.heldAt(step, changes);
+    Set<String> here = new HashSet<>(method.heldAt(step, changes));
+    if (!followed.isEmpty()) {
+      // A helper borrows only a lock that is surely shared, and surely held.
+      here.removeIf(lock -> lock.equals(LockedMethod.UNKNOWN) || method.triesALock());
+    }
     if (!here.isEmpty() || !isHelper(method)) {
       ways.add(here);
     } else if (followed.add(method)) {
@@ -94,6 +104,7 @@ final class HeldLocks {
     List<LockedMethod> all = Stream.concat(methods.stream(), initialisers.stream()).toList();
     return Modifier.isPrivate(method.code.access)
         && !method.code.name.startsWith("<")
+        && RETURNS_A_VALUE.matcher(method.code.desc).matches()
         && !method.mayReleaseItsCallersLock()
         && (isPrivate ? all : methods).stream().anyMatch(caller -> names(caller, method))
         && all.stream().noneMatch(caller -> handsOn(caller, method));

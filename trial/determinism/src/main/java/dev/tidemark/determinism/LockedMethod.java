@@ -133,6 +133,20 @@ final class LockedMethod {
     return !holds.isEmpty();
   }
 
+  /** A task that only tries for a lock may go on without it. */
+  boolean triesALock() {
+    return FieldUses.code(code)
+        .anyMatch(
+            step ->
+                step instanceof MethodInsnNode call
+                    && isOfALock(call)
+                    && call.name.startsWith("try"));
+  }
+
+  boolean locksAtMostOnce() {
+    return holds.size() <= 1;
+  }
+
   /** The locks that protect the step. A read lock protects no change. */
   Set<String> heldAt(AbstractInsnNode step, boolean changes) {
     int at = code.instructions.indexOf(step);

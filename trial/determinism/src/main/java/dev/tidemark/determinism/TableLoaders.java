@@ -3,6 +3,7 @@ package dev.tidemark.determinism;
 import java.lang.reflect.Modifier;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -45,12 +46,25 @@ final class TableLoaders {
   boolean changeItOnlyBehindGates() {
     List<LockedMethod> changers =
         loaders.stream().filter(each -> changes(each).findAny().isPresent()).toList();
+    List<Set<String>> ways =
+        loaders.stream()
+            .flatMap(
+                each ->
+                    changesAndLockedTests(each)
+                        .flatMap(step -> locks.at(each, step, true).stream()))
+            .toList();
     return !changers.isEmpty()
+        && loaders.stream().noneMatch(LockedMethod::triesALock)
         && changers.stream().allMatch(each -> isBehindAGate(each, new HashSet<>()))
-        && HeldLocks.haveOneInCommon(
-            changers.stream()
-                .flatMap(each -> changes(each).flatMap(step -> locks.at(each, step, true).stream()))
-                .toList());
+        && ways.stream().noneMatch(way -> way.contains(LockedMethod.UNKNOWN))
+        && HeldLocks.haveOneInCommon(ways);
+  }
+
+  private Stream<AbstractInsnNode> changesAndLockedTests(LockedMethod method) {
+    return Stream.concat(
+        changes(method),
+        jumps(method)
+            .filter(jump -> tested(method, jump).anyMatch(read -> isLocked(method, jump, read))));
   }
 
   /**
@@ -76,6 +90,7 @@ final class TableLoaders {
   private boolean isBehindAGate(LockedMethod method, Set<LockedMethod> followed) {
     boolean testsUnderLock =
         jumps(method)
+            .filter(jump -> keepsASecondLoadOut(method, jump))
             .anyMatch(jump -> tested(method, jump).anyMatch(read -> isLocked(method, jump, read)));
     if (testsUnderLock || !followed.add(method)) {
       return true;
@@ -85,8 +100,55 @@ final class TableLoaders {
     return !callers.isEmpty() && callers.stream().allMatch(each -> isBehindAGate(each, followed));
   }
 
+  /** Whether every way to a load passes the test, and none does once the table is loaded. */
+  private boolean keepsASecondLoadOut(LockedMethod method, AbstractInsnNode jump) {
+    Optional<AbstractInsnNode> whenLoaded = branchWhenLoaded(method, (JumpInsnNode) jump);
+    if (whenLoaded.isEmpty()) {
+      return false;
+    }
+    List<AbstractInsnNode> starts = List.of(method.code.instructions.getFirst(), whenLoaded.get());
+    return ControlFlow.reached(method.code, starts, jump::equals).stream()
+        .noneMatch(at -> loads(method, method.code.instructions.get(at)));
+  }
+
+  /** Empty but for a test of a flag that stays set, or of whether the table is null or empty. */
+  private Optional<AbstractInsnNode> branchWhenLoaded(LockedMethod method, JumpInsnNode jump) {
+    List<Set<AbstractInsnNode>> operands = method.flow.operandsOf(jump);
+    if (operands.size() != 1 || operands.get(0).size() != 1) {
+      return Optional.empty();
+    }
+    AbstractInsnNode value = operands.get(0).iterator().next();
+    String asked =
+        value instanceof MethodInsnNode call && FieldUses.touches(call.getPrevious(), uses.field())
+            ? call.name
+            : "";
+    boolean zeroIfLoaded = asked.equals("isEmpty");
+    if (!zeroIfLoaded
+        && !asked.equals("size")
+        && !FieldUses.touches(value, uses.field())
+        && !(value instanceof FieldInsnNode flag && isFlag(flag) && staysSet(flag))) {
+      return Optional.empty();
+    }
+    return switch (jump.getOpcode()) {
+      case Opcodes.IFEQ, Opcodes.IFNULL -> Optional.of(zeroIfLoaded ? jump.label : jump.getNext());
+      case Opcodes.IFNE, Opcodes.IFNONNULL ->
+          Optional.of(zeroIfLoaded ? jump.getNext() : jump.label);
+      default -> Optional.empty();
+    };
+  }
+
+  private boolean staysSet(FieldInsnNode flag) {
+    return locks.methods().stream()
+        .flatMap(each -> FieldUses.code(each.code))
+        .filter(step -> sets(step, flag))
+        .allMatch(step -> step.getPrevious().getOpcode() == Opcodes.ICONST_1);
+  }
+
+  /** One hold must cover the test and the load, or another task may come between them. */
   private boolean isLocked(LockedMethod method, AbstractInsnNode jump, AbstractInsnNode read) {
-    return locks.protect(method, jump) && locks.protect(method, read);
+    return method.locksAtMostOnce()
+        && Stream.concat(Stream.of(jump, read), loading(method))
+            .allMatch(step -> locks.protect(method, step));
   }
 
   /** A volatile flag needs no lock to be read, if it is set only once the table is whole. */

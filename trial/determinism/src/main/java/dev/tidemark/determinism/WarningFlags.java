@@ -1,5 +1,6 @@
 package dev.tidemark.determinism;
 
+import java.lang.reflect.Modifier;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -40,8 +41,10 @@ final class WarningFlags {
     flow = new ValueFlow(uses.ownerOf(method).name, method);
   }
 
+  /** Only a private flag has all its uses in its own source file. */
   static boolean isOne(FieldUses uses) {
-    return !uses.methods().isEmpty()
+    return Modifier.isPrivate(uses.field().getModifiers())
+        && !uses.methods().isEmpty()
         && uses.methods().stream().allMatch(each -> new WarningFlags(uses, each).onlyLogs());
   }
 

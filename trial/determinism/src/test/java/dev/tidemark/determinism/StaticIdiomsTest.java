@@ -12,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each idiom is a function of which four tasks have a copy. The racy ones have right twins. */
 class StaticIdiomsTest {
@@ -255,6 +256,47 @@ class StaticIdiomsTest {
         private static void text(int n) { L.unlock(); F.format(n); L.lock(); }
         void map(int n) { L.lock(); text(n); L.unlock(); }
 
+      RacyHelperHandsItOut: static final StringBuilder F = new StringBuilder();
+        private static Object text(int n) { F.setLength(0); return F.append(n); }
+        static synchronized Object of(int n) { return text(n); }
+        Object map(int n) { return of(n).toString(); }
+
+      RacyHelperUnderKeysLock: static final SDF F = new SDF();
+        private static String text(int n) { return F.format(n); }
+        Object map(int n) { synchronized (String.valueOf(n).intern()) { return text(n); } }
+
+      RacyHelperAfterAFailedTry: static final SDF F = new SDF(); static final LOCK L = new LOCK();
+        private static String text(int n) { return F.format(n); }
+        Object map(int n) { boolean got = L.tryLock(); try { return text(n); } finally { if (got) L.unlock(); } }
+
+      RacyLoadedUnlessBusy: static final MAP<Integer, Integer> F = new MAP<>(); static final LOCK L = new LOCK();
+        void open(int task) { if (L.tryLock()) try { if (F.isEmpty()) F.put(1, 1); } finally { L.unlock(); } }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedAfterAClaim: static final MAP<Integer, Integer> F = new MAP<>(); static boolean claimed;
+        void open(int task) { synchronized (F) { if (claimed) return; claimed = true; } synchronized (F) { F.put(1, 1); } }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedByForce: static final MAP<Integer, Integer> F = new MAP<>();
+        static synchronized void load(boolean force) { if (F.isEmpty() || force) { F.clear(); F.put(1, 1); } }
+        void open(int task) { load(false); }
+        Object map(int n) { if (n == 10_000) load(true); return F.get(n); }
+
+      RacyClaimedBeforeTheGate: static final MAP<Integer, Integer> F = new MAP<>(); static boolean claimed;
+        static synchronized void load() { if (F.isEmpty()) F.put(1, 1); }
+        void open(int task) { synchronized (RacyClaimedBeforeTheGate.class) { if (claimed) return; claimed = true; } load(); }
+        Object map(int n) { return F.get(n); }
+
+      RacyLoadedAfterAReset: static final MAP<Integer, Integer> F = new MAP<>(); static boolean loaded;
+        static synchronized void load() { if (!loaded) { F.clear(); F.put(1, 1); loaded = true; } }
+        static synchronized void reset() { if (loaded) loaded = false; }
+        void open(int task) { load(); }
+        Object map(int n) { if (n == 10_000) { reset(); load(); } return F.get(n); }
+
+      RightLoadedUnderALock: static final MAP<Integer, Integer> F = new MAP<>(); static final LOCK L = new LOCK();
+        void open(int task) { L.lock(); try { if (F.size() != 0) return; F.put(1, 1); } finally { L.unlock(); } }
+        Object map(int n) { return F.get(n); }
+
       RightLoadedIfEmpty: static final MAP<Integer, Integer> F = new MAP<>();
         void open(int task) { synchronized (F) { if (F.isEmpty()) for (int i = 0; i < 9; i++) F.put(i, i); } }
         Object map(int n) { return F.get(n); }
@@ -305,33 +347,36 @@ class StaticIdiomsTest {
       RacyLoadedFromARecord: static final java.util.List<Integer> F = new java.util.ArrayList<>();
         static synchronized Object map(int n) { if (F.isEmpty()) F.add(n); return F.get(0); }
 
-      RightWarnOnce: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
+      RightWarnOnce: private static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
         Object map(int n) { if (n > 5 && F.compareAndSet(false, true)) { String text = "odd " + n + getClass().getName(); L.finest(text); } return n; }
 
-      RightWarnOnceByHelper: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
+      RightWarnOnceByHelper: private static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal();
         static void warn(int n) { if (F.get()) return; F.set(true); L.finest(String.format("%d %d", n, n)); }
         void map(int n) { for (int i : java.util.List.of(n)) { if (i > 5) { if (!F.getAndSet(true)) L.finer("a"); else L.finest("b"); } else warn(i); } }
 
-      RacyFirstEmits: static final FLAG F = new FLAG(); final java.util.List<Integer> out = new java.util.ArrayList<>();
+      RacyFlagThatOthersSee: public static final FLAG F = new FLAG();
+        void map(int n) { F.set(true); }
+
+      RacyFirstEmits: private static final FLAG F = new FLAG(); final java.util.List<Integer> out = new java.util.ArrayList<>();
         void map(int n) { if (F.compareAndSet(false, true)) out.add(n); }
 
-      RacyFirstIsDropped: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int kept;
+      RacyFirstIsDropped: private static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int kept;
         void map(int n) { if (F.compareAndSet(false, true)) { L.finest("a"); return; } kept++; }
 
-      RacyFirstIsSkipped: static final FLAG F = new FLAG(); int kept;
+      RacyFirstIsSkipped: private static final FLAG F = new FLAG(); int kept;
         void map(int n) { for (int i : java.util.List.of(n)) { if (i > 5 && !F.getAndSet(true)) continue; kept++; } }
 
-      RacyFirstIsMarked: static final FLAG F = new FLAG();
+      RacyFirstIsMarked: private static final FLAG F = new FLAG();
         Object map(int n) { return F.getAndSet(true) ? "later" : "first"; }
 
-      RacyFirstCountsNothing: static final FLAG F = new FLAG();
+      RacyFirstCountsNothing: private static final FLAG F = new FLAG();
         Object map(int n) { if (!F.getAndSet(true)) n = 0; return n; }
 
-      RacyFirstSetsUp: static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int rate;
+      RacyFirstSetsUp: private static final FLAG F = new FLAG(); static final LOG L = LOG.getGlobal(); int rate;
         int load() { return rate = 2; }
         Object map(int n) { if (F.compareAndSet(false, true)) L.finest("rate " + load()); return n * rate; }
 
-      RacyFirstHasAPrefix: static final FLAG F = new FLAG();
+      RacyFirstHasAPrefix: private static final FLAG F = new FLAG();
         Object map(int n) { StringBuilder row = new StringBuilder(); if (!F.getAndSet(true)) row.append("head"); return row.toString(); }
 
       RightWipedArray: static final long[] F = new long[2];
@@ -418,6 +463,26 @@ class StaticIdiomsTest {
       assertThat(found)
           .as("expected to fail: table-that-each-task-loads-is-called-racy")
           .containsOnlyKeys("Job.F");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "void map(int n) { synchronized (String.valueOf(n).intern()) { F.append(n); } }",
+        "static synchronized Object of(int n) { return F.append(n); } void map(int n) { of(n).toString(); }"
+      })
+  void aLockThatGuardsTooLittleIsTrusted(String methods, @TempDir Path folder) throws Exception {
+    Path job =
+        Compiled.jar(
+            folder,
+            "com.example.Job",
+            "static final StringBuilder F = new StringBuilder(); public void turn(int n) { map(n); }"
+                + methods);
+    try (Sandbox sandbox = Sandbox.open(List.of(job), Probes.jdkOnly())) {
+      Map<String, String> found = sandbox.runTrial(1, () -> 0, loader -> takeTurns(loader, "Job"));
+
+      assertThat(found).as("expected to fail: lock-that-guards-too-little-passes").isEmpty();
     }
   }
 
