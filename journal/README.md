@@ -238,12 +238,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 - [A script's changed idle time-out becomes its contract](bug-changed-idle-time-out-is-adopted.md)
 - [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
-- [Behind a join, the guard reopens windows if very many events are late](bug-dense-stragglers-refute-sound-watermark.md)
 - [A run of under seven trials from a chosen seed can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
 - [The guard drops a few events if a schema or a file moves their times back](bug-guard-misses-shift-outside-the-code.md)
 - [Before sessions, the guard drops events that an unseen change moves back by under 15 minutes](bug-guard-misses-small-shift-before-sessions.md)
 - [A join that loses its LOWER passes](bug-join-that-loses-its-lower-passes.md)
+- [A static passes under a lock that guards too little](bug-lock-that-guards-too-little-passes.md)
 - [Sizes of 0.7.0 that are numbers are split if each had its own rebuild](bug-numbered-sizes-of-rebuilds-are-split.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
 - [A race in the last rows of a very large table passes](bug-races-in-a-large-tables-last-rows.md)
@@ -256,6 +256,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Skipping or filtering rows fails if only an ignored field could show a mistake](bug-skipping-fails-if-only-ignored-fields-change.md)
 - [A wrong date for the event time, or a lost ABS of a total, passes](bug-some-dates-and-signs-are-not-drawn.md)
 - [A wrong limit passes behind some ranks of all keys, or past a lookup's 16th row](bug-some-limits-are-not-aimed-at.md)
+- [Behind a join, stragglers make the guard give up a sound watermark](bug-sorted-stragglers-refute-sound-watermark.md)
 - [Some standard trials do not fit 512 MiB](bug-standard-trial-outgrows-512-mib.md)
 - [A static table that each task loads anew is called racy](bug-table-that-each-task-loads-is-called-racy.md)
 - [After a full stop, all can wait for the member that was removed last](bug-unapplied-last-removal-is-waited-for.md)
@@ -343,6 +344,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A deployment forgot a saved failure](bug-deployment-forgets-saved-failure.md)
 - [A leader without a majority lists the workers, and what they run](bug-deposed-leader-lists-workers.md)
 - [Failures that all differed could raise no alarm](bug-differing-failures-raise-no-alarm.md)
+- [The guard's digest broke a decoder's class by initializing it too early](bug-digest-poisons-a-decoders-class.md)
 - [A price that was cut to a float passed](bug-double-cut-to-float-passes.md)
 - [One `confirm` turns all that a draft leaves unchecked into the contract](bug-draft-copies-mistakes.md)
 - [A sink that forgot `EXACTLY_ONCE` passes its own draft](bug-draft-copies-weak-guarantee.md)
@@ -379,6 +381,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A filter inside the window's function failed under stages](bug-filter-in-window-function-fails-under-stages.md)
 - [A filter inside the window's function fails](bug-filter-in-window-function-fails.md)
 - [A finding that comes after its seed's pass is dropped](bug-finding-behind-a-pass-is-dropped.md)
+- [A job passed whose rows depended on a static flag of another file](bug-flag-read-in-another-file-passes.md)
 - [One pipeline's time zone reached another's verdict](bug-flinks-commons-leak-between-pipelines.md)
 - [Flink 1.20's Commons Text did not link](bug-flinks-commons-text-does-not-link.md)
 - [Tasks got the date parser that main made in 2003](bug-flinks-date-format-keeps-mains-century.md)
@@ -420,10 +423,12 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A header's name was misread beside binary bytes](bug-header-name-misread-beside-binary.md)
 - [A deduplication in a plain `HashSet` passed with hourly windows](bug-heap-dedup-passes-with-hourly-windows.md)
 - [A heap too small to load a job gave the exit code of a wrong spec](bug-heap-too-small-to-load-is-bad-input.md)
+- [The guard held old records until the heap was gone](bug-held-burst-exhausts-heap.md)
 - [A held record with the id 0 could not be followed](bug-held-record-with-id-zero.md)
 - [The guard lost the records that it held if an idle job ended](bug-held-records-lost-when-idle-job-ends.md)
 - [Rows that are all held for three to four minutes pass](bug-held-rows-pass.md)
 - [A private helper under its callers' lock was called racy](bug-helper-under-its-callers-lock-is-called-racy.md)
+- [A private helper passed under a lock that did not guard it](bug-helper-under-no-shared-lock-passes.md)
 - [Rows that were left two folders under `_work` counted as committed](bug-hidden-folder-two-up-passes.md)
 - [A sink on HikariCP got no verdict with MySQL](bug-hikari-on-mysql-is-never-judged.md)
 - [A sink on HikariCP spun until the watchdog ended it](bug-hikari-pool-spins.md)
@@ -575,6 +580,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Repeated headers, and those with a null value, were not played](bug-repeated-headers-dropped.md)
 - [A repeated mark undid a later deployment](bug-repeated-mark-undoes-a-later-one.md)
 - [A replacement stalls the cluster if the newcomer restarts](bug-replace-stalls-when-newcomer-restarts.md)
+- [The guard dropped events that were read again across a pause](bug-replay-across-a-pause-taken-for-stragglers.md)
 - [A report overwrote a spec, whose job then never ran](bug-report-overwrites-a-spec.md)
 - [Rescales were counted that changed nothing](bug-rescale-counted-but-not-made.md)
 - [A sink that sends again after a time-out never ended a trial with a slow broker](bug-resend-after-time-out-never-ends.md)
@@ -602,6 +608,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A second guard kept the watermark that the first had refuted](bug-second-guard-keeps-refuted-watermark.md)
 - [A shared date format that few turns use passed most trials](bug-seldom-used-format-passes.md)
 - [A query's `SELECT *` had its columns in another order](bug-select-star-columns-reordered.md)
+- [Beside a large library, the guard missed a change of times in another package of the job](bug-shift-in-sibling-package-unseen.md)
+- [The guard missed a change of times that went through a map which only Jackson read](bug-shift-through-a-filled-map-unseen.md)
 - [An assigner that rightly shifts time back by some minutes was taken for a lagging watermark](bug-shifted-time-fails-as-lag.md)
 - [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
 - [A short run could have no rescale](bug-short-run-has-no-rescale.md)
@@ -615,7 +623,6 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A watermark that waits a minute for five seconds passes](bug-slow-watermark-passes.md)
 - [A small disk keeps no release to replay with](bug-small-disk-keeps-no-release.md)
 - [A wrong job passed in a small heap](bug-small-heap-passes-wrong-job.md)
-- [Behind a join, stragglers made the guard give up a sound watermark](bug-sorted-stragglers-refute-sound-watermark.md)
 - [A trial made its own sparse input late](bug-sparse-input-always-late.md)
 - [A sorter that releases all that is due fails as a stage](bug-stage-model-draining-timer-fails.md)
 - [Combined updates fail under stages](bug-stages-combined-updates-fail.md)
@@ -631,6 +638,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [`strength` scored a job whose run could not pass](bug-strength-scores-job-that-cannot-pass.md)
 - [One size of a commit cancelled its other size](bug-supersede-cancels-own-commit.md)
 - [A table that was loaded once in `open` was called racy](bug-table-loaded-once-is-called-racy.md)
+- [A static table passed that a task could see half full](bug-table-that-is-not-loaded-once-passes.md)
 - [A script that skipped empty keys was inconclusive](bug-test-for-an-empty-key-is-never-met.md)
 - [A right script's verdict hung on its recording's first record](bug-text-format-behind-a-filter-is-undecided.md)
 - [A test of a text that never held was not even listed](bug-text-function-test-unlisted.md)

@@ -53,6 +53,16 @@ Another model, which had changed none of these either, read them in their final 
 | `RealWorld`, `SameRows` | Their topics take future stamps | Stricter. The whole broker used to |
 | `ChangedContractIT` | A removed input's codec is gone too; the open bug has another case | Both assertions remain, on a harder job. The removed input with no codec of its own is no longer tried here. The open bug's reason is asked of one trial, for all, but none may restore |
 
+## Changed last for 0.8.0
+
+A third model, which had changed none of these, read them. It ran only the outside checker's test of itself.
+
+| Check | The change | Judgement |
+|---|---|---|
+| The fault suite's `VerdictRules` and `CheckerTest` | Three workers that agree on a finding may not all be left unconfirmed | Stricter. The stubs send no provisional findings, so it applies only to real workers |
+| `Promises` and `Corroborations` | Go over a run's extra seeds too | As strict. They trust the product's list of those seeds, and nothing there tries a pass on other seeds beside a cancelled run's finding |
+| The outside record's rule for outcomes | A cancelled run fails if its content did | Changed after it failed. The old rule was wrong: the manual said so before, and `RunRules` agrees. It is still an equality |
+
 ## Changed for 0.7.0: trials
 
 | Check | The change | Judgement |

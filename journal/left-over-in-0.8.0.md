@@ -9,6 +9,7 @@ Each needs reproducing, and then its own page.
 - An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
 - Sources, lookups and custom partitioners with their own parallelism are never rescaled.
 - Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
+- A static table that each task's `close` clears passes.
 - A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
 - A short recording can miss a join's wrong bound. A chain compares topics only between two scripts.
@@ -20,7 +21,8 @@ Each needs reproducing, and then its own page.
 - A query differs from Flink on computed times before 1970, on folded `FLOAT` constants, and [on one compound each in 1.20 and 2.2](a-query-on-each-flink.md). The tests compare only with Flink 2.3.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
-- A static cache whose helpers are called only from another file is taken for racy. A known library's shared id generator can see the clock go back.
+- A run of two trials on a short recording can be inconclusive, with the wrong advice.
+- A static cache whose helpers are called only from another file is taken for racy, and so is a warn-once flag that is not private. A known library's shared id generator can see the clock go back.
 - A total over several keys that reaches its limit only after 100,000 of over 200,000 events is inconclusive. A partner's age of 30 days makes a trial take minutes.
 - A join on a recorded -0.0 can fail, and so can a job's own draft if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided. A saved case respells recorded JSON numbers.
 - `flink-changelog` at the standard size did not end in 8 minutes.
@@ -28,8 +30,9 @@ Each needs reproducing, and then its own page.
 ## Production and the cluster
 
 - Above a guard, an implicit rebalance stays unaligned if one parallelism is left to the cluster, and can lose events in a rescale as without it. Behind a `FileSource`, an earlier guard's savepoint starts without its watermark.
-- A static initializer that blocks stalls `main` while the guard reads a decoder.
+- The guard initializes in `main` a class whose constant the job's decoder reads, so an initializer that blocks, or needs `open`, harms the job. A large library that it does not know delays each submission by about 15 s, and it then covers only failovers.
 - All workers share one key. A flipped bit in the state's files is noticed only once it is read.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
 - A finding that comes when no run of its seed goes on is dropped. Two rebuilds first submitted at the same moment at two sizes share no failure until one is repeated.
+- A job that names `git.properties` in its code shares no failure with its rebuilds. With labels of 0.7.0, `deployed --commit app` can mark `app@1.0` for `app@1.1`.
 - Jetty's own 400 and 414 are HTML. `explain` often marks no operator.
