@@ -10,6 +10,6 @@ Found by a model, testing the fixes to the cluster. A debug build failed at `--s
 
 **Option that lost.** Deciding once, at the submit. Two builds that arrive before the first trial were then joined for good.
 
-**Cost.** Such builds share no failure, even one that the stamp did not cause. The cells of all the failed commit's trials decide, since a job may read its stamp once and keep it.
+**Cost.** Such builds share no failure, even one that the stamp did not cause, but [within one revision the other is inconclusive](bug-rebuild-that-logs-its-version-passes-at-other-size.md). The cells of all the failed commit's trials decide, since a job may read its stamp once and keep it.
 
 **Test.** The last three cases of `JarIntakeTest`, and `BuildStampIT`.

@@ -413,4 +413,36 @@ class JarIntakeTest {
         .hasMessageContaining("in git.properties differs");
     assertThat(client.cancel(first.run()).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
   }
+
+  @Test
+  void aFailureThatReadAStampLeavesItsRevisionInDoubtAndNoOther() throws IOException {
+    failOnAStamp(submitAt("doubt", "c1", "nightly", builtOn("Monday")));
+    RunStatus rebuilt = submitAt("doubt", "c1", "pr", builtOn("Tuesday"));
+    cluster.worker("doubt", 1).report(rebuilt, Stubs.pass(0));
+
+    RunStatus ended = submitAt("doubt", "c1", "pr", builtOn("Tuesday"));
+    assertThat(ended.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+    assertThat(ended.reason()).contains("read a stamp", "new label");
+    assertThat(submitAt("doubt", "tag", "pr", builtOn("Tuesday")).outcome())
+        .isEqualTo(RunStatus.Result.PASS);
+  }
+
+  @Test
+  void aRebuildThatInheritedAFailureKeepsItUnderANewLabelAtAThirdSize() throws IOException {
+    RunStatus failed = submitAt("chain", "c1", "nightly", builtOn("Monday"));
+    cluster.worker("chain", 1).report(failed, Stubs.fail(0, FindingKind.LOST));
+    submitAt("chain", "c1", "pr", builtOn("Tuesday"));
+
+    RunStatus tagged = submitAt("chain", "tag", "smoke", builtOn("Tuesday"));
+    assertThat(client.cancel(tagged.run()).outcome()).isEqualTo(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aFailureThatReadAStampIsNotHandedOnByARebuild() throws IOException {
+    failOnAStamp(submitAt("cut", "c1", "nightly", builtOn("Monday")));
+    submitAt("cut", "c1", "pr", builtOn("Tuesday"));
+
+    RunStatus tagged = submitAt("cut", "tag", "smoke", builtOn("Tuesday"));
+    assertThat(client.cancel(tagged.run()).outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+  }
 }

@@ -5,8 +5,10 @@ import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -31,7 +33,15 @@ final class Testimony {
   /** After so long, a new runner's equal digests do in place of a worker that is away. */
   private static final long PATIENCE_MILLIS = 60_000;
 
-  private record Execution(WorkerState worker, Report.Result result) {
+  private final class Execution {
+    final WorkerState worker;
+    final Report.Result result;
+
+    Execution(WorkerState worker, Report.Result result) {
+      this.worker = worker;
+      this.result = result;
+    }
+
     boolean backs(Execution other) {
       return Agreement.of(result.verdict(), other.result.verdict()) != Agreement.CONTRADICTION;
     }
@@ -49,7 +59,8 @@ final class Testimony {
     }
 
     boolean isBy(WorkerState agent) {
-      return worker.id.equals(agent.id) || worker.mayHaveBecome(agent);
+      return worker.id.equals(agent.id)
+          || (worker.mayHaveBecome(agent) && !apart.contains(Set.of(worker.id, agent.id)));
     }
   }
 
@@ -66,6 +77,9 @@ final class Testimony {
 
   /** The reports, but for repeats. */
   private final List<Execution> executions = new ArrayList<>();
+
+  /** Pairs of names that were there together. They stay two if they fall silent and join anew. */
+  private final Set<Set<String>> apart = new HashSet<>();
 
   /** Whether the latest is believed. */
   private boolean seconded;
@@ -84,6 +98,11 @@ final class Testimony {
    * @param alone whether the worker was asked to be its own witness
    */
   void add(WorkerState agent, Report.Result result, boolean alone) {
+    for (Execution each : reports) {
+      if (!each.worker.mayHaveBecome(agent) && !agent.mayHaveBecome(each.worker)) {
+        apart.add(Set.of(each.worker.id, agent.id));
+      }
+    }
     Execution latest = new Execution(agent, result);
     executions.removeIf(
         each ->

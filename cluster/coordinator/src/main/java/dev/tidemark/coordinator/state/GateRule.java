@@ -59,7 +59,17 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
         .map(
             entry ->
                 "A rebuild with other stamps in %s was given this run, whose trials read that file. Give it a new label, or submit the first build again"
-                    .formatted(entry));
+                    .formatted(entry))
+        .or(this::spoiltOnOtherStamps);
+  }
+
+  private Optional<String> spoiltOnOtherStamps() {
+    return known.onOtherStamps().stream()
+        .findFirst()
+        .map(
+            other ->
+                "Another build of this revision has a failure or an alarm in run %s, whose trials read a stamp that differs here. If that stamp was the cause, give this build a new label"
+                    .formatted(other.id()));
   }
 
   private Optional<String> disagreement() {

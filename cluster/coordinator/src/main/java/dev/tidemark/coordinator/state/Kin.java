@@ -6,8 +6,11 @@ import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,14 +27,22 @@ import org.jspecify.annotations.Nullable;
 final class Kin {
   private record Commits(Set<String> ids) {}
 
+  /** A build's spec, and the entries whose stamps differ from those in the commit's jars. */
+  private record Joined(String spec, List<String> restamped) {}
+
   /**
    * What one commit tested.
    *
-   * @param builds several for rebuilds, or if specs that differ give one content at some size. Each
-   *     has the entries whose stamps differ from those in the commit's jars
+   * @param builds several for rebuilds, or if specs that differ give one content at some size
    * @param previous the digest of the release that it follows, if any
    */
-  private record Tested(Map<String, List<String>> builds, @Nullable String previous) {}
+  private record Tested(Map<String, Joined> builds, @Nullable String previous) {
+    Map<String, Joined> buildsAlikeIn(List<String> entries) {
+      Map<String, Joined> alike = new TreeMap<>(builds);
+      alike.values().removeIf(build -> !Collections.disjoint(entries, build.restamped));
+      return alike;
+    }
+  }
 
   private Kin() {}
 
@@ -58,8 +69,8 @@ final class Kin {
               build.specSha256());
       Set<String> commits = commitsOf(change, name);
       if (commits.add(commit)) {
-        Map<String, List<String>> joined = new TreeMap<>(tested(change, commit).builds);
-        joined.put(name, each.restamped());
+        Map<String, Joined> joined = new TreeMap<>(tested(change, commit).builds);
+        joined.put(name, new Joined(build.specSha256(), each.restamped()));
         change.putJson(Key.build(name), new Commits(commits));
         change.putJson(Key.buildsOf(commit), new Tested(joined, previous));
       }
@@ -82,11 +93,8 @@ final class Kin {
 
   /** Without the commit itself. */
   static List<String> of(Rows rows, String commit) {
-    return tested(rows, commit).builds.keySet().stream()
-        .flatMap(build -> commitsOf(rows, build).stream())
+    return reached(rows, commit, List.of()).stream()
         .filter(other -> !other.equals(commit))
-        .distinct()
-        .sorted()
         .toList();
   }
 
@@ -95,16 +103,34 @@ final class Kin {
    * only once they have run, which may be long after the two were joined.
    */
   static boolean speaksFor(Rows rows, String other, String commit) {
-    List<String> read = Rebuilds.stampsReadBy(rows, other);
-    Map<String, List<String>> theirs = tested(rows, other).builds;
-    return tested(rows, commit).builds.entrySet().stream()
-        .anyMatch(
-            build -> {
-              List<String> restamped = theirs.get(build.getKey());
-              return restamped != null
-                  && Collections.disjoint(read, restamped)
-                  && Collections.disjoint(read, build.getValue());
-            });
+    return reached(rows, commit, Rebuilds.stampsReadBy(rows, other)).contains(other);
+  }
+
+  /**
+   * The commits of its builds, of their rebuilds and so on, as far as these entries stay the same.
+   * Two specs that meet in one commit may differ at other sizes, so no chain leads across them.
+   */
+  private static Set<String> reached(Rows rows, String commit, List<String> entries) {
+    Set<String> commits = new TreeSet<>();
+    Set<String> seen = new HashSet<>(tested(rows, commit).buildsAlikeIn(entries).keySet());
+    Deque<String> ahead = new ArrayDeque<>(seen);
+    while (!ahead.isEmpty()) {
+      String build = ahead.remove();
+      for (String other : commitsOf(rows, build)) {
+        Map<String, Joined> theirs = tested(rows, other).buildsAlikeIn(entries);
+        Joined shared = theirs.get(build);
+        if (shared != null) {
+          commits.add(other);
+          theirs.forEach(
+              (name, next) -> {
+                if (next.spec.equals(shared.spec) && seen.add(name)) {
+                  ahead.add(name);
+                }
+              });
+        }
+      }
+    }
+    return commits;
   }
 
   /** Those of {@link #of} with a failed trial or an alarm. */

@@ -21,9 +21,13 @@ final class KnownFailures {
   /** A seed that gave two results, and a run that has it. */
   record Alarm(Plan run, long seed) {}
 
-  /** One of each for every run that has any. */
-  record Known(List<Failure> failures, List<Alarm> alarms) {
-    static final Known NOTHING = new Known(List.of(), List.of());
+  /**
+   * One of each for every run that has any.
+   *
+   * @param onOtherStamps runs whose failure or alarm may be due to a stamp that differs here
+   */
+  record Known(List<Failure> failures, List<Alarm> alarms, List<Plan> onOtherStamps) {
+    static final Known NOTHING = new Known(List.of(), List.of(), List.of());
   }
 
   private final Rows rows;
@@ -34,14 +38,25 @@ final class KnownFailures {
   }
 
   Known of(Plan plan, Book book) {
-    return byCommit.computeIfAbsent(plan.commit(), any -> find(plan, book));
+    Known known = byCommit.computeIfAbsent(plan.commit(), any -> find(plan, book));
+    return new Known(
+        known.failures,
+        known.alarms,
+        known.onOtherStamps.stream().filter(other -> isOfRevision(other, plan)).toList());
+  }
+
+  /** Other revisions may share the run's commit, and a new label is the cure for such a doubt. */
+  private boolean isOfRevision(Plan other, Plan plan) {
+    String revision = Labels.revisionOf(rows, plan.pipeline(), plan.label());
+    return Labels.ofRevision(rows, plan.pipeline(), revision).stream()
+        .anyMatch(label -> other.commit().equals(Labels.holder(rows, plan.pipeline(), label)));
   }
 
   /** The commit's own runs come first, and then those of the others that tried its content. */
   private Known find(Plan plan, Book book) {
     Set<String> ofContent = new LinkedHashSet<>(List.of(plan.commit()));
     ofContent.addAll(Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()));
-    Known known = new Known(new ArrayList<>(), new ArrayList<>());
+    Known known = new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }
@@ -58,8 +73,12 @@ final class KnownFailures {
     boolean upgraded = Kin.isAfterAnotherRelease(rows, run.plan.commit(), plan.commit());
     boolean fails = upgraded ? run.failedWithoutPrevious : run.hasFailure();
     boolean alarms = !upgraded && run.tally.alarms.trials > 0;
+    if (!(fails || alarms)) {
+      return;
+    }
     // After the run is read, so that the cells of its trials are there.
-    if (!(fails || alarms) || !Kin.speaksFor(rows, run.plan.commit(), plan.commit())) {
+    if (!Kin.speaksFor(rows, run.plan.commit(), plan.commit())) {
+      known.onOtherStamps.add(run.plan);
       return;
     }
     if (fails) {

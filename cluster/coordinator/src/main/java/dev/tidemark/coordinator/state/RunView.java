@@ -163,7 +163,8 @@ final class RunView {
         !gate.known().failures().isEmpty()
             && (run.everySeedPassed() || (upgraded && endedUnfailed));
     boolean alarmed = upgraded && gate.known().alarms().stream().anyMatch(this::isOfAnotherTrial);
-    return run.revision + (failed ? 1 : 0) + (alarmed ? 1 : 0);
+    boolean doubted = upgraded && !gate.known().onOtherStamps().isEmpty();
+    return run.revision + (failed ? 1 : 0) + (alarmed ? 1 : 0) + (doubted ? 1 : 0);
   }
 
   private boolean isOfAnotherTrial(KnownFailures.Alarm alarm) {

@@ -161,4 +161,51 @@ class ContestsTest {
     }
     assertThat(fleet.finish(run).outcome()).isEqualTo(outcome);
   }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void aTieOutlastsAGapInWhichBothWorkersAreSilent(boolean finderIsBackFirst) {
+    Model finder = fleet.add(1, 1, 1_000).get(0);
+    finder.verdict = ContestsTest::lost;
+    Model other = fleet.add(1, 1, 1_000).get(0);
+    fleet.runFor(5_000);
+    other.alive = false;
+    fleet.runFor(1_000);
+    RunStatus run = fleet.submit("a", 1);
+    fleet.runFor(10_000);
+    other.alive = true;
+    fleet.runFor(1_500);
+    assertThat(fleet.state.status(run.run()).outcome()).isEqualTo(Result.RUNNING);
+
+    finder.alive = false;
+    other.alive = false;
+    fleet.runFor(20_000);
+    (finderIsBackFirst ? finder : other).alive = true;
+    fleet.runFor(3_000);
+    (finderIsBackFirst ? other : finder).alive = true;
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.INCONCLUSIVE);
+  }
+
+  @Test
+  void aDepartedFinderTiesRunsOfOtherSeedsUntilAnotherWorkerComes() {
+    Model sick = fleet.add(1, 1, 50).get(0);
+    sick.verdict = seed -> seed == 5 ? lost(seed) : Stubs.pass(seed);
+    Model sound = fleet.add(1, 1, 50).get(0);
+    fleet.runFor(5_000);
+    sound.alive = false;
+    fleet.runFor(5_000);
+    RunStatus run = fleet.submit("a", 6);
+    fleet.runFor(5_000);
+    sick.alive = false;
+    fleet.state.apply(new Command.Stop(run.run(), RunStatus.State.CANCELLED, "Asked", 0));
+    sound.alive = true;
+
+    assertThat(fleet.finish(fleet.submit("a", 3)).outcome())
+        .as("expected to fail: departed-sick-finder-blocks-every-run-of-commit")
+        .isEqualTo(Result.INCONCLUSIVE);
+
+    fleet.add(1, 1, 50);
+    assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(Result.PASS);
+  }
 }
