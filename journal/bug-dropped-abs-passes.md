@@ -6,7 +6,7 @@ Status: fixed.
 
 **Cause.** A number that nobody describes starts at 0. A range grew below that only for a threshold that it could not touch, and `ABS` has none.
 
-**Fix.** A few values of such a field are negative if a query gives it to `ABS` or `SIGN`, or tests it with `< 0` or `>= 0`. `Signs` reads that from the plan.
+**Fix.** A few values of such a field are negative if a query gives it to `ABS` or `SIGN`, or tests it with `< 0` or `>= 0` ([but for a range from 0](bug-bucket-from-zero-draws-negative-counts.md)). `Signs` reads that from the plan.
 A script's `DECIMAL`, `SMALLINT` and `TINYINT` have ranges that cannot grow, so `TestedValues` gives those both signs.
 
 Writing `long -1000..1000` for the others was dropped: that counts as stated, and `ABS(n) > 50000` would be out of reach. So was making every number signed, since a right job may take a root.

@@ -133,7 +133,7 @@ class ConditionsTest {
           double               ; ABS(v * 2)                             ; ABS    ; +
           long                 ; ABS(v) > 50000                         ; ABS(v) ; v
           int                  ; v >= 0                                 ; v >= 0 ; TRUE
-          long                 ; v BETWEEN 0 AND 500                    ; 0 AND  ; -9999 AND
+          long                 ; v >= 0 AND id < 500                    ; v >= 0 ; TRUE
           time                 ; CAST(v AS DATE) >= DATE '2011-03-01'   ; >=     ; >
           time                 ; CAST(v AS DATE) <= '2041-03-01'        ; <=     ; <
           time                 ; CAST(v AS DATE) < DATE '2041-03-01'    ; 03-01  ; 02-28
@@ -178,6 +178,45 @@ class ConditionsTest {
         .as("expected to fail: join-that-loses-its-lower-passes")
         .isNotEmpty()
         .isEqualTo(right.rowsOf(right.query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          long ; SELECT id FROM o WHERE v BETWEEN 0 AND 500                                       ; 0 AND ; -9999 AND
+          time ; SELECT TIMESTAMPDIFF(DAY, v, ts) AS n FROM o WHERE v >= TIMESTAMP '2001-03-01 10:00:00' ; >= ; >
+          """)
+  void noValueIsBelowARangeFromZero_andNoneOnADateBesideADifference(
+      String field, String sql, String part, String mistake) throws SQLException {
+    String described = "contract.inputs.o.fields.v=" + field;
+    Trial right = Trial.of(sql, described);
+
+    assertThat(right.rowsOf(Trial.of(sql.replace(part, mistake), described).query))
+        .as("expected to fail: some-dates-and-signs-are-not-drawn")
+        .isEqualTo(right.rowsOf(right.query));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"v BETWEEN 0 AND 3", "v >= 0 AND v < 4", "4 > v AND id > 1 AND v >= 0"})
+  void aBucketFromZeroMakesNoCountNegative(String bucket) throws SQLException {
+    String sql = "SELECT v AS n, CASE WHEN %s THEN 'few' ELSE 'many' END AS s FROM o";
+    Trial right = Trial.of(sql.formatted(bucket), "contract.inputs.o.fields.v=int");
+
+    assertThat(right.rowsOf(right.query)).isNotEmpty().noneMatch(row -> row.contains("-"));
+  }
+
+  @Test
+  void aDateLimitDoesNotOverflowASumOfDifferences() throws SQLException {
+    Trial right =
+        Trial.of(
+            "SELECT k, SUM(timestampdiff(SECOND, v, ts)) AS n FROM o"
+                + " WHERE v > TIMESTAMP '1990-01-01 00:00:00' GROUP BY k",
+            "contract.inputs.o.fields.v=time");
+
+    assertThat(right.rowsOf(right.query)).isNotEmpty();
   }
 
   @ParameterizedTest

@@ -70,13 +70,11 @@ public final class QueryNeeds {
       }
     }
     RexBuilder rex = step.getCluster().getRexBuilder();
-    for (RexNode part :
-        expressions.stream()
-            .flatMap(each -> Terms.partsOf(RexUtil.expandSearch(rex, null, each)))
-            .toList()) {
-      Signs.fieldsTestedBy(part, step, contract)
+    for (RexNode expression : expressions) {
+      RexNode expanded = RexUtil.expandSearch(rex, null, expression);
+      Signs.fieldsTestedIn(expanded, step, contract)
           .forEach(origin -> wanted.add(new Wanted(origin.place(), Needs.NEGATIVE)));
-      addKeysChangedBy(part, step);
+      Terms.partsOf(expanded).forEach(part -> addKeysChangedBy(part, step));
     }
     for (RexCall test : expressions.stream().flatMap(Terms::testsIn).distinct().toList()) {
       for (List<Origin> sides : Origin.comparedBy(test, step, contract)) {
@@ -110,7 +108,7 @@ public final class QueryNeeds {
     } else if (field.draw() == Field.Draw.TIME) {
       return test.isKey() || field.name().equals(test.input().time())
           ? List.of()
-          : TimeSamples.of(test.formula(), rex);
+          : TimeSamples.of(test.formula(), rex, contract);
     } else if (!test.isKey() || !field.type().equals(Type.INTEGER)) {
       return List.of();
     }

@@ -3,6 +3,7 @@ package dev.tidemark.query.conditions;
 import dev.tidemark.spec.Contract;
 import java.util.List;
 import java.util.stream.Stream;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rex.RexCall;
 import org.apache.calcite.rex.RexLiteral;
@@ -17,7 +18,33 @@ final class Signs {
 
   private Signs() {}
 
-  static Stream<Origin> fieldsTestedBy(RexNode part, RelNode step, Contract contract) {
+  /** The expression has no SEARCH. */
+  static Stream<Origin> fieldsTestedIn(RexNode expression, RelNode step, Contract contract) {
+    List<RexNode> lowerEnds = Terms.partsOf(expression).flatMap(Signs::lowerEndsIn).toList();
+    return Terms.partsOf(expression)
+        .filter(part -> !lowerEnds.contains(part))
+        .flatMap(part -> fieldsTestedBy(part, step, contract));
+  }
+
+  /** A range such as BETWEEN 0 AND 3 starts at 0 since the counts do, and tests no sign. */
+  private static Stream<RexNode> lowerEndsIn(RexNode part) {
+    List<RexNode> tests = RelOptUtil.conjunctions(part);
+    List<RexNode> capped = tests.stream().flatMap(Signs::lesserSideOf).toList();
+    return tests.stream()
+        .filter(
+            test ->
+                test.isA(SqlKind.GREATER_THAN_OR_EQUAL)
+                    && capped.contains(RexUtil.removeCast(((RexCall) test).getOperands().get(0))));
+  }
+
+  private static Stream<RexNode> lesserSideOf(RexNode test) {
+    int side = test.isA(List.of(SqlKind.LESS_THAN, SqlKind.LESS_THAN_OR_EQUAL)) ? 0 : 1;
+    return test.isA(SqlKind.ORDER_COMPARISON)
+        ? Stream.of(RexUtil.removeCast(((RexCall) test).getOperands().get(side)))
+        : Stream.empty();
+  }
+
+  private static Stream<Origin> fieldsTestedBy(RexNode part, RelNode step, Contract contract) {
     if (!(part instanceof RexCall call)
         || !testsASign(call)
         || subtracts(call.getOperands().get(0))) {

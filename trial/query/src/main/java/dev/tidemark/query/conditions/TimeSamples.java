@@ -2,13 +2,17 @@ package dev.tidemark.query.conditions;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.spec.Contract;
 import java.time.Instant;
 import java.util.List;
+import java.util.Locale;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.type.SqlTypeName;
 
 /** Finds the times, in milliseconds, that lie on and beside a test's dates and times. */
 final class TimeSamples {
@@ -21,12 +25,21 @@ final class TimeSamples {
 
   private TimeSamples() {}
 
-  static List<String> of(RexNode test, RexBuilder rex) {
+  static List<String> of(RexNode test, RexBuilder rex, Contract contract) {
+    boolean sameDay = takesADifference(contract);
     return Terms.partsOf(RexUtil.expandSearch(rex, null, test))
         .filter(part -> part instanceof RexLiteral constant && !constant.isNull())
+        .filter(constant -> !sameDay || constant.getType().getSqlTypeName() == SqlTypeName.TIME)
         .flatMapToLong(constant -> around((RexLiteral) constant))
         .mapToObj(Long::toString)
         .toList();
+  }
+
+  /** TIMESTAMPDIFF is an INT, and so is its sum, which a few differences of years overflow. */
+  private static boolean takesADifference(Contract contract) {
+    return contract.outputs().values().stream()
+        .flatMap(output -> Stream.ofNullable(output.query()))
+        .anyMatch(query -> query.toUpperCase(Locale.ROOT).contains("TIMESTAMPDIFF"));
   }
 
   private static LongStream around(RexLiteral constant) {

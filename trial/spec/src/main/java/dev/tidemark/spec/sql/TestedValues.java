@@ -8,8 +8,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Gives the columns that a spec does not describe the nulls and signs that its script or its
- * queries test for. No other column is null, since a right job may well crash on a null in its key.
+ * Gives the columns that a spec does not describe the nulls that its script or its queries test
+ * for, and the signs that its queries do. No other column is null, since a right job may well crash
+ * on a null in its key.
  */
 final class TestedValues {
   private static final List<String> OF_NULLS = List.of("COALESCE", "IFNULL", "COUNT");
@@ -50,7 +51,8 @@ final class TestedValues {
                 return;
               }
               // The other numbers have open ranges, which grow as the query needs.
-              if (type.name().matches("DECIMAL|SMALLINT|TINYINT") && isTestedForSign(column)) {
+              if (type.name().matches("DECIMAL|SMALLINT|TINYINT")
+                  && isTestedForSign(input.key(), column)) {
                 field.replace(field.text().replaceFirst(" 0\\.\\.(\\S+)$", " -$1..$1"));
               }
               if (type.nullable() && isTestedForNull(table, column)) {
@@ -64,10 +66,13 @@ final class TestedValues {
             });
   }
 
-  private boolean isTestedForSign(String column) {
-    Set<String> names = Respellings.namesOf(column, statements);
+  private boolean isTestedForSign(String input, String column) {
+    // A script's needless guard says nothing about the data.
+    List<Statement> queries =
+        catalog.required.stream().filter(query -> query.mentions(input) > 0).toList();
+    Set<String> names = Respellings.namesOf(column, queries);
     Predicate<Token> isIt = token -> token.isName() && names.contains(token.text());
-    for (Statement statement : statements) {
+    for (Statement statement : queries) {
       for (Cursor cursor = statement.cursor(); cursor.hasMore(); ) {
         Token token = cursor.next();
         Cursor after = new Cursor(cursor.rest());
@@ -78,8 +83,10 @@ final class TestedValues {
             return true;
           }
         } else if (isIt.test(token)
-            && (after.take("<", "0") || after.take(">", "=", "0") || after.take("BETWEEN", "0"))
-            && (!after.take(".") || after.peek().text().matches("0+"))) {
+            && (after.take("<", "0") || after.take(">", "=", "0"))
+            && (!after.take(".") || after.next().text().matches("0+"))
+            // A range starts at 0 since the amounts do.
+            && !(after.take("AND") && names.contains(after.name()) && after.take("<"))) {
           return true;
         }
       }

@@ -185,12 +185,24 @@ class ScriptTest {
     "SIGN(2 * paid.fee) = 1, -9999",
     "paid.fee >= 0, -9999",
     "paid.fee < 0, -9999",
+    "paid.fee >= 0 AND paid.cents < 5, -9999",
     "paid.fee < 0.5, 0",
+    "paid.fee BETWEEN 0 AND 3, 0",
+    "paid.fee >= 0 AND paid.fee < 3, 0",
     "ABS(paid.fee - 5) > 1, 0"
   })
   void aDecimalIsNegativeOnlyIfItsSignIsTested(String test, long least) throws IOException {
     String script = SCRIPT.replace("FROM payments", "FROM payments WHERE " + test);
-    assertThat(fieldOf(load(script, BARE), "paid.fee").min()).isEqualTo(least);
+    String spec =
+        BARE + "contract: {outputs: {totals: {query: 'SELECT card, 1 AS cents FROM %s'}}}";
+    assertThat(fieldOf(load(SCRIPT, spec.formatted("payments WHERE " + test)), "paid.fee").min())
+        .isEqualTo(least);
+    assertThat(fieldOf(load(script, spec.formatted("payments")), "paid.fee").min())
+        .as("a guard that only the script has")
+        .isZero();
+    assertThat(fieldOf(load(SCRIPT, spec.formatted("refunds WHERE " + test)), "paid.fee").min())
+        .as("another table's column")
+        .isZero();
   }
 
   @ParameterizedTest
