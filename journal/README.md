@@ -238,11 +238,13 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 - [A script's changed idle time-out becomes its contract](bug-changed-idle-time-out-is-adopted.md)
 - [A node that is cut off shows its metrics and status to a revoked token](bug-cut-off-node-shows-its-status.md)
+- [A sick worker that has left ties every run of a commit](bug-departed-sick-finder-blocks-every-run-of-commit.md)
 - [A run of under seven trials from a chosen seed can pass with no rescale or outage](bug-few-trials-miss-a-fault.md)
 - [Wiped founders with old settings start an empty cluster](bug-founders-with-old-settings-start-empty.md)
 - [The guard drops a few events if a schema or a file moves their times back](bug-guard-misses-shift-outside-the-code.md)
 - [Before sessions, the guard drops events that an unseen change moves back by under 15 minutes](bug-guard-misses-small-shift-before-sessions.md)
 - [A join that loses its LOWER passes](bug-join-that-loses-its-lower-passes.md)
+- [A right `LN`, or a `POWER` of a decimal, differs in its last bit](bug-ln-differs-in-its-last-bit.md)
 - [A static passes under a lock that guards too little](bug-lock-that-guards-too-little-passes.md)
 - [Sizes of 0.7.0 that are numbers are split if each had its own rebuild](bug-numbered-sizes-of-rebuilds-are-split.md)
 - [During an upgrade, a leader of 0.7.0 gives a run its lost pass back](bug-outcome-flips-with-the-leader-mid-upgrade.md)
@@ -288,6 +290,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A wrong threshold passed behind a top-N](bug-boundary-behind-a-top-n-passes.md)
 - [Another branch's watermarks fail a right job](bug-branch-watermarks-fail-right-job.md)
 - [Late rows that are not JSON passed under `format: json`](bug-broken-json-in-copied-output-passes.md)
+- [A bucket from 0 made counts negative, and a right script divided by zero](bug-bucket-from-zero-draws-negative-counts.md)
 - [A commit passes on other seeds beside the finding of a cancelled run](bug-cancel-leaves-finding-undecided.md)
 - [An operator that could not grow kept all others from growing](bug-capped-operator-stops-all-scale-ups.md)
 - [A mended case failed under faults that its spec turns off](bug-case-fails-under-faults-that-spec-turns-off.md)
@@ -352,6 +355,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A job with a float failed its own draft](bug-draft-fails-job-with-a-float.md)
 - [A draft hid a roll-up that counts twice](bug-draft-hides-roll-up-that-counts-twice.md)
 - [A draft lost `rows: any` for a window that needs it only when it is busy](bug-draft-loses-rows-any.md)
+- [Drawn dates overflowed a right sum of durations](bug-drawn-dates-overflow-a-sum.md)
 - [A script that forgot ABS, or a test for negative amounts, passed](bug-dropped-abs-passes.md)
 - [A script that forgot a code narrowed its own input](bug-dropped-code-passes.md)
 - [A query's boundary counted as met by an event that the query drops](bug-dropped-event-meets-a-boundary.md)
@@ -520,6 +524,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A namesake was compared in the place of the written table](bug-namesake-table-escapes-ddl.md)
 - [A script that narrowed a type passed](bug-narrowed-type-passes.md)
 - [Needless deletes hid behind needed ones](bug-needless-deletes-hide-behind-others.md)
+- [A script's needless guard against negative decimals failed it](bug-needless-guard-of-a-decimal-fails.md)
 - [A new label escapes the seeds that its content could not end](bug-new-label-escapes-unfinished-seeds.md)
 - [A lagging node refuses a new token for good](bug-new-token-refused-by-lagging-node.md)
 - [No member joins once the first admin token is revoked](bug-no-member-joins-after-admin-token-is-replaced.md)
@@ -562,6 +567,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Any token that reads gets every team's records](bug-reader-gets-other-teams-records.md)
 - [A rebuild passes at one size, though its commit failed at another](bug-rebuild-hides-failure-at-other-size.md)
 - [Outside `run`, a rebuild kept the first build's pass](bug-rebuild-keeps-pass-outside-run.md)
+- [A rebuild that logs its version passes at another size](bug-rebuild-that-logs-its-version-passes-at-other-size.md)
 - [A run of rechecks got no share of the fleet](bug-rechecks-get-no-share.md)
 - [Three kinds of sound JSON in a recording failed a right script](bug-recorded-json-misread.md)
 - [A recorded -0.0 still failed a right script, in a key or behind an alias](bug-recorded-minus-zero-still-fails.md)
@@ -570,6 +576,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [On a recording, a job that dropped every record passed](bug-recording-passes-job-that-writes-nothing.md)
 - [A recursion across a library's classes could pass warm and overflow cold](bug-recursion-across-library-classes.md)
 - [A deep recursion through streams passed](bug-recursion-through-streams-passes.md)
+- [A red rebuild passes under a new label at a third size](bug-red-rebuild-passes-under-new-label-at-third-size.md)
 - [Reflection's errors changed their words as a runner warmed up](bug-reflection-warms-up-across-trials.md)
 - [A label that was only refused stayed bound](bug-refused-label-stays-bound.md)
 - [The registry took a schema that could not read its subject's first](bug-registry-takes-schema-that-breaks-the-subject.md)
@@ -612,6 +619,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The guard missed a change of times that went through a map which only Jackson read](bug-shift-through-a-filled-map-unseen.md)
 - [An assigner that rightly shifts time back by some minutes was taken for a lagging watermark](bug-shifted-time-fails-as-lag.md)
 - [A join's bound under a minute was never owed](bug-short-bound-never-owed.md)
+- [After a short gap, one side of a tie confirms itself](bug-short-gap-lets-sick-worker-confirm-itself.md)
 - [A short run could have no rescale](bug-short-run-has-no-rescale.md)
 - [Very short runs were charged to no team](bug-short-runs-are-not-charged.md)
 - [A time to live counted as tested though nothing had expired](bug-short-ttl-passes-as-tested.md)
