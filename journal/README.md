@@ -215,6 +215,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Generated jobs in other shapes](generated-shapes.md)
 - [A `GROUP BY` into PostgreSQL that ends with a rolled-back row](group-by-ends-rolled-back.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
+- [The last check of 0.8.0](last-check-of-0.8.0.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
 - [What a standard trial needs in 0.8.0](memory-of-0.8.0.md)
 - [A query's conditions are drawn for, and then observed](met-conditions.md)

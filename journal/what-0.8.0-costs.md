@@ -21,6 +21,15 @@ each from `checks/bench/new-jar`. The releases took turns three times, 0.8.0 at 
 
 That is about 11 more CPU-seconds for each runner and commit, which a JVM spends on loading and compiling Flink. It should not grow with a run's length, so it weighs most on small runs that are spread over many runners.
 
+The same ran again at `5d64d5f7`, on a busier host, where both releases were slower and waited for their cores.
+
+| Seconds for | 0.8.0 | 0.7.0 | Times as long, by the medians |
+|---|---|---|---|
+| The first commit | 32, 39, 29 | 42, 32, 35 | 0.9 |
+| The next commit | 48, 58, 41 | 27, 22, 24 | 2.0 |
+| Eight small commits | 146, 170, 119 | 77, 90, 69 | 1.9 |
+| CPU time | 5,141, 5,473, 4,852 | 1,712, 1,561, 1,548 | 3.3 |
+
 ## 0.7.0 beside 0.6.0
 
 These are the figures that the manual gave for 0.7.0, by [its method](../docs/performance.md#per-trial). The two releases took turns.
