@@ -11,6 +11,7 @@ Fixes went on while these ran, so each row names its build. None covers a later 
 | Three short runs of that suite, on three busy cores | Before `f2685f66` | No rule of safety broke. Saving resumed late: up to 4.1 s for 3, and 33 s for 10. That was not traced |
 | `checks/guard-upgrades/run`, from 0.6.0 and 0.7.0, on Flink 1.20 and 2.3 | `e5f70668` | Each of the four restored 20 jobs whole, and two after a refusal's advice |
 | The generator, from seed 910000 | `e5f70668` | **60 jobs, of the 1,000 planned.** The right jobs passed all 284 runs. Of the mutants 250 were caught, 5 changed no row, and 6 were barred from passing |
+| The corpus, frozen again | `bfad7be6` | None of its 1,154 verdicts changed its outcome. 147 differ in a digest, a finding or what they list |
 | The warm fleet of [the costs](what-0.8.0-costs.md) | `5d64d5f7` | There |
 
 ## What the last fixes taught
