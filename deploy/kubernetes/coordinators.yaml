@@ -48,7 +48,7 @@ spec:
                 matchLabels: {app: tidemark-coordinator}
       containers:
         - name: coordinator
-          image: registry.example.com/tidemark:0.8.0
+          image: registry.example.com/tidemark:0.9.0
           args: [coordinator, --config, /etc/tidemark/coordinator.yaml, --data, /var/lib/tidemark/data]
           env:
             - name: POD_NAME

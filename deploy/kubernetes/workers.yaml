@@ -21,7 +21,7 @@ spec:
         appArmorProfile: {type: Unconfined}
       containers:
         - name: worker
-          image: registry.example.com/tidemark:0.8.0
+          image: registry.example.com/tidemark:0.9.0
           args: [worker, --cluster, /etc/tidemark/worker.yaml, --data, /var/lib/tidemark, --peer-port, "7422"]
           ports:
             - {name: peers, containerPort: 7422}
