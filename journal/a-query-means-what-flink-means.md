@@ -36,7 +36,7 @@ to the query's operator, and catches what that throws for each row. The test tak
 
 ## What it found
 
-Beside the known finds, [many that nobody had met](bug-query-differs-from-flink.md).
+Beside the known finds, [many that nobody had met](bugs/query-differs-from-flink.md).
 
 **A wrong guess.** I took columns and literals in a `SELECT` for enough. The first version then shipped a new false failure: `WHERE price >= 6.14` kept 6.11. A helper value in the plan had the wrong scale, and Calcite
 folds constants by their type, but only in a filter. The generator of jobs found it within ten minutes. Step 3 came of that, and at once found an old bug of the same kind.

@@ -12,9 +12,9 @@ topic or connector, a narrowed sink, or a key's format. Four finds passed with "
 
 ## What is harmless
 
-- Addresses and secrets. Of a JDBC address, [all but those and tuning](bug-jdbc-schema-in-url-ignored.md) counts, if the file has one.
-- Tuning: Kafka's `scan.*`, `sink.*` and `properties.*`, which trials try, and [a list](bug-row-selecting-options-count-as-tuning.md) for other connectors.
-- A source's wider type, [if its format reads it rightly](bug-widened-avro-decimal-passes.md), and a column that it leaves out, if records name their columns.
+- Addresses and secrets. Of a JDBC address, [all but those and tuning](bugs/jdbc-schema-in-url-ignored.md) counts, if the file has one.
+- Tuning: Kafka's `scan.*`, `sink.*` and `properties.*`, which trials try, and [a list](bugs/row-selecting-options-count-as-tuning.md) for other connectors.
+- A source's wider type, [if its format reads it rightly](bugs/widened-avro-decimal-passes.md), and a column that it leaves out, if records name their columns.
 - A source's metadata columns, and computed columns but for the event time's. Those are logic, and a query must write them out.
 
 An option that the list does not know counts. `AgreedOptions` has the list, and `init` copies by the same one.
@@ -27,4 +27,4 @@ says which, with both values. A missing `topic` or `table-name` means the table'
 
 ## What it does not do
 
-A spec without `contract.ddl` [holds only topics to their names](bug-script-without-agreed-tables-passes.md).
+A spec without `contract.ddl` [holds only topics to their names](bugs/script-without-agreed-tables-passes.md).

@@ -33,4 +33,4 @@ The relay was built for a leader that is well and cut off. It cannot tell that f
 - Let a follower have only a few handshakes with the leader under way, and refuse further relays at once.
 - Back off with jitter, to seconds, after a time-out, and keep a connection whose answer is merely late.
 
-0.6.0 [limits connections and handshakes, and backs off](bug-crowd-collapse.md).
+0.6.0 [limits connections and handshakes, and backs off](bugs/crowd-collapse.md).

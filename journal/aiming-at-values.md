@@ -80,5 +80,5 @@ The first guess was that a window's size only costs time. In fact a sum of 20,00
 ## Left
 
 - A roll-up of tens of thousands of events, as above. Beyond 1,500,000 records a slice takes only some keys, and then misses a window with another key.
-- Unstated ranges, subqueries and models came [later](bug-unaimed-threshold-passes.md). A formula after a model is owed and not aimed.
+- Unstated ranges, subqueries and models came [later](bugs/unaimed-threshold-passes.md). A formula after a model is owed and not aimed.
 - What a query's sketch cannot draw is listed and not owed. A tester found that such comparisons were at first dropped in silence, `SUM OVER` among them.

@@ -19,11 +19,11 @@ A model that had not changed them read each against its old form.
 
 | Test | Why the old one was wrong |
 |---|---|
-| `JointMembershipTest` | [It demanded one of two legal outcomes](bug-joint-membership-test-flakes.md) |
-| `NoWindowIT` | It needed a restore with state, and relied on [a pin that struck early](bug-pinned-fault-strikes-early.md) |
+| `JointMembershipTest` | [It demanded one of two legal outcomes](bugs/joint-membership-test-flakes.md) |
+| `NoWindowIT` | It needed a restore with state, and relied on [a pin that struck early](bugs/pinned-fault-strikes-early.md) |
 | `StartingOffsetsIT`, `FileSinkIT`, `ConnectionTest` | Each asserted one of the bugs |
 | `PreviousReleaseIT` | With unaligned checkpoints it needed a rollback among 21 seeds, which the old plans gave by luck. That row keeps its seeds and its other assertions, and gets its rollback from a pin. The aligned rows are as they were |
-| `ReleasedDataTest` | It held 0.6.0 to [a time in the queue that 0.5.0 had wrong](bug-running-called-queue.md). For such a run it now asserts the mended phases |
+| `ReleasedDataTest` | It held 0.6.0 to [a time in the queue that 0.5.0 had wrong](bugs/running-called-queue.md). For such a run it now asserts the mended phases |
 | `rolling-upgrade` | It passed while the leader of 0.4.0 said `pass` for an untested run |
 
 The reader refused the first forms of `PreviousReleaseIT`, which drew seeds until one fitted, and of `ReleasedDataTest`, which took any split of the time. It also found that `rolling-upgrade` had become looser for 0.5.0. Each now has the form that it asked for.
@@ -31,10 +31,10 @@ The reader refused the first forms of `PreviousReleaseIT`, which drew seeds unti
 ## The third look
 
 Five more testers found 28 bugs. At least three of those had been made by a fix, and 16 were near variants of a mended one. One of them recorded 70,550 **stub** verdicts under 65 faults, and 976 real Flink verdicts under 72, on a build before
-their fixes. The first record broke no rule, and each real verdict equalled that of a calm run. The four-second absence of a sound worker, which no record happened to combine with a sick one, did [fail a right job](bug-sick-worker-confirms-itself.md).
+their fixes. The first record broke no rule, and each real verdict equalled that of a calm run. The four-second absence of a sound worker, which no record happened to combine with a sick one, did [fail a right job](bugs/sick-worker-confirms-itself.md).
 
 Another model read the tests that changed with those fixes, though not all 94 files. It accepted `SchedulerTest`'s ten witnesses, the steady source of `RealBugsIT`, `FileSinkUpgradeIT` and the rest, but for one.
-`PreviousReleaseIT` with unaligned checkpoints now meets [a loss that Flink has too](bug-watermarks-in-flight-not-replayed.md), and had allowed it in every seed with a rescale. As the reader asked, it allows one seed in twenty.
+`PreviousReleaseIT` with unaligned checkpoints now meets [a loss that Flink has too](bugs/watermarks-in-flight-not-replayed.md), and had allowed it in every seed with a rescale. As the reader asked, it allows one seed in twenty.
 
 ## The long runs
 
@@ -42,7 +42,7 @@ Each ran once, on a build in progress. The fault suite had 8 cores to itself, bu
 
 | Run | The five promises, and the Flink gate | Time limits |
 |---|---|---|
-| 500 faults on 3 coordinators, seed 9203: 2,564,405 **stub** verdicts and 2,701 real | Held | **Missed twice.** 6.7 s was [a bug](bug-uncallable-leader-takes-no-jars.md), since mended. 3.9 s followed a kill two seconds into the load, when every JVM was cold |
+| 500 faults on 3 coordinators, seed 9203: 2,564,405 **stub** verdicts and 2,701 real | Held | **Missed twice.** 6.7 s was [a bug](bugs/uncallable-leader-takes-no-jars.md), since mended. 3.9 s followed a kill two seconds into the load, when every JVM was cold |
 | 500 faults on 5, seed 9205: 3,426,032 **stub** and 2,937 real | Held | **Missed five times.** Three returns of a majority took 11.3 to 11.6 s, where 10 are allowed. Two losses of the leader took 3.4 and 7.0 s, where 3 are |
 | `rolling-upgrade` from 0.4.0 | Every rule held | Not judged |
 
@@ -69,12 +69,12 @@ broke no rule. The one on 5 left four runs unended after its drain: three got on
 
 The simulated cluster ran seeds 0 to 99,999 with no breach, before the last change to how it counts machines.
 
-A model read the changed tests again. It refused `OldCaseIT`, whose right job had gone from a pass to a refusal, so [that bug](bug-rare-old-case-passes.md) stays open. It also named three pages that said "fixed" while a wrong job still passed. Two of those gaps are now bugs of their own.
-The third was only suspected, and [proved real](bug-merged-backlogs-pass.md): the loss in an unaligned rescale if watermarks are made after a shuffle.
+A model read the changed tests again. It refused `OldCaseIT`, whose right job had gone from a pass to a refusal, so [that bug](bugs/rare-old-case-passes.md) stays open. It also named three pages that said "fixed" while a wrong job still passed. Two of those gaps are now bugs of their own.
+The third was only suspected, and [proved real](bugs/merged-backlogs-pass.md): the loss in an unaligned rescale if watermarks are made after a shuffle.
 
 `BrokerFidelityIT` failed once in a full build: the real broker fenced a repeated commit, which it otherwise takes. By the bytecode of client 4.2, a resumed producer that has already learnt of transactions of version 2 upgrades itself
 after its commit, which should raise the epoch. Whether it has learnt that is a race with its own network thread. That test now has a broker of its own with `transaction.version=1`, and the same assertions. I did not force the race.
-On Kafka 4 a job meets that fence after a restore, and the simulated broker [never gave it](bug-repeated-commit-never-fenced.md). With that mended, the test is back on a stock broker too.
+On Kafka 4 a job meets that fence after a restore, and the simulated broker [never gave it](bugs/repeated-commit-never-fenced.md). With that mended, the test is back on a stock broker too.
 
 ## Not run on 0.6.0
 

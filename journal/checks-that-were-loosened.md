@@ -9,8 +9,8 @@ One old form failed, that of `RunawayIT`, and no row showed a new wrong verdict.
 |---|---|---|
 | `MemoryIT` | Excluded upgrades | **Run; made stricter.** The trial fitted its heap, and the run was inconclusive only for lack of an upgrade. It now pins one, and passes in the same heap |
 | `GraphAgreesWithNaiveJobTest` | Some random graphs count as wrong | **Run; made stricter.** A graph's own finding could stand in for a planted mistake that was missed. It no longer counts, and all are still caught. A moved update is checked both ways. A filtered one is only allowed, and rests on `RollUpTest` |
-| `AuthenticatorTest` | Asserts a predicate, and no answer | Weaker alone, and that [hid a bug](bug-follower-redirects-a-wrong-password.md). `AccessTest` now has the 503 and the 401 |
-| `RunawayIT` | Two trials, for three | **Run; strict again.** It has three, with [a leak that differs in every execution](bug-inquest-test-rests-on-order.md) |
+| `AuthenticatorTest` | Asserts a predicate, and no answer | Weaker alone, and that [hid a bug](bugs/follower-redirects-a-wrong-password.md). `AccessTest` now has the 503 and the 401 |
+| `RunawayIT` | Two trials, for three | **Run; strict again.** It has three, with [a leak that differs in every execution](bugs/inquest-test-rests-on-order.md) |
 | `PlantedMistakesTest` | Three mistakes follow moved code | As strict, with two more. The hidden alarm is planted where the gate reads it |
 | `WarmJvmTest` | Five trials in the interpreter, for 40 | Harmless. Nothing is compiled there, and the compiled mode keeps 40 |
 | `JarIntakeTest`, `ReleasedDataTest` | An argument; more cases | Stricter |
@@ -35,15 +35,15 @@ Another model, which had changed none of these either, read them in their final 
 | Its `CheckerTest` | Two arguments | As strict. It now tries both sides of each exception in `VerdictRules`, and of its bound |
 | The simulation's `pom.xml`, `Sweep` and `LogMember` | The version; seeds of ten digits; `fillVacancy` is not modelled | No check changed |
 | `WorkerNode` | Any runner that was used counts as shared | Stricter: fewer executions count as clean |
-| `Promises` | No finding may be saved against a right job | Stricter there. **It still accepts** a throwing job's abandoned run, with one sound worker of several known. That is [an open bug](bug-sick-machine-is-believed-alone.md), with a test that is expected to fail. **Run** without that exception, 2 of 1,500 histories break it (seeds 247 and 498), so it stays |
+| `Promises` | No finding may be saved against a right job | Stricter there. **It still accepts** a throwing job's abandoned run, with one sound worker of several known. That is [an open bug](bugs/sick-machine-is-believed-alone.md), with a test that is expected to fail. **Run** without that exception, 2 of 1,500 histories break it (seeds 247 and 498), so it stays |
 | `GraphAgreesWithNaiveJobTest` | A dropped row takes its updates along | Right, since a later update would mend the loss. Over 80% of graphs must draw no finding. The row above still holds |
 | `RunawayIT` | `drift` for `leak`; two more cases | As strict, with three trials and three alarms. `leak` keeps its own case |
 | `UnrulyPipeline` | A leak drops about 60 records, for one | A coarser leak, so that two executions do not agree by chance. The assertions are the same, but no longer try a difference of one record |
-| `LatenessTest` | Before sessions, a record counts from 15 minutes behind, and not at 10 | Pins both sides of a deliberate limit. **It accepts** [a smaller shift](bug-guard-misses-shift-outside-the-assigner.md). The stricter rule [broke a sound job](bug-backlog-refutes-a-sessions-watermark.md) |
+| `LatenessTest` | Before sessions, a record counts from 15 minutes behind, and not at 10 | Pins both sides of a deliberate limit. **It accepts** [a smaller shift](bugs/guard-misses-shift-outside-the-assigner.md). The stricter rule [broke a sound job](bugs/backlog-refutes-a-sessions-watermark.md) |
 | `BindingsIT` | Three right jobs vouch for their source | A cost to right jobs, which the changelog names. `GuardedJobsIT` asserts that a run is inconclusive without it |
-| `WatermarkLagIT`, `LateRowsIT` | One case of each assumes a topic that takes future stamps | Right: [Kafka 4 refuses those rows](bug-kafka-4-refuses-future-timestamps.md). The wrong twins' assertions are the same |
+| `WatermarkLagIT`, `LateRowsIT` | One case of each assumes a topic that takes future stamps | Right: [Kafka 4 refuses those rows](bugs/kafka-4-refuses-future-timestamps.md). The wrong twins' assertions are the same |
 | The job of `InputFidelityIT` | Drops a record with a word for its time | Right. Its contract drops unreadable records, and the old job took that time for 0. The expected payments are the same |
-| `TaskClocksTest` | A first read may be 1 ms ahead | Right, since [a tick is the machine's](bug-tick-turns-a-machines-clock-back.md). The old form demanded a clock that goes back. All three pairs must occur, in order, and another task's sleep would still show |
+| `TaskClocksTest` | A first read may be 1 ms ahead | Right, since [a tick is the machine's](bugs/tick-turns-a-machines-clock-back.md). The old form demanded a clock that goes back. All three pairs must occur, in order, and another task's sleep would still show |
 | `LostHistoriesTest` | No partner fails if the checkpoint had one | Stricter. The old form asserted a false pass |
 | `KeptReleaseTest` | No longer measures the packed copy as it shrinks | There is no such copy now. It demands the very chunks of the packed archive. Nothing asserts that no file is written |
 | `ReplacementTest`, `RevisionsTest` | An argument each; more cases | Stricter |
@@ -79,8 +79,8 @@ A third model, which had changed none of these, read them. It ran only the outsi
 | `AgreesWithFlinkTest` | No times before 1970, or folded NaN or `FLOAT` | **Hides real differences.** Not mended by this audit |
 | `ModelThresholdsTest` | Seeds 0 to 5, while seed 10 missed | **Run** with `-Dseeds=40`. All pass now. That took a minute, so CI keeps six |
 | `ArithmeticTest` | `AVG` past 64 bits is exact | Asserts a value where it asserted a stop. No looser |
-| `init` | Copied the sink's guarantee | [Hid a bug](bug-draft-copies-weak-guarantee.md), since mended |
-| `compare` | A job that sets one task is not rescaled | [Right](bug-one-task-compared-with-a-wider-run.md). Lost state still fails, and other contracts rescale it |
+| `init` | Copied the sink's guarantee | [Hid a bug](bugs/draft-copies-weak-guarantee.md), since mended |
+| `compare` | A job that sets one task is not rescaled | [Right](bugs/one-task-compared-with-a-wider-run.md). Lost state still fails, and other contracts rescale it |
 | Reproducers | Two changed jobs, one weaker port, a larger disk, three not ported | See [their tests](old-repros-and-their-tests.md) |
 | The manual | Its rewrite dropped limits | Not a check, and not compared here |
 
@@ -89,7 +89,7 @@ A third model, which had changed none of these, read them. It ran only the outsi
 | Check | The change | Judgement |
 |---|---|---|
 | `Promises`: a correct commit | Could fail if a worker miscomputed | Hid a bug. The exception is gone, and no such finding may be saved |
-| `Promises`: abandoned runs | A throwing job's, with one sound worker | **Still accepts** [an open bug](bug-sick-machine-is-believed-alone.md), whose page shows why no rule can tell the cases apart |
+| `Promises`: abandoned runs | A throwing job's, with one sound worker | **Still accepts** [an open bug](bugs/sick-machine-is-believed-alone.md), whose page shows why no rule can tell the cases apart |
 | `Promises`: dropped conclusions | Any unconfirmed crash loop | Follows from the second witness. With two sound workers the run may still not be abandoned |
 | `Promises`: two runs of one submission | Counts by label | Follows from shared verdicts |
 | `RunRules` | A run fails with its commit | The manual now says so |

@@ -34,4 +34,4 @@ Now it failed, with one alarm. Its saved verdicts were still the wrong ones: the
 **Measured, on the model of the workers.** 5,000 trials of 0.5 s on 400 cores stay within the bound of a run without it (7.75 s, against an ideal 6.25), with a cold start of 6 s, and start one cold JVM.
 A run that is shorter than one cold trial does wait for it. Nothing can avoid that but a spare JVM kept ready, which would still have to compile the job.
 
-**Limits,** [until 0.8.0](bug-leak-spares-first-seed.md). One seed is compared. A leak that changes only some seeds can pass, unless it changes the first failure.
+**Limits,** [until 0.8.0](bugs/leak-spares-first-seed.md). One seed is compared. A leak that changes only some seeds can pass, unless it changes the first failure.

@@ -2,7 +2,7 @@
 
 **Problem.** In 0.6.0 any node could be upgraded first, from either of two releases. So the coordinators agreed on each command, field and enum constant by name (24 words), workers held
 back results that used a word not yet agreed, and each worker started older releases' workers beside itself. A review counted 24 bugs in that code. Two stayed open, each with a proof that no mend
-could be whole: [an old leader's pass](bug-old-leader-passes-untested-run.md) and [lost `--set` flags](bug-upgrade-drops-set-flags.md).
+could be whole: [an old leader's pass](bugs/old-leader-passes-untested-run.md) and [lost `--set` flags](bugs/upgrade-drops-set-flags.md).
 
 **Decision.** The state holds one number, as Kafka's `metadata.version`. Coordinators go first, from the previous release only. The leader raises the number once every member has said that it supports it.
 

@@ -10,14 +10,14 @@
 | Any two findings of one kind | Two flaky machines, or one leak on two warm runners, would do |
 | **Two executions of one seed with equal digests, be they failures or passes** | Chosen. `Testimony` has the rule |
 
-A witness runs in a JVM that has run no other trial, so a leak does not outvote the truth. [A warm one follows](bug-leaks-failure-raises-no-alarm.md) if that passes. Once a kind of finding is confirmed, the job is wrong, and its other seeds need no witness.
+A witness runs in a JVM that has run no other trial, so a leak does not outvote the truth. [A warm one follows](bugs/leaks-failure-raises-no-alarm.md) if that passes. Once a kind of finding is confirmed, the job is wrong, and its other seeds need no witness.
 The leader does all this before the log, so replicas apply what they always did. A new leader begins the count again.
 
 **Who is the second witness.** Another machine, if there is one. Otherwise the worker's own new runner, unless a worker that has never wavered says something else.
 For an absent worker it waits a minute. Waiting as for an exception would turn every failure inconclusive for an hour after a fleet shrank to one.
 
 **A job that does not replay** never gives two equal executions. If it fails four times, and on every worker that tried, the failure is saved and its recheck raises the alarm.
-So it is [if its passes differ too](bug-erratic-jobs-run-is-abandoned.md). Otherwise each worker gets seven tries, and the run ends inconclusive and says why.
+So it is [if its passes differ too](bugs/erratic-jobs-run-is-abandoned.md). Otherwise each worker gets seven tries, and the run ends inconclusive and says why.
 
 **Older clients.** A result asks for this with `provisional`. Workers of 0.7.0, and programs that report without a lease, are believed as before: they could never end a run otherwise.
 

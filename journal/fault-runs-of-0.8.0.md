@@ -15,5 +15,5 @@ Each took about 29 minutes, and 5 more to check. Both kept every promise and lim
 
 An earlier run of four minutes, on cores that builds also used, took 12.9 s to resume after a storm. That was not traced. The 41 returns after storms here took at most 4.3 s.
 
-[Findings in the replicated state](bug-election-forgets-withheld-finding.md) and [the leader's hung disk](bug-leader-with-hung-disk-keeps-the-lead.md) were mended after these runs.
+[Findings in the replicated state](bugs/election-forgets-withheld-finding.md) and [the leader's hung disk](bugs/leader-with-hung-disk-keeps-the-lead.md) were mended after these runs.
 Earlier releases have their runs too: [0.7.0](fault-suite.md#short-runs-of-070), [0.6.0](checking-the-fixes.md#the-long-runs), which all missed a time limit, and [0.5.0](fault-suite.md#the-figures-that-the-manual-gave-for-050).

@@ -1,6 +1,6 @@
 # Digits below a millisecond, in one execution
 
-**Problem.** A job that copies a `timestamp-micros` [ran every seed twice](bug-dropped-microseconds-pass.md): once for its contract, and once with such digits. A right job may compute with the digits, so the contract could not simply be given them.
+**Problem.** A job that copies a `timestamp-micros` [ran every seed twice](bugs/dropped-microseconds-pass.md): once for its contract, and once with such digits. A right job may compute with the digits, so the contract could not simply be given them.
 
 **Decision.** Three seeds in eight draw the digits. The readers of rows give the contract whole milliseconds, and `TimeCopies` holds the copies to the rest, in the same execution.
 Only if the contract objects is the seed executed again without digits, and that execution then answers for all but the copies. A run must have had such a seed.

@@ -35,4 +35,4 @@ Each `INSERT` was its own job's query, unchanged, on the Kafka DDL, with Nexmark
 At 2 million events q5, q11, q15 and q17 passed one cold trial each, in 89, 50, 46 and 50 CPU-s. The job took 32 to 39 of those, and the query of q5, q11 and q17 took 1 to 4.
 q5 also spent 7 s aiming and 28 s collecting garbage, probably because its second group was drawn as one window over the whole trial. That is mended, and was not timed again.
 
-q21 first passed with no row, as no `channel` was `apple`. [Such texts are now drawn](bug-unaimed-threshold-passes.md).
+q21 first passed with no row, as no `channel` was `apple`. [Such texts are now drawn](bugs/unaimed-threshold-passes.md).

@@ -5,4 +5,4 @@ The right job passed 100 of 100 trials, and was marked as deployed. Each of eigh
 
 Then every build also dropped a third of its late rows, and that was listed as known. With no other bug the gate gave 4. With each of the eight it gave 1, in 40 trials.
 
-The first try of that gave 1 with no other bug, for a reopened window in one trial of 40. The guard had [given up a sound watermark](bug-guard-misses-small-shift-of-time.md), and the second half was run again once that was mended.
+The first try of that gave 1 with no other bug, for a reopened window in one trial of 40. The guard had [given up a sound watermark](bugs/guard-misses-small-shift-of-time.md), and the second half was run again once that was mended.

@@ -11,7 +11,7 @@ Nine right jobs had failed for being written in another ordinary way, and the ge
 A `Habit` says which jobs it suits. `Shape` rewrites the job and each of its mutants, with chaining and without. Skipping needs rows that do not change, so that habit first cuts a total down to its maximum.
 A model cannot state a filter inside the window's function, since it says which events reach the operator.
 
-A sweep of 110 jobs with three of the habits had 138 cases. Two were wrong, both from [one bug at a trial's end](bug-idle-wait-at-the-end-makes-rows-late.md) that needs a join, a window and a timer together.
+A sweep of 110 jobs with three of the habits had 138 cases. Two were wrong, both from [one bug at a trial's end](bugs/idle-wait-at-the-end-makes-rows-late.md) that needs a join, a window and a timer together.
 
 CI takes the first job for each shape and contract, with its twin that drops rows. That took 130 s on two runners.
 

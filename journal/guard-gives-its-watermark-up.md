@@ -1,7 +1,7 @@
 # A guard that is refuted restarts the job, and does not stop it
 
-A deployment may read old events under a restored watermark. The guard first [stopped such a job](bug-guard-misses-topic-of-hybrid-source.md). A stop that is wrong is an outage, so it had to be sure:
-it left out sessions, at-least-once checkpoints and fixed job ids, [which then lost events](bug-guard-stop-is-off-for-some-jobs.md). And with no window behind it, it still [stopped sound jobs](bug-guard-without-window-stops-sound-job.md).
+A deployment may read old events under a restored watermark. The guard first [stopped such a job](bugs/guard-misses-topic-of-hybrid-source.md). A stop that is wrong is an outage, so it had to be sure:
+it left out sessions, at-least-once checkpoints and fixed job ids, [which then lost events](bugs/guard-stop-is-off-for-some-jobs.md). And with no window behind it, it still [stopped sound jobs](bugs/guard-without-window-stops-sound-job.md).
 
 The only way on from a stop was to start without the watermark. The guard now does that itself: it fails once, and the next attempt restores none. A wrong guess then costs one failover, and leaves the job
 as plain Flink would. So the exceptions are gone.

@@ -40,7 +40,7 @@ of 5,000 or 20,000 events. `init` was mended as they failed, and only those were
 | Result | Jobs |
 |---|---|
 | Pass | 17 |
-| Fail | 21. Not each was traced. One was [false](bug-one-task-compared-with-a-wider-run.md), and was not run again after its fix. One throws only because the draft has two ends for a ride, and `init` warns of that |
+| Fail | 21. Not each was traced. One was [false](bugs/one-task-compared-with-a-wider-run.md), and was not run again after its fix. One throws only because the draft has two ends for a ride, and `init` warns of that |
 | Cut off after 100 s on a loaded machine | 3 |
 | Inconclusive, or a draft with a blank | 7 |
 | No draft | 6 |

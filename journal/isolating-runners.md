@@ -13,7 +13,7 @@ Logging libraries and native code are outside the JVM's sandbox, and ran as the 
 
 I first meant to make the root read-only. A logger's `/var/log/job.log` would then fail on a worker and work on a laptop. With a writable root it works, and is counted and removed with the rest.
 
-[Until later](bug-job-can-signal-its-worker.md), there was no PID namespace. Each step of `isolate.sh` is an `exec`, so the agent's child is the JVM, whose CPU time and memory the watchdog reads. The price is that a runner can see and signal its user's processes.
+[Until later](bugs/job-can-signal-its-worker.md), there was no PID namespace. Each step of `isolate.sh` is an `exec`, so the agent's child is the JVM, whose CPU time and memory the watchdog reads. The price is that a runner can see and signal its user's processes.
 
 PostgreSQL refuses root, and a namespace that maps one user has no other to switch to. So a second user namespace makes the runner user 65534. That also takes its capabilities, and locks the mounts.
 

@@ -8,15 +8,15 @@ All 217 ran once. Of the 40 for this release, 37 said mended. Of the 177 older o
 
 | Reproducer | What happened | A ported copy |
 |---|---|---|
-| `jdbc-last-commit` | Shows, as on 0.6.0: this job [heals itself](bug-jdbc-last-commit.md) | Mended,\* with a job that commits only if it wrote rows. It fails 1 of 100, and 4 of 16 with the refusal pinned |
-| `new-enum-symbol-fails-old-reader` | Its control failed 4 of 24, as on 0.6.0. That is true: it [drops a record when the registry is away](bug-new-enum-symbol-fails-old-reader.md) | Mended.\* With that error rethrown, 24 of 24 pass |
+| `jdbc-last-commit` | Shows, as on 0.6.0: this job [heals itself](bugs/jdbc-last-commit.md) | Mended,\* with a job that commits only if it wrote rows. It fails 1 of 100, and 4 of 16 with the refusal pinned |
+| `new-enum-symbol-fails-old-reader` | Its control failed 4 of 24, as on 0.6.0. That is true: it [drops a record when the registry is away](bugs/new-enum-symbol-fails-old-reader.md) | Mended.\* With that error rethrown, 24 of 24 pass |
 | `build-stamp` | Did not run. Not traced | |
 | `replace-resets-retention` | Timed out while the cluster stored its release. Not traced | |
 | `damaged-state-is-copied` | Ended early: `may-stop` refused, as one member was out. The damaged half is unchecked | |
 | `last-passed-is-not-production`, `last-passed-is-itself`, `last-passed-also-failed`, `last-passed-gets-new-environment`, `keys-count-as-another-contract`, `upgrade-flag-ignored-on-known-label`, `upgrade-case-passes-with-spec` | Use the removed flag | All mended, with `deployed` and `--upgrade-from-deployed` |
 | `old-leader-passes-untested-run`, `newer-verdict-stalls-all-workers`, `upgrade-drops-set-flags` | Need 0.4.0 [beside this release](cluster-version.md) | Not ported |
 | `partial-release-kept-for-good` | New workers run no new seeds of an old commit | The replay is exact. The copy expects new seeds to be inconclusive, so it checks less |
-| `postgres-stores-other-values` | Shows, but [the report was wrong](bug-h2-poses-as-the-database.md): the last digit does differ | |
+| `postgres-stores-other-values` | Shows, but [the report was wrong](bugs/h2-poses-as-the-database.md): the last digit does differ | |
 | `postgres-week-starts-on-sunday` | A pass prints no locale | Mended, with the locale read from `--out` |
 | `backup-name-not-synced` | A backup outgrew its 400 MB disk | Mended, on 1 GB |
 | `adding-guard-empties-open-windows` | The guard refuses the restore | Mended, by the refusal's advice |

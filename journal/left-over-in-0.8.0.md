@@ -1,6 +1,6 @@
 # What is left over, and has no test yet
 
-The bugs with a test are in [the README](../README.md#known-issues). These were seen once or only read in the code, or are what a fix left.
+The bugs with a test are in [the README](../docs/known-issues.md). These were seen once or only read in the code, or are what a fix left.
 Each needs reproducing, and then its own page.
 
 ## A wrong job may pass

@@ -10,7 +10,7 @@ a timer may wait for a quiet key, and to three times the longest timer. That is 
 |---|---|
 | Fails | Is that execution's, and each finding names its span |
 | Passes | Is the first's, with the timers that the other has tested |
-| Is inconclusive | Is that execution's, and its reason names the span. [At first it was dropped](bug-longer-span-swallows-lost-rows.md) |
+| Is inconclusive | Is that execution's, and its reason names the span. [At first it was dropped](bugs/longer-span-swallows-lost-rows.md) |
 
 The first execution is the same as before, so jobs without such timers keep their traces, and planted bugs their rates.
 
@@ -32,9 +32,9 @@ two runs without faults. So `Stretching` adds events, up to 200,000, until each 
 - **Rows that all wait too long.** Under `compare`, a timer of 16 hours that was meant to be a minute would pass over a longer span. So rows from there count as written in time only if their timers are for a
   time of day, which a trial of any span might have crossed.
 - **A time to live.** Events and checkpoints lie further apart than the spec says, which is not the job's fault. So a failure counts only if it also shows when no state runs out.
-- **The clock.** For the same reason, a failure that needs faults counts only if it also shows [with checkpoints as close as the spec's](bug-longer-span-replays-old-events.md).
-- **Batches.** One that changes with the clock counts only if it also shows [with waits as short as the spec's](bug-longer-span-sends-old-events.md).
-- **Too few events** for the idleness timeout make the span [shorter, or a comparison inconclusive](bug-longer-span-starves-input.md).
+- **The clock.** For the same reason, a failure that needs faults counts only if it also shows [with checkpoints as close as the spec's](bugs/longer-span-replays-old-events.md).
+- **Batches.** One that changes with the clock counts only if it also shows [with waits as short as the spec's](bugs/longer-span-sends-old-events.md).
+- **Too few events** for the idleness timeout make the span [shorter, or a comparison inconclusive](bugs/longer-span-starves-input.md).
 - **Periodic timers** cost in step with the span. It grows only as far as 2 million of them, or 25 for each event, allow.
 - No span is above 2,000 days. An operator under `assume.harmless-expiry` asks for none.
 

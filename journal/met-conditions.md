@@ -1,7 +1,7 @@
 # A query's conditions are drawn for, and then observed
 
-**The problem.** Runs said "proved values" though [a join never matched](bug-join-never-finds-partner.md), [no lookup hit](bug-lookup-ids-never-asked-for.md),
-[a limit cut no row](bug-top-n-limit-never-reached.md) or [a branch was never taken](bug-text-function-test-unlisted.md). The sketch of a query took whatever it could not spell for fine.
+**The problem.** Runs said "proved values" though [a join never matched](bugs/join-never-finds-partner.md), [no lookup hit](bugs/lookup-ids-never-asked-for.md),
+[a limit cut no row](bugs/top-n-limit-never-reached.md) or [a branch was never taken](bugs/text-function-test-unlisted.md). The sketch of a query took whatever it could not spell for fine.
 
 **Observing.** For each join, test of a text and limit, `Witnesses` makes a small query that has a row exactly if the condition was met: a semi-join, a filter each way, the rank after the last.
 The oracle's own engine runs it on the true events, and stops at the first row. One that no trial meets keeps the run from passing, and names the cure.

@@ -1,6 +1,6 @@
 # A small MySQL that is held to the real one
 
-**Problem.** H2 in its MySQL mode stored other values than MySQL and took statements that it refuses ([the finds](bug-h2-poses-as-the-database.md)). Its test was 23 recorded scripts.
+**Problem.** H2 in its MySQL mode stored other values than MySQL and took statements that it refuses ([the finds](bugs/h2-poses-as-the-database.md)). Its test was 23 recorded scripts.
 
 | Option | Why not, or why |
 |---|---|

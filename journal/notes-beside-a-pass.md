@@ -5,10 +5,10 @@ A review listed the notes that stand beside exit code 0. This is what became of 
 | Note | Today |
 |---|---|
 | The job never restarted | Loss and duplicates are proved only by a restart between two records. `RecoveriesTest` and `PinnedFaultsTest` give faults nothing to act on, and they then do not count |
-| No rescale | [Drawn by turns](bug-short-run-has-no-rescale.md) |
+| No rescale | [Drawn by turns](bugs/short-run-has-no-rescale.md) |
 | One recorded input waives every target | It waives only those on which it bears |
 | Unreached tests of texts, joins and limits | [Drawn and owed](met-conditions.md) under a query |
-| A draft copies a weak guarantee or an assumption | It drafts `exactly-once`. An assumption or [a tolerance](bug-confirm-accepts-a-tolerance.md) needs its own edit |
+| A draft copies a weak guarantee or an assumption | It drafts `exactly-once`. An assumption or [a tolerance](bugs/confirm-accepts-a-tolerance.md) needs its own edit |
 | The broker's limits are granted | A job beyond them stops in plain sight, and writes no wrong row. A spec can state them |
 
 A wrong job can still pass beside these. For each, a trial lacks something that only the team has.

@@ -19,9 +19,9 @@ Two had a part with no test, and now have one, which was seen to fail with its f
 | `adding-guard-empties-open-windows` | The product refuses a step | `SideBySideIT.aGuardThatTakesAWindowsStateRefusesTheRestoreAndItsAdviceWorks` |
 | `build-stamp` | The same | `BuildStampIT`, `JarIntakeTest` |
 | `damaged-state-is-copied` | The same | `DamageTest` for the backup. **New,** for the refill: `SnapshotTest.aDamagedLeaderStopsBeforeItRefillsAFollower` |
-| `new-enum-symbol-fails-old-reader` | [Its control was a wrong job](bug-new-enum-symbol-fails-old-reader.md) | `UnknownSymbolTest`, which runs no Flink job |
-| `jdbc-last-commit` | [Its job heals itself](bug-jdbc-last-commit.md) | `GentleEndIT.aBackfillMustNotSwallowTheFailureOfItsLastCommit` |
-| `postgres-stores-other-values` | [It expected a wrong digit](bug-h2-poses-as-the-database.md) | PostgreSQL's `RowsTest.eachTypeIsReadAsTheOracleExpects` has both values |
+| `new-enum-symbol-fails-old-reader` | [Its control was a wrong job](bugs/new-enum-symbol-fails-old-reader.md) | `UnknownSymbolTest`, which runs no Flink job |
+| `jdbc-last-commit` | [Its job heals itself](bugs/jdbc-last-commit.md) | `GentleEndIT.aBackfillMustNotSwallowTheFailureOfItsLastCommit` |
+| `postgres-stores-other-values` | [It expected a wrong digit](bugs/h2-poses-as-the-database.md) | PostgreSQL's `RowsTest.eachTypeIsReadAsTheOracleExpects` has both values |
 | `postgres-week-starts-on-sunday` | It could not set itself up | The same test has the Monday. H2, which read the JVM's locale, is gone |
 | `crowd-collapse` | The same | `OverloadTest`, `AttemptsTest`. **New:** `withNoCoreForAHandshakeANewcomerIsTurnedAwayAndThoseInsideAreServed`. These test the mechanism. No test raises a real crowd |
 | `backup-name-not-synced` | The same | `BackupCallTest.aBackupsNameIsSyncedAfterItsContent`, which reads the syncs and cuts no power |

@@ -13,9 +13,9 @@ So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, 
 
 **Taking turns.** A small run that overtakes a large one would cost the large one its compiled code. So a slot parks one runner while memory is free. Three commits that alternate on one slot start a JVM at each turn.
 
-**The exception.** The generator's sweep shares runners, through `Slot.forVariants`. [`strength`](bug-mutants-share-a-runner.md), [`bugs` and `soak`](bug-variants-share-a-runner.md) no longer do.
+**The exception.** The generator's sweep shares runners, through `Slot.forVariants`. [`strength`](bugs/mutants-share-a-runner.md), [`bugs` and `soak`](bugs/variants-share-a-runner.md) no longer do.
 
-**Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bug-flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
+**Within a commit,** trials still share a JVM. [Flink's libraries are now reset](bugs/flinks-guava-keeps-old-enum.md), and a [clean recheck](clean-recheck.md) now means a JVM that has run no trial at all.
 
 **Does anything still carry over?** `checks/corpus/run --alone 200` ran 200 small seeds shuffled on four shared JVMs, and each alone in a new one. That mixes jobs in a JVM, which is harder than what a worker does.
 No byte of a verdict differed: 120 passed, 77 failed and 3 were inconclusive, SQL and JDBC among them. The corpus has no chain or recording, so 12 more seeds of a right and a wrong one of each ran the same way, with no difference.
@@ -29,7 +29,7 @@ Only seed 1 of eight small jobs was replayed in shrinking heaps: 1,024, 64, 48, 
 | SQL on a recording | 40 | "Could not be loaded", exit 3 |
 | A chain of two scripts | 48 if right, 40 if wrong | Inconclusive if right, exit 3 if wrong |
 
-That exit 3 [is now 2](bug-heap-too-small-to-load-is-bad-input.md).
+That exit 3 [is now 2](bugs/heap-too-small-to-load-is-bad-input.md).
 
 **Again, after the later fixes to clocks, hashes and counters.** The 200 seeds ran on two shared JVMs and alone, and no byte differed: 118 passed, 78 failed and 4 were inconclusive. Seven were of SQL jobs and eight of JDBC, by their names.
 Nor did a byte differ in 8 seeds of a right and a wrong recording and chain.

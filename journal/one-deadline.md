@@ -1,7 +1,7 @@
 # One deadline for each row
 
 **Problem.** In 0.6.0, six classes said when a row is too late, each for some contracts. A window had a limit of two checkpoints. A model had that only for its timers' rows, and only if some timer looked
-guilty. Stages and queries had none but the end of the input. So [a later operator that held every row for five minutes](bug-briefly-held-rows-pass.md) passed under a model, and one that held them for an hour passed under
+guilty. Stages and queries had none but the end of the input. So [a later operator that held every row for five minutes](bugs/briefly-held-rows-pass.md) passed under a model, and one that held them for an hour passed under
 stages or a query. A review counted 40 bugs of lateness, and put them down to having no one meaning of "due".
 
 **Decision.** A contract gives each row its own time, the watermark by which a job can have made it, and the checkpoint that covers its last cause. `ledger/Deadline` does the rest, for outputs and for the
@@ -36,7 +36,7 @@ A stated `max-delay` replaces both.
 
 ## A watermark that waits too long
 
-[That bug](bug-varying-watermark-lag-passes.md) had a proof that no limit on the lag parts right jobs from wrong ones. The proof holds, but the lag was the wrong thing to measure. A generator's every watermark lies
+[That bug](bugs/varying-watermark-lag-passes.md) had a proof that no limit on the lag parts right jobs from wrong ones. The proof holds, but the lag was the wrong thing to measure. A generator's every watermark lies
 its bound behind the time of *some* event, whichever events it heeds. `OwnBound` counts, for each distance, how many of up to 200 watermarks have an event there. The shortest distance that fits four in five is the job's bound.
 The job that heeds one event in ten and waits 30 seconds now fails, and the one that heeds one in 25 and waits five still passes.
 

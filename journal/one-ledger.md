@@ -22,8 +22,8 @@ would have been three more copies each.
 | An upsert's last row (`LastRows`) | No: `LastTotals` | | Yes | No: `RowTable` | No: `RowTable` |
 | A rolled-back row against its own history | No: `UndoneTotals` | Its fields only | No: `UndoneRecords` | No: `UndonePredictions` | |
 | A window's updates in order (`WriteOrder`) | Its test only | | Yes | No: `LateUpdates` | |
-| [A key's order](bug-key-order-broken-passes.md) (`WriteOrder`, `KeyWriters`) | Yes | Late rows | Yes | Yes | Writers only |
-| [Deletes](bug-update-written-as-delete-passes.md) (`Deletes`) | Sessions, as before | | Sessions, as before | Yes | A query |
+| [A key's order](bugs/key-order-broken-passes.md) (`WriteOrder`, `KeyWriters`) | Yes | Late rows | Yes | Yes | Writers only |
+| [Deletes](bugs/update-written-as-delete-passes.md) (`Deletes`) | Sessions, as before | | Sessions, as before | Yes | A query |
 | [Deadline](one-deadline.md) (`Deadline`) | Yes | Late rows | Yes | Yes | A query |
 
 The ledger says whether a rolled-back row may stay. Playing its history again is prediction, and stays with each contract. The window's own rules go when `window` becomes a short form of `stages`, which [it has not](flat-stages.md#why-window-is-not-a-short-form).

@@ -1,7 +1,7 @@
 # One loop of executions
 
 **Problem.** Six wrappers each executed a seed again, nested in one another. They talked through `progress.failure = null` (seven places), `recording.forget()` (four) and an exception, and twelve
-methods of `Engine` served only them. [A false pass](bug-small-heap-hides-trusted-sink.md) came from that nesting. While moving it we found two more of that kind by reading: a lack of heap while
+methods of `Engine` served only them. [A false pass](bugs/small-heap-hides-trusted-sink.md) came from that nesting. While moving it we found two more of that kind by reading: a lack of heap while
 rows were compared, or in an execution with fine digits, gave way to the next choice of sinks. And a replay whose sums had misled showed the wrong execution.
 
 **What was built.** `Trial` is the loop. `Decision` is a pure function from the `History` of plans and their `Observations` to the next `Plan` or the verdict. `Executor` alone has effects.

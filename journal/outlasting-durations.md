@@ -1,6 +1,6 @@
 # Outlasting the contract's durations
 
-**Problem.** [Longer spans](longer-spans.md) went by the job's own timers. A job that lacked a timer, or had 4 hours for a bound of 24, [passed](bug-duration-never-reached.md), since nothing looked at the durations on the contract's side.
+**Problem.** [Longer spans](longer-spans.md) went by the job's own timers. A job that lacked a timer, or had 4 hours for a bound of 24, [passed](bugs/duration-never-reached.md), since nothing looked at the durations on the contract's side.
 
 **What was built.** `Durations` lists them once for a commit, and says after each trial which it has reached. What it has not is a target that the run must meet, and asks for a longer span if that would help.
 
@@ -13,7 +13,7 @@
 | A join's bound; an `INTERVAL` in a comparison or an `OVER` | The same | The same, for any two events of one key |
 | A lateness | | Always: late events are delayed to both sides of it, over any span |
 
-A gap can be too long for busy keys in a span that holds it many times. The eightfold span that [a quiet key's timer](bug-short-cleanup-timer-passes.md) gets serves there too.
+A gap can be too long for busy keys in a span that holds it many times. The eightfold span that [a quiet key's timer](bugs/short-cleanup-timer-passes.md) gets serves there too.
 
 A model that allows one alert a day needs no timer, and no trial sees its duration. Reading constants from its bytecode would miss one that is computed or configured. So one seed in 8 is also executed over
 a span that outlasts a day. No target rests on that guess: only a failure counts, and a run of fewer seeds can pass without it.
@@ -41,7 +41,7 @@ We first held an `INTERVAL` beside `LAG` to any two events of a key. A rule for 
 
 ## Why a seed did not yet draw its span
 
-[It does now](seeds-draw-spans.md). A model's lengths and a name alone [have changed too](bug-model-compares-with-a-month-passes.md).
+[It does now](seeds-draw-spans.md). A model's lengths and a name alone [have changed too](bugs/model-compares-with-a-month-passes.md).
 
 A contract's durations are known beforehand, but timers only once the job or the model has run, and a trial may learn nothing from another. We saw two ways.
 

@@ -122,7 +122,7 @@ A core spends 47 of a Flink commit's 54 s in trials, and 13 of a reference commi
 On [400 workers](four-hundred-machines.md), with 20,000 trials, an earlier build of this release took 67 s against 0.4.0's 100.
 
 Four hundred real workers are the most that have run commits. Coordinators [let a crowd in gradually](../docs/operations.md#sizing), which has been
-[measured](bug-crowd-collapse.md) only with stub workers, up to 1,000 of them.
+[measured](bugs/crowd-collapse.md) only with stub workers, up to 1,000 of them.
 
 ### A burst
 

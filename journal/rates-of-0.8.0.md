@@ -13,7 +13,7 @@ A model compared the two builds on the same seeds, **scaled down**. No rate clea
 | `example-reference/swallowed-commit-error` | 9 passes | 200 | 16 | 15 | Took seed 20 |
 | `example-flink-risk/swallowed-commit-error` | 0 passes | 40, from the table below | 4 | 4 | Took seed 20 |
 | `jdbc/unconditional-upsert` | 1 fails | 24 | 5 | 9 | Kept both seeds: the job is wrong |
-| `cluster-mistakes/cached-format` | 11 passes | 200 | 30 | 24 | [Mended the watcher](bug-seldom-used-format-passes.md): 40 of 40 |
+| `cluster-mistakes/cached-format` | 11 passes | 200 | 30 | 24 | [Mended the watcher](bugs/seldom-used-format-passes.md): 40 of 40 |
 
 The reference's seeds moved with `crossed-partners`, a new edge case that reorders a join's partners in half of all trials. 101 of the 200 traces differ.
 With `--set workload.edges.crossed-partners=0`, seeds 4 and 9 fail again, with the very trace digests of 0.7.0. Our first guess, the rescale that each four seeds now get, was wrong.

@@ -1,7 +1,7 @@
 # The real PostgreSQL in a trial
 
 **Problem.** H2 in its PostgreSQL mode ran a sink's statements, behind an imitation of the driver and 93 lines of regular expressions
-([the earlier design](jdbc-on-h2.md)). It bred about 20 bugs in one release, and [more finds](bug-h2-poses-as-the-database.md) stood one step beside those.
+([the earlier design](jdbc-on-h2.md)). It bred about 20 bugs in one release, and [more finds](bugs/h2-poses-as-the-database.md) stood one step beside those.
 Each fix added a rule by hand, and a test for that rule alone.
 
 That earlier page dismissed a real server in a line: "Another process, with its own clock. No replay." That was a wrong guess. A server that one thread

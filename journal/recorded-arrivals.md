@@ -1,6 +1,6 @@
 # When recorded records come, and where the faults fall
 
-One odd stamp [emptied a test](bug-one-old-stamp-draws-faults-away.md). That is two questions: which stamps are times of arrival, and where faults go if the true times are uneven.
+One odd stamp [emptied a test](bugs/one-old-stamp-draws-faults-away.md). That is two questions: which stamps are times of arrival, and where faults go if the true times are uneven.
 
 ## Which stamps to believe
 

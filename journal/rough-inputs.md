@@ -1,7 +1,7 @@
 # Rougher inputs, which leave saved cases alone
 
-**The problem.** Four wrong jobs passed because the input kept promises that no spec had made: [ids rose](bug-ids-always-rise.md), [texts were never empty](bug-text-is-never-empty-or-tabbed.md),
-[keys never read alike](bug-glued-key-passes.md), and [a damaged record was never sound JSON](bug-bad-time-in-sound-json-passes.md). But a saved case names its events by their places, and is refused if its seed draws others.
+**The problem.** Four wrong jobs passed because the input kept promises that no spec had made: [ids rose](bugs/ids-always-rise.md), [texts were never empty](bugs/text-is-never-empty-or-tabbed.md),
+[keys never read alike](bugs/glued-key-passes.md), and [a damaged record was never sound JSON](bugs/bad-time-in-sound-json-passes.md). But a saved case names its events by their places, and is refused if its seed draws others.
 
 | Option | Why not |
 |---|---|

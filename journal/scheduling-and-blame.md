@@ -23,7 +23,7 @@ another flaky one's seed. Two of them beside ten healthy workers saved an inconc
 | **Five the first time that a run meets a cause, and then two who were never contradicted** | Chosen. Only a run that cannot pass anyway gets the cheaper rule |
 
 The last three of the five try at once, so a commit's first inconclusive verdict takes three time-outs where it took two. Five flaky workers on one
-seed were still believed, so [0.6.0 asks for ten](bug-five-flaky-workers-believed.md).
+seed were still believed, so [0.6.0 asks for ten](bugs/five-flaky-workers-believed.md).
 
 **Order.** Shortest remaining first gives both "small runs overtake" and "equal runs finish in turn". I worked through a
 virtual deadline instead, which starves nothing. But once 26 of 40 equal runs are done, its clock has passed the deadline of

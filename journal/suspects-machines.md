@@ -4,10 +4,10 @@ A model tried each of these. The real runs shared one machine at a load of 110 t
 
 | Suspect | What was run | Result |
 |---|---|---|
-| Five flaky workers on one seed are believed | The real scheduler, on the simulated fleet | [A bug](bug-five-flaky-workers-believed.md), mended |
+| Five flaky workers on one seed are believed | The real scheduler, on the simulated fleet | [A bug](bugs/five-flaky-workers-believed.md), mended |
 | Two are believed once the run has met that cause | Read, and `MachinesLackTest.aSeedThatReallyLoopsLendsFlakyWorkersNoCredit` | True, if neither was ever contradicted and their reason is that of a seed which ten have confirmed. Such a run cannot pass anyway. Left |
-| Any quorum saves its last witness's cause, and a run is given up while the best workers are away | `SickWorkersTest` | Both were bugs, mended with [the small worker's verdict](bug-small-worker-verdict-saved.md) |
-| A second execution inside a trial differs, with no alarm | A planted leak | [A bug](bug-divergence-within-a-trial.md), mended |
+| Any quorum saves its last witness's cause, and a run is given up while the best workers are away | `SickWorkersTest` | Both were bugs, mended with [the small worker's verdict](bugs/small-worker-verdict-saved.md) |
+| A second execution inside a trial differs, with no alarm | A planted leak | [A bug](bugs/divergence-within-a-trial.md), mended |
 | `json.ignore-parse-errors` swallows a lack of heap | A SQL job whose function gives Flink's own JSON deserializer, with that option, a message of 12 MB, and counts 0 if it gets no row. Not through a Kafka table's option | Not a bug. With 320 MiB the trial is inconclusive, with the error's stack. With 2 GiB it passes |
 | The jar cache is evicted in mid-fetch | `evictions`, below: the cache is kept over its budget, and every chunk is deleted fifty times a second | Not a bug |
 | The leader changes in mid-fetch | `elections_in_mid_fetch`, below: it is killed at the first chunk, and again at a runner's first read | Not a bug |

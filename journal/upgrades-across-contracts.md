@@ -1,6 +1,6 @@
 # A trial decides whether the deployed release keeps the contract
 
-**The problem.** An upgrade's trial holds both jars to the new contract. The command compared the two stored contracts, and dropped the upgrade if they differed. That erred both ways. [Spaces in a formula](bug-respelled-contract-skips-upgrade.md) and [a number of keys](bug-script-keys-count-as-another-contract.md) let a commit pass that could not restore production's state. [A changed model](bug-changed-model-fails-the-deployed-jar.md) failed a right one. And a commit that really changes its contract, the likeliest to break a restore, was never tested.
+**The problem.** An upgrade's trial holds both jars to the new contract. The command compared the two stored contracts, and dropped the upgrade if they differed. That erred both ways. [Spaces in a formula](bugs/respelled-contract-skips-upgrade.md) and [a number of keys](bugs/script-keys-count-as-another-contract.md) let a commit pass that could not restore production's state. [A changed model](bugs/changed-model-fails-the-deployed-jar.md) failed a right one. And a commit that really changes its contract, the likeliest to break a restore, was never tested.
 
 ## Options
 
@@ -25,4 +25,4 @@ The bare restore has 2,000 events, and the inputs, outputs and tables of both sp
 
 These are counts from the code, and were not timed. A trial that passes with both releases costs what it did. One that fails is run twice. After a change of formula or model, a seed that meets the old release is run three times, and once more at 2,000 events. The stored spec also holds the old inputs and outputs. A deployed release that cannot be planned at all makes the run inconclusive, where it was refused.
 
-[State that is dropped without an error](bug-changed-contract-hides-lost-state.md) is found by its names, since no row is judged.
+[State that is dropped without an error](bugs/changed-contract-hides-lost-state.md) is found by its names, since no row is judged.

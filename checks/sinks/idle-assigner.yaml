@@ -1,5 +1,5 @@
 # Each card's spending by the minute, with unaligned checkpoints and assigners that can be idle.
-# A rescale can make it drop events (journal/bug-merged-backlogs-pass.md), so it passes only some seeds.
+# A rescale can make it drop events (journal/bugs/merged-backlogs-pass.md), so it passes only some seeds.
 pipeline:
   name: idle-assigner
   engine: flink

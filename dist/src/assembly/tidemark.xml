@@ -185,7 +185,6 @@
         <include>README.md</include>
         <include>CHANGELOG.md</include>
         <include>docs/**</include>
-        <include>journal/**</include>
         <include>deploy/**</include>
       </includes>
     </fileSet>

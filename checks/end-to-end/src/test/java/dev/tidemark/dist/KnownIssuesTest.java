@@ -13,17 +13,17 @@ import java.util.TreeSet;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
-/** The journal, the README and the tests agree on which bugs are open. */
+/** The journal, the manual and the tests agree on which bugs are open. */
 class KnownIssuesTest {
   private static final Path ROOT = Path.of("../..");
-  private static final Pattern LINK = Pattern.compile("journal/bug-([\\w-]+)\\.md");
+  private static final Pattern NAME = Pattern.compile("<!-- ([\\w-]+) -->");
   private static final Pattern MARK = Pattern.compile("expected to fail: ([\\w-]+)");
 
   @Test
-  void theReadmeListsExactlyTheOpenBugs() throws IOException {
-    String readme = Files.readString(ROOT.resolve("README.md"));
+  void theManualListsExactlyTheOpenBugs() throws IOException {
+    String page = Files.readString(ROOT.resolve("docs/known-issues.md"));
 
-    assertThat(LINK.matcher(readme).results().map(link -> link.group(1)))
+    assertThat(NAME.matcher(page).results().map(name -> name.group(1)))
         .containsExactlyInAnyOrderElementsOf(open());
   }
 
@@ -56,10 +56,10 @@ class KnownIssuesTest {
 
   private static Set<String> open() throws IOException {
     Set<String> names = new TreeSet<>();
-    try (var pages = Files.newDirectoryStream(ROOT.resolve("journal"), "bug-*.md")) {
+    try (var pages = Files.newDirectoryStream(ROOT.resolve("journal/bugs"), "*.md")) {
       for (Path page : pages) {
         if (Files.readString(page).contains("\nStatus: open")) {
-          names.add(page.getFileName().toString().replaceAll("^bug-|\\.md$", ""));
+          names.add(page.getFileName().toString().replaceAll("\\.md$", ""));
         }
       }
     }

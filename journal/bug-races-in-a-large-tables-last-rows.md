@@ -1,9 +1,0 @@
-# A race in the last rows of a very large table passes
-
-Status: open.
-
-Found by a model, [bounding the census](bug-census-stalls-large-static-table.md). Under one static field, only the nearest 50,000 objects of each class are read. Tasks that change only further ones, or what only those hold, race unseen.
-
-**Cause.** A reading takes several times the memory of its object. Reading all was tried, and stalled right jobs. One checksum for each row might fit, and has not been tried.
-
-**Test.** `CensusTest.theLastRowIsNotRead`, which is marked as expected to fail.

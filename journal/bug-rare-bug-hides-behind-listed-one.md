@@ -1,14 +1,0 @@
-# A rare bug hides behind a listed one of its kind
-
-Status: open.
-
-Left by [the fix for a listed kind](bug-listed-kind-hides-new-bug.md). `--known` still exits with 4 for a second bug with the listed kind of finding if:
-
-- it raises neither the share of failed trials nor the disagreements in a trial by clearly more than a quarter; or
-- the lock file has no entry for that problem and number of events yet, as when it is not committed and CI starts from a clean checkout.
-
-It must be in the listed output, since [each output has its own findings](bug-listed-output-hides-another.md).
-
-**What could mend it.** Each failed trial must be traced to its cause, which takes tens of further trials for each.
-
-**Test.** `KnownOptionTest.aRareNewBugHidesBehindACommonOneOfItsKind`.
