@@ -71,7 +71,7 @@ class MidUpgradeTest {
           .as("a failure does not wait for the upgrade")
           .isEqualTo(RunStatus.Result.FAIL);
       assertThatThrownBy(() -> submit(hasty, "newer", NEWER_HARNESS))
-          .hasMessageContaining("The upgrade to cluster version 0.8 waits for");
+          .hasMessageContaining("The upgrade to cluster version 0.9 waits for");
       assertThatThrownBy(() -> submit(client, "later", "0.100.0+1"))
           .hasMessageContaining("Upgrade every coordinator first");
 

@@ -17,7 +17,10 @@ public record ClusterVersion(int major, int minor) implements Comparable<Cluster
   /** The oldest whose nodes run beside this release's. Nothing is written under an older one. */
   public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 7);
 
-  public static final ClusterVersion CURRENT = new ClusterVersion(0, 8);
+  /** Brings builds, labels of two fields, machines and their testimony. */
+  public static final ClusterVersion V0_9 = new ClusterVersion(0, 9);
+
+  public static final ClusterVersion CURRENT = V0_9;
 
   private static final Pattern RELEASE = Pattern.compile("(\\d{1,6})\\.(\\d{1,6})(\\..*)?");
 
