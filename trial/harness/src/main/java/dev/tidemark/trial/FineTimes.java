@@ -11,6 +11,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
@@ -105,7 +106,8 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
 
   static Verdict withTarget(Verdict verdict, boolean met) {
     Target target =
-        new Target("digits below a millisecond", "no trial drew them. Run more trials", met);
+        GapKind.FINE_TIMES.target(
+            "digits below a millisecond", "no trial drew them. Run more trials", met);
     return verdict.outcome() != Outcome.PASS
         ? verdict
         : verdict.withTargets(

@@ -7,6 +7,7 @@ import dev.tidemark.spec.WorkloadSpec.Feed;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,20 +41,23 @@ final class LateGaps {
       if (taken.isEmpty()) {
         boolean asked = feeds.stream().anyMatch(feed -> feed.late() + feed.tooLate() > 0);
         gaps.add(
-            new Gap(Check.LATE_EVENTS_ROUTED.toString(), "no event was late at " + name, asked));
+            GapKind.LATE_EVENT.unless(
+                !asked, Check.LATE_EVENTS_ROUTED, "no event was late at " + name));
       }
       if (window.latenessMillis() > 0
           && !taken.contains(Route.UPDATE)
           && !taken.contains(Route.PARTLY_SKIPPED)) {
         boolean asked = feeds.stream().anyMatch(feed -> feed.late() > 0);
         gaps.add(
-            new Gap(
+            GapKind.LATE_EVENT.unless(
+                !asked,
                 "updates of " + name,
-                "no event came within its lateness (lengthen workload.span)",
-                asked));
+                "no event came within its lateness (lengthen workload.span)"));
       }
       if (!taken.contains(Route.TOO_LATE) && !taken.contains(Route.PARTLY_SKIPPED)) {
-        gaps.add(new Gap("the end of the lateness of " + name, "no event came after it", false));
+        gaps.add(
+            GapKind.END_OF_LATENESS.of(
+                "the end of the lateness of " + name, "no event came after it"));
       }
     }
     return gaps;

@@ -18,6 +18,7 @@ import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.trial.Step.End;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.SpanCells;
 import dev.tidemark.verdict.Subject;
@@ -189,7 +190,7 @@ record LongerSpans(
           .forEach(targets::add);
     }
     if (rehearsal.drawsSpans()) {
-      targets.add(new Target("workload.span", NO_OWN_SPAN, first.spanFactor() == 1));
+      targets.add(GapKind.OWN_SPAN.target("workload.span", NO_OWN_SPAN, first.spanFactor() == 1));
     }
     return Target.together(targets);
   }

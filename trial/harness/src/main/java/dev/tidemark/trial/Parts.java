@@ -14,6 +14,7 @@ import dev.tidemark.verdict.Check;
 import dev.tidemark.verdict.ContractWords;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
@@ -69,9 +70,10 @@ record Parts(
     Hazards hazards = simulation.hazards();
     if (byValues) {
       coverage.add(ContractWords.BY_VALUES);
-      hazards.notChecked(
-          Check.LINEAGE_RECONCILES,
-          "lineage could not be followed to the sinks, so rows were judged by their values");
+      hazards.untested(
+          GapKind.UNFOLLOWED_LINEAGE.of(
+              Check.LINEAGE_RECONCILES,
+              "lineage could not be followed to the sinks, so rows were judged by their values"));
     }
     oracle.leftOut().forEach(hazards::leftOut);
     engine.report(hazards);

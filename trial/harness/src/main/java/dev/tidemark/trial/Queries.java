@@ -15,6 +15,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.CopiedTime;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.workload.PredictedRows;
 import dev.tidemark.workload.Relations;
@@ -172,10 +173,9 @@ final class Queries {
   /** As coverage cells. */
   List<String> gaps() {
     Scope.Gap untimed =
-        new Scope.Gap(
+        GapKind.NO_DEADLINE.of(
             "how soon a row is written",
-            "a query that does not go by event time cannot tell when one is due",
-            false);
+            "a query that does not go by event time cannot tell when one is due");
     return byOutput.values().stream().allMatch(Query::saysWhenRowsAreDue)
         ? List.of()
         : new Scope(List.of(), List.of(untimed), null).cells();

@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Target;
 import java.util.ArrayList;
 import java.util.List;
@@ -38,6 +39,7 @@ final class RareCases {
   private void note(Hazard hazard, boolean met) {
     if (!hazard.assumedBy(spec.assume())) {
       note(
+          GapKind.HAZARD,
           "hazard " + hazard.name(),
           "it never came about (to trust, say assume: {%s: [%s]}). %s"
               .formatted(hazard.assumption(), hazard.subject(), hazard.detail()),
@@ -58,6 +60,7 @@ final class RareCases {
     for (var output : spec.contract().outputs().entrySet()) {
       if (output.getValue().holds() == Contract.Holds.RESULTS && outputs.gotRows(place)) {
         note(
+            GapKind.ROWS_BEFORE_THE_END,
             "output " + output.getKey(),
             "it got rows only because a trial's input ends, which an endless source's never does (if they wait for a long timer, raise workload.span; if the job's input ends, say pipeline.bounded)",
             outputs.gotRowsBeforeTheEnd(place) || time.anyWindowOutlastsTrial());
@@ -72,12 +75,13 @@ final class RareCases {
         .forEach(
             (operator, moved) ->
                 note(
+                    GapKind.STILL_EVENT_TIME,
                     "event time at " + operator,
                     "it stood still until the input ended (give every subtask that makes watermarks records or idleness; if records are rare, raise workload.events)",
                     moved));
   }
 
-  private void note(String what, String why, boolean met) {
-    targets.add(new Target(what, why, met));
+  private void note(GapKind kind, String what, String why, boolean met) {
+    targets.add(kind.target(what, why, met));
   }
 }

@@ -5,10 +5,12 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.GapKind;
+import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /** What a graph of stages leaves to the job. */
 final class StageTerms {
@@ -40,12 +42,13 @@ final class StageTerms {
   }
 
   /** Gives each thing that is not checked, and why. */
-  static void gaps(Contract contract, Graph graph, BiConsumer<Object, String> gap) {
+  static void gaps(Contract contract, Graph graph, Consumer<Gap> gap) {
     for (String name : withoutFormulas(contract, graph)) {
       if (Objects.requireNonNull(contract.outputs().get(name)).holds() == Contract.Holds.RESULTS) {
-        gap.accept(Check.TOTALS_RIGHT, "output " + name + " has no formulas");
+        gap.accept(
+            GapKind.NO_FORMULAS.of(Check.TOTALS_RIGHT, "output " + name + " has no formulas"));
       } else {
-        gap.accept("values in " + name, "it has no formulas");
+        gap.accept(GapKind.NO_FORMULAS.of("values in " + name, "it has no formulas"));
       }
     }
     graph
@@ -54,8 +57,9 @@ final class StageTerms {
             (name, stream) -> {
               if (graph.unchecked(stream)) {
                 gap.accept(
-                    "which rows " + name + " gets",
-                    "its stream is unchecked, so only its commits are held to the checkpoints");
+                    GapKind.UNCHECKED.of(
+                        "which rows " + name + " gets",
+                        "its stream is unchecked, so only its commits are held to the checkpoints"));
               }
             });
 
@@ -63,24 +67,28 @@ final class StageTerms {
         && contract.outputs().values().stream()
             .allMatch(output -> output.maxDelayMillis() == null)) {
       gap.accept(
-          "how soon a row is written",
-          "no stage goes by event time, and no output has a 'max-delay'");
+          GapKind.NO_DEADLINE.of(
+              "how soon a row is written",
+              "no stage goes by event time, and no output has a 'max-delay'"));
     }
     graph.stages().values().forEach(stage -> gaps(stage, graph, gap));
   }
 
-  private static void gaps(Stage stage, Graph graph, BiConsumer<Object, String> gap) {
+  private static void gaps(Stage stage, Graph graph, Consumer<Gap> gap) {
     String name = stage.name();
     if (stage.kind() == Stage.Kind.UNCHECKED) {
-      gap.accept("stage " + name, "the contract leaves it unchecked");
+      gap.accept(GapKind.UNCHECKED.of("stage " + name, "the contract leaves it unchecked"));
     } else if (Stage.UNKNOWN.equals(stage.filter())) {
-      gap.accept("which records " + name + " drops", "its filter is unknown");
+      gap.accept(
+          GapKind.LOOSE_STAGE.of("which records " + name + " drops", "its filter is unknown"));
     }
     if (stage.operator() != null && !graph.uses(name)) {
-      gap.accept("what follows " + name, "no stage or output reads it");
+      gap.accept(GapKind.UNNAMED.of("what follows " + name, "no stage or output reads it"));
     }
     if (stage.join() != null && stage.join().kind() != Stage.JoinKind.INTERVAL) {
-      gap.accept("lineage of the partners of " + name, "they are checked by their values");
+      gap.accept(
+          GapKind.VALUES_ONLY.of(
+              "lineage of the partners of " + name, "they are checked by their values"));
     }
     Stage.Window window = stage.window();
     if (window == null) {
@@ -91,27 +99,36 @@ final class StageTerms {
         .map(graph.stages()::get)
         .anyMatch(
             next -> next.kind() == Stage.Kind.UNCHECKED || Stage.UNKNOWN.equals(next.filter()))) {
-      gap.accept(Check.LATE_EVENTS_ROUTED, "the contract does not say what becomes of " + late);
+      gap.accept(
+          GapKind.UNCHECKED.of(
+              Check.LATE_EVENTS_ROUTED, "the contract does not say what becomes of " + late));
     }
     if (stage.key() == null) {
-      gap.accept("the key of " + name, "the contract takes the job's own");
+      gap.accept(GapKind.UNNAMED.of("the key of " + name, "the contract takes the job's own"));
     }
     if (window.early()) {
       gap.accept(
-          "when " + name + " fires, and how often before its end", "the contract says early");
+          GapKind.LOOSE_STAGE.of(
+              "when " + name + " fires, and how often before its end", "the contract says early"));
     }
     if (window.repeats()) {
-      gap.accept(Check.NOTHING_WRITTEN_TWICE, "the contract lets " + name + " repeat its totals");
+      gap.accept(
+          GapKind.LOOSE_STAGE.of(
+              Check.NOTHING_WRITTEN_TWICE, "the contract lets " + name + " repeat its totals"));
     }
     if (window.purges()) {
-      gap.accept("which firings empty " + name, "the contract lets any");
+      gap.accept(GapKind.LOOSE_STAGE.of("which firings empty " + name, "the contract lets any"));
     }
     if (window.rows() == Stage.Rows.ANY) {
-      gap.accept("how many records a firing of " + name + " makes", "the contract allows any");
+      gap.accept(
+          GapKind.LOOSE_STAGE.of(
+              "how many records a firing of " + name + " makes", "the contract allows any"));
     }
     if (stage.fields().isEmpty() && stage.from().stream().anyMatch(graph::hasUpdates)) {
       gap.accept(
-          "whether " + name + " counts an earlier window's updates twice", "it has no formulas");
+          GapKind.NO_FORMULAS.of(
+              "whether " + name + " counts an earlier window's updates twice",
+              "it has no formulas"));
     }
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
@@ -29,10 +30,9 @@ record Succession(
     Progress progress,
     BiFunction<Commit, Recording, Verdict> judged) {
   private static final Gap ROWS =
-      new Gap(
+      GapKind.ROWS_ACROSS_UPGRADE.of(
           "rows across the upgrade",
-          "they are judged only where the deployed commit runs, and keeps this contract",
-          false);
+          "they are judged only where the deployed commit runs, and keeps this contract");
 
   Verdict run(BareRestore restore, Recording recording) {
     try {

@@ -24,6 +24,7 @@ import dev.tidemark.spec.WorkloadSpec.Feed;
 import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.text.Quantities;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Assumed;
 import dev.tidemark.verdict.Scope.Gap;
@@ -75,17 +76,15 @@ final class TrialScope {
     scope.leftOutByContract();
     scope.reported(hazards);
     scope.lateEvents(seen);
-    LateGaps.of(spec, seen.lateByStage)
-        .forEach(gap -> scope.add(gap.what(), gap.why(), gap.required()));
+    LateGaps.of(spec, seen.lateByStage).forEach(scope::add);
     scope.rows(seen);
     scope.faults(seen);
     List<Long> only = spec.workload().only();
     if (only != null) {
       scope.gaps.add(
-          new Gap(
+          GapKind.CUT_WORKLOAD.of(
               "the whole workload",
-              "workload.only keeps a few events of one seed; a gate needs it removed",
-              true));
+              "workload.only keeps a few events of one seed; a gate needs it removed"));
     }
     long events = only == null ? seen.eventsAsked : only.size();
     return new Scope(
@@ -136,89 +135,112 @@ final class TrialScope {
   private void leftOutByContract() {
     if (Proofs.impossibleUnder(contract)) {
       add(
+          GapKind.NOTHING_PROVED,
           "every output",
-          "the contract can prove nothing of any; give a rule to an output or a stage that is unchecked",
-          true);
+          "the contract can prove nothing of any; give a rule to an output or a stage that is unchecked");
     }
     if (spec.assume().isCopied()) {
-      add("the contract itself", "it was copied from the job, and so repeats its mistakes");
+      add(
+          GapKind.COPIED_CONTRACT,
+          "the contract itself",
+          "it was copied from the job, and so repeats its mistakes");
     }
     if (contract.basis() == Basis.FAULT_FREE && !contract.queriesAll()) {
       String subject = contract.queried().isEmpty() ? "the job is" : "an output with no query is";
-      add(TOTALS_RIGHT, subject + " only compared with its own runs without faults");
-      add("how soon a row is written", "a comparison cannot tell when one is due");
+      add(
+          GapKind.COMPARISON,
+          TOTALS_RIGHT,
+          subject + " only compared with its own runs without faults");
+      add(
+          GapKind.COMPARISON,
+          "how soon a row is written",
+          "a comparison cannot tell when one is due");
     }
     if (contract.graph() != null) {
       StageTerms.gaps(contract, contract.graph(), this::add);
     } else if (contract.basis() != Basis.WINDOW
         || contract.window().lineage() != Contract.LineageCheck.CHECKED) {
-      add(LINEAGE_RECONCILES, "the contract checks values only");
+      add(GapKind.VALUES_ONLY, LINEAGE_RECONCILES, "the contract checks values only");
     }
     if (contract.join() != null && contract.join().lineage() != Contract.LineageCheck.CHECKED) {
-      add("lineage of the join's partners", "the contract checks values only");
+      add(GapKind.VALUES_ONLY, "lineage of the join's partners", "the contract checks values only");
     }
     boolean deletes =
         contract.inputs().values().stream().anyMatch(input -> input.changelog() != null);
     String none = "the workload has none" + (deletes ? "" : ", and so no tombstones");
     if (spec.workload().inputs().values().stream().allMatch(feed -> feed.corrupt() == 0)) {
-      add("unreadable records", none);
+      add(GapKind.NO_UNREADABLE_RECORDS, "unreadable records", none);
     } else {
       spec.workload()
           .inputs()
           .forEach(
               (name, feed) -> {
                 if (feed.corrupt() == 0) {
-                  add("unreadable records in " + name, none);
+                  add(GapKind.NO_UNREADABLE_RECORDS, "unreadable records in " + name, none);
                 }
               });
     }
     for (String table : AgreedTables.lackingAmong(spec.pipeline().files())) {
       add(
+          GapKind.SCRIPTED_TABLE,
           "the column types of " + table,
           "they follow the script, since contract.ddl does not have the table");
     }
     AgreedTables.gapsAmong(spec.pipeline().files(), spec.pipeline().environment())
-        .forEach(gap -> add(gap.what(), gap.why(), gap.required()));
+        .forEach(this::add);
     AgreedTables.gapsWithoutFile(
             spec.pipeline().files(),
             name -> contract.inputs().containsKey(name) || contract.outputs().containsKey(name))
-        .forEach(gap -> add(gap.what(), gap.why(), gap.required()));
+        .forEach(this::add);
     contract.outputs().forEach(this::leftOutOf);
     if (contract.outputs().values().stream()
         .allMatch(
             output ->
                 output.holds() == Holds.UNCHECKED
                     || output.guarantee() == Guarantee.AT_LEAST_ONCE)) {
-      add(NOTHING_WRITTEN_TWICE, "the contract lets every output repeat its rows");
+      add(
+          GapKind.WEAKER_GUARANTEE,
+          NOTHING_WRITTEN_TWICE,
+          "the contract lets every output repeat its rows");
     }
   }
 
   private void leftOutOf(String name, Contract.Output output) {
     if (output.holds() == Holds.UNCHECKED) {
-      add("output " + name, "the contract leaves it unchecked");
+      add(GapKind.UNCHECKED, "output " + name, "the contract leaves it unchecked");
       return;
     }
     if (output.guarantee() == Guarantee.AT_LEAST_ONCE) {
-      add("duplicates in " + name, "the contract says at-least-once");
+      add(GapKind.WEAKER_GUARANTEE, "duplicates in " + name, "the contract says at-least-once");
     } else if (output.guarantee() == Guarantee.UPSERT) {
-      add("duplicates in " + name, "the contract says upsert, so a key's last row counts");
+      add(
+          GapKind.WEAKER_GUARANTEE,
+          "duplicates in " + name,
+          "the contract says upsert, so a key's last row counts");
     }
     if (output.holds() == Holds.RESULTS) {
       leftOutOfResults(name, output.guarantee());
     } else if (output.holds() == Holds.UNREADABLE && contract.basis() != Basis.FAULT_FREE) {
-      add("values in " + name, "only the event that each row stands for is checked");
+      add(
+          GapKind.UNREADABLE_ROW,
+          "values in " + name,
+          "only the event that each row stands for is checked");
     } else if (output.holds() == Holds.LATE
         && contract.graph() == null
         && output.fields().isEmpty()) {
-      add("values in " + name, "it has no formulas");
+      add(GapKind.NO_FORMULAS, "values in " + name, "it has no formulas");
     }
     if (output.holds() == Holds.RESULTS && lookAlikesStandForEachOther(output)) {
       add(
+          GapKind.VALUES_ONLY,
           "a lost row of " + name + " whose total equals an earlier row's",
           "the contract checks values only");
     }
     if (output.tolerance() > 0) {
-      add("last digits in " + name, "the contract has a tolerance of " + output.tolerance());
+      add(
+          GapKind.TOLERANCE,
+          "last digits in " + name,
+          "the contract has a tolerance of " + output.tolerance());
     }
     Map<String, String> formulas = new LinkedHashMap<>(output.fields());
     formulas.putAll(RecordFields.formulas(output));
@@ -226,10 +248,11 @@ final class TrialScope {
         (field, formula) -> {
           if (field.equals(Cell.OTHERS)) {
             add(
+                GapKind.UNNAMED,
                 "other fields of " + name,
                 "it names none, so only those with the names of its stream's are compared");
           } else if (formula.equals(Cell.IGNORED)) {
-            add(Subject.field(field, name), "the contract ignores it");
+            add(GapKind.IGNORED_FIELD, Subject.field(field, name), "the contract ignores it");
           }
         });
   }
@@ -241,6 +264,7 @@ final class TrialScope {
         contract.basis() == Basis.MODEL || spec.pipeline().engine() == PipelineSpec.Engine.FLINK;
     if (wholeRows && guarantee == Guarantee.EXACTLY_ONCE && !(byKey && knowsOrder)) {
       add(
+          GapKind.ANY_ORDER,
           "the order of rows in " + name,
           contract.basis() == Basis.MODEL
               ? "only a late event's row must follow the one that it replaces"
@@ -248,14 +272,16 @@ final class TrialScope {
                   ? "a key's rows must only share a writer and a partition"
                   : "they are compared in any order");
     } else if (wholeRows && guarantee == Guarantee.UPSERT) {
-      add("a key's earlier rows in " + name, "only its last is compared");
+      add(GapKind.WEAKER_GUARANTEE, "a key's earlier rows in " + name, "only its last is compared");
       if (contract.basis() == Basis.FAULT_FREE) {
         add(
+            GapKind.COMPARISON,
             "whether each delete in " + name + " is needed",
             "only a model predicts deletes, so those of Flink's own plan, and one that a later record undoes, may pass");
       }
     } else if (contract.join() != null && guarantee != Guarantee.EXACTLY_ONCE) {
       add(
+          GapKind.WEAKER_GUARANTEE,
           "which partner a rolled-back row of " + name + " has",
           "any within the join's bounds will do, unless its checkpoint had a newer one");
     }
@@ -270,25 +296,22 @@ final class TrialScope {
   }
 
   private void reported(Hazards hazards) {
-    hazards.notChecked().forEach((check, whys) -> whys.forEach(why -> add(check, why)));
-    hazards.untried().forEach(this::add);
-    hazards.owed().forEach((what, why) -> add(what, why, true));
-    hazards.leftOut().forEach(what -> add(what, "the contract does not name them"));
+    hazards.gaps().forEach(this::add);
     for (Hazard hazard : Unassumed.among(hazards, spec.assume())) {
-      add("hazard " + hazard.name(), "it is neither simulated nor assumed", true);
+      add(GapKind.HAZARD, "hazard " + hazard.name(), "it is neither simulated nor assumed");
     }
   }
 
   private void lateEvents(Seen seen) {
     if (contract.basis() == Basis.FAULT_FREE) {
-      add(LATE_EVENTS_ROUTED, "no event is late under compare");
+      add(GapKind.COMPARISON, LATE_EVENTS_ROUTED, "no event is late under compare");
     } else if (!seen.lateEvent) {
       // Without a window, a job may have no watermark for an event to be behind.
       Feed feed = feed(contract.mainInput());
       Graph graph = contract.graph();
       boolean windowed = graph == null ? contract.basis() == Basis.WINDOW : graph.hasWindow();
       boolean asked = windowed && feed.late() + feed.tooLate() > 0;
-      add(LATE_EVENTS_ROUTED, "no event was late", asked);
+      add(GapKind.LATE_EVENT.unless(!asked, LATE_EVENTS_ROUTED, "no event was late"));
     }
   }
 
@@ -311,15 +334,17 @@ final class TrialScope {
         anyResult |= holds == Holds.RESULTS;
       } else if (holds != Holds.UNCHECKED) {
         String cure = holds == Holds.RESULTS ? " (if none is due, say holds: unchecked)" : "";
+        boolean asked = owed && (drawn || holds == Holds.RESULTS) && expectsRows(name, holds);
         add(
-            new Subject(Subject.Kind.EMPTY_OUTPUT, name),
-            Scope.NO_ROW + cure,
-            owed && (drawn || holds == Holds.RESULTS) && expectsRows(name, holds));
+            GapKind.EMPTY_OUTPUT.unless(
+                !asked, new Subject(Subject.Kind.EMPTY_OUTPUT, name), Scope.NO_ROW + cure));
       }
     }
     if (!anyResult) {
+      boolean asked = owed && contract.graph() != null;
       List.of(TOTALS_RIGHT, NOTHING_WRITTEN_TWICE, NOTHING_LOST, LINEAGE_RECONCILES)
-          .forEach(check -> add(check, "no result was written", owed && contract.graph() != null));
+          .forEach(
+              check -> add(GapKind.EMPTY_OUTPUT.unless(!asked, check, "no result was written")));
     }
   }
 
@@ -343,32 +368,32 @@ final class TrialScope {
     if (!seen.fault) {
       boolean asked =
           faults.search() != FaultSpec.Search.NONE && faults.crashes() + faults.lesser() > 0;
-      add(NOTHING_WRITTEN_TWICE, "no fault struck", asked);
-      add(NOTHING_LOST, "no fault struck", asked);
+      add(GapKind.FAULT.unless(!asked, NOTHING_WRITTEN_TWICE, "no fault struck"));
+      add(GapKind.FAULT.unless(!asked, NOTHING_LOST, "no fault struck"));
     }
     if (!seen.restart) {
-      add("recovery", "the job never restarted");
+      add(GapKind.NO_RESTART, "recovery", "the job never restarted");
     }
     String whyNoPrevious = spec.pipeline().whyNoPrevious();
     if (whyNoPrevious != null) {
-      add(UPGRADE, whyNoPrevious);
+      add(GapKind.NO_PREVIOUS_RELEASE, UPGRADE, whyNoPrevious);
     } else if (spec.pipeline().previous() != null && !seen.upgradeFromPrevious) {
       boolean asked =
           faults.search() != FaultSpec.Search.NONE && !faults.exclude().contains(FaultKind.UPGRADE);
-      add(UPGRADE, "no state of that release was restored", asked);
+      add(GapKind.UPGRADE.unless(!asked, UPGRADE, "no state of that release was restored"));
     } else if (spec.pipeline().previous() == null
         && spec.pipeline().engine() == PipelineSpec.Engine.FLINK) {
-      add(UPGRADE, "the spec has no pipeline.previous");
+      add(GapKind.NO_PREVIOUS_RELEASE, UPGRADE, "the spec has no pipeline.previous");
     }
     if (!faults.include().contains(FaultKind.REWIND)
         && faults.pinned().stream().noneMatch(pin -> pin.kind() == FaultKind.REWIND)) {
-      add("a start from an older checkpoint", "the faults include no rewind");
+      add(GapKind.NO_REWIND, "a start from an older checkpoint", "the faults include no rewind");
     }
     for (int place : seen.missed) {
       Fault pin = faults.pinned().get(place);
       String why =
           "%s at %s never struck a task of role %s".formatted(pin.kind(), pin.point(), pin.role());
-      add(new Subject(Subject.Kind.PINNED, String.valueOf(place)), why, true);
+      add(GapKind.PINNED_FAULT, new Subject(Subject.Kind.PINNED, String.valueOf(place)), why);
     }
   }
 
@@ -376,12 +401,12 @@ final class TrialScope {
     return Objects.requireNonNull(spec.workload().inputs().get(input));
   }
 
-  private void add(Object what, String why) {
-    add(what, why, false);
+  private void add(GapKind kind, Object what, String why) {
+    add(kind.of(what, why));
   }
 
   /** A case has few events on purpose, and faults that a mended job may never reach. */
-  private void add(Object what, String why, boolean required) {
-    gaps.add(new Gap(what.toString(), why, required && !spec.isACase()));
+  private void add(Gap gap) {
+    gaps.add(spec.isACase() ? gap.lifted() : gap);
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.trial;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ final class VersionGaps {
                 String what = "version " + version.name() + " of " + name;
                 String cell = String.join("/", "schema", name, version.name(), "");
                 if (!shares.isEmpty() && shares.get(index) == 0) {
-                  gaps.add(new Gap(what, "its share is 0", false));
+                  gaps.add(GapKind.PRODUCER_VERSION.unless(true, what, "its share is 0"));
                 } else if (coverage.stream().noneMatch(each -> each.startsWith(cell))) {
                   boolean asked =
                       !spec.workload().cutDown()
@@ -37,13 +38,13 @@ final class VersionGaps {
                           && spec.pipeline().consumers().stream()
                               .anyMatch(each -> !version.unreadableBy().contains(each.name()));
                   gaps.add(
-                      new Gap(
+                      GapKind.PRODUCER_VERSION.unless(
+                          !asked,
                           what,
                           "no consumer read an event of it"
                               + (spec.logsOrNone().has(name)
                                   ? ""
-                                  : " (give it a greater share, or 0)"),
-                          asked));
+                                  : " (give it a greater share, or 0)")));
                 }
               }
             });

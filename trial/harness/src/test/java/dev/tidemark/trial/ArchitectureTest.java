@@ -1,5 +1,8 @@
 package dev.tidemark.trial;
 
+import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.properties.HasOwner.Predicates.With.owner;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
@@ -8,6 +11,8 @@ import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import com.tngtech.archunit.library.dependencies.SlicesRuleDefinition;
 import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.Target;
 import org.junit.jupiter.api.Test;
 
 class ArchitectureTest {
@@ -48,6 +53,17 @@ class ArchitectureTest {
         .callMethod(PipelineSpec.Consumer.class, "options")
         .orShould()
         .callMethod(PipelineSpec.class, "arguments")
+        .check(HARNESS);
+  }
+
+  @Test
+  void everyGapHasAKindThatSaysWhetherItBarsAPass() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("dev.tidemark.verdict")
+        .should()
+        .callConstructorWhere(
+            target(owner(equivalentTo(Scope.Gap.class).or(equivalentTo(Target.class)))))
         .check(HARNESS);
   }
 

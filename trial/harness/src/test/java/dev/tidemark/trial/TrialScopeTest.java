@@ -15,6 +15,7 @@ import dev.tidemark.verdict.Check;
 import dev.tidemark.verdict.Checks;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
 import java.nio.file.Path;
@@ -184,7 +185,7 @@ class TrialScopeTest {
 
   @Test
   void aFindingFailsAnAnswerThatIsNotChecked() {
-    hazards.notChecked(Check.NOTHING_LOST, "the sink is replaced");
+    hazards.untested(GapKind.REPLACED_SINK.of(Check.NOTHING_LOST, "the sink is replaced"));
     Finding lost = new Finding(FindingKind.LOST, 1, 0, "", null, null, null, null, null, null);
 
     assertThat(checks(scope(ALL)).nothingLost()).isEqualTo(Outcome.INCONCLUSIVE);

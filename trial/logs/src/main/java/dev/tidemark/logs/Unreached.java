@@ -5,6 +5,7 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
@@ -55,14 +56,13 @@ public record Unreached(Verdict verdict, Set<Subject> targets) {
         .forEach(
             input ->
                 gaps.add(
-                    new Scope.Gap(
-                        "edge cases in " + input, "it has only " + origin(spec, input), false)));
+                    GapKind.LOGGED_INPUT.of(
+                        "edge cases in " + input, "it has only " + origin(spec, input))));
     if (copiesTimes || logs.haveFineTimes()) {
       gaps.add(
-          new Scope.Gap(
+          GapKind.LOGGED_INPUT.of(
               "the digits of times below a millisecond",
-              "where an input is recorded or chained, rows are compared without them",
-              false));
+              "where an input is recorded or chained, rows are compared without them"));
     }
     Verdict excused =
         verdict
@@ -104,7 +104,8 @@ public record Unreached(Verdict verdict, Set<Subject> targets) {
                 boolean lacking = log.facts().lacking().contains(field.name());
                 if ((chained || lacking) && used.mayBeUsed(field.name())) {
                   targets.add(
-                      new Target("'%s' in %s".formatted(field.name(), name), NO_FIELD, !lacking));
+                      GapKind.FIELD_OF_A_LOG.target(
+                          "'%s' in %s".formatted(field.name(), name), NO_FIELD, !lacking));
                 }
               }
             });
@@ -142,9 +143,8 @@ public record Unreached(Verdict verdict, Set<Subject> targets) {
 
   /** A cure in brackets is one for a generated input. */
   private static Scope.Gap unreached(Subject subject, String why) {
-    return new Scope.Gap(
+    return GapKind.LOGGED_INPUT.of(
         subject,
-        WHY + why.replaceFirst(" \\(.*?\\)(?=\\.|$)", "").replaceFirst("(?s) A run passes.*", ""),
-        false);
+        WHY + why.replaceFirst(" \\(.*?\\)(?=\\.|$)", "").replaceFirst("(?s) A run passes.*", ""));
   }
 }

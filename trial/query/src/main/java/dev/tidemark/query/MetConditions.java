@@ -4,6 +4,7 @@ import dev.tidemark.query.conditions.Witness;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
@@ -36,13 +37,13 @@ public final class MetConditions {
         && spec.workload().mayHave(Edge.MET_CONDITIONS)) {
       String quoted = condition.replace("\\", "\\\\").replace("\"", "\\\"");
       targets.add(
-          new Target(
+          GapKind.BOUNDARY.target(
               what,
               "%s; if production never does, say assume: {%s: [\"%s\"]})"
                   .formatted(witness.missed(), Assumption.UNREACHED_BOUNDARIES, quoted),
               met));
     } else if (!met) {
-      gaps.add(new Scope.Gap(what, witness.missed() + ")", false));
+      gaps.add(GapKind.UNAIMED_BOUNDARY.of(what, witness.missed() + ")"));
     }
   }
 

@@ -9,6 +9,7 @@ import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.RestoreCells;
 import java.util.HashSet;
 import java.util.List;
@@ -70,11 +71,12 @@ final class Recoveries {
         faults.search() == FaultSpec.Search.NONE ? List.of() : FaultSearch.kinds(faults);
     if (!restartedBetweenRecords) {
       String why = "no restart came between two records";
-      hazards.notChecked(Check.NOTHING_WRITTEN_TWICE, why);
-      hazards.notChecked(Check.NOTHING_LOST, why);
+      hazards.untested(GapKind.NO_RESTART.of(Check.NOTHING_WRITTEN_TWICE, why));
+      hazards.untested(GapKind.NO_RESTART.of(Check.NOTHING_LOST, why));
     }
     if (asked.contains(FaultKind.CALL_REFUSED) && !outage) {
-      hazards.untried("an outage", "no call met one; one seed in four has it");
+      hazards.untested(
+          GapKind.UNDRAWN_WORLD.of("an outage", "no call met one; one seed in four has it"));
     }
     if (asked.contains(FaultKind.RESCALE)) {
       reportRescales(hazards);
@@ -93,20 +95,23 @@ final class Recoveries {
     if (world.job.engine().recovery(newest).restarts() instanceof RestartStrategy.FixedDelay fixed
         && !fixed.limit().isEmpty()
         && !world.spec.assume().has(Assumption.RESUBMITTED_AFTER_FAILURE)) {
-      hazards.owed(
-          "the last restart",
-          "the restart strategy %s, which no trial reached (use exponential-delay, or say assume: {%s: true})"
-              .formatted(fixed.limit(), Assumption.RESUBMITTED_AFTER_FAILURE));
+      hazards.untested(
+          GapKind.LAST_RESTART.of(
+              "the last restart",
+              "the restart strategy %s, which no trial reached (use exponential-delay, or say assume: {%s: true})"
+                  .formatted(fixed.limit(), Assumption.RESUBMITTED_AFTER_FAILURE)));
     }
   }
 
   private void reportRescales(Hazards hazards) {
     if (!world.job.deployment().rescaled()) {
-      hazards.untried(RESCALE, "the job's parallelism never changed");
+      hazards.untested(GapKind.UNDRAWN_WORLD.of(RESCALE, "the job's parallelism never changed"));
     }
     for (Dataflow.Stage stage : world.job.engine().dataflow().stages()) {
       if (!stage.rescalable() && stage.parallelism() > 1) {
-        hazards.untried(RESCALE + " of " + stage.name(), "it has a parallelism of its own");
+        hazards.untested(
+            GapKind.UNDRAWN_WORLD.of(
+                RESCALE + " of " + stage.name(), "it has a parallelism of its own"));
       }
     }
   }
@@ -114,9 +119,10 @@ final class Recoveries {
   private void reportUpgrades(Hazards hazards) {
     for (int older : Simulation.olderConsumers(world.spec.pipeline())) {
       if (!upgradedFrom.contains(older)) {
-        hazards.owed(
-            "the upgrade from consumer " + world.spec.pipeline().consumers().get(older).name(),
-            "no later one restored its state; run four trials for each consumer");
+        hazards.untested(
+            GapKind.UPGRADE.of(
+                "the upgrade from consumer " + world.spec.pipeline().consumers().get(older).name(),
+                "no later one restored its state; run four trials for each consumer"));
       }
     }
   }

@@ -10,6 +10,7 @@ import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
 import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.Scope.Gap;
 import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
@@ -24,10 +25,18 @@ class RecoveriesTest {
     return job.world.faults.struck(fault);
   }
 
-  private static Hazards report(ScriptedWorld job) {
+  private static List<String> gaps(ScriptedWorld job) {
+    return report(job).stream().map(Gap::what).toList();
+  }
+
+  private static List<String> owed(ScriptedWorld job) {
+    return report(job).stream().filter(Gap::required).map(Gap::what).toList();
+  }
+
+  private static List<Gap> report(ScriptedWorld job) {
     Hazards hazards = new Hazards();
     job.world.recoveries.report(hazards);
-    return hazards;
+    return hazards.gaps();
   }
 
   @ParameterizedTest
@@ -53,19 +62,19 @@ class RecoveriesTest {
     if (after) {
       job.world.recoveries.recordIsRead();
     }
-    assertThat(report(job).notChecked().containsKey(Check.NOTHING_LOST)).isEqualTo(!tested);
+    assertThat(gaps(job).contains(Check.NOTHING_LOST.toString())).isEqualTo(!tested);
   }
 
   @Test
   void eachRescaleChangesTheWidth_withinTheMaximum() {
     ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
     job.maxParallelism = 2;
-    assertThat(report(job).untried()).containsKeys("a rescale", "an outage");
+    assertThat(gaps(job)).contains("a rescale", "an outage");
     for (int salt = 1; salt <= 20; salt++) {
       assertThat(strike(job, FaultKind.RESCALE, salt)).isTrue();
       assertThat(job.world.job.tasks()).hasSize(2 - salt % 2);
     }
-    assertThat(report(job).untried()).doesNotContainKey("a rescale");
+    assertThat(gaps(job)).doesNotContain("a rescale");
   }
 
   @Test
@@ -73,14 +82,14 @@ class RecoveriesTest {
     ScriptedWorld job = new ScriptedWorld(1, RecoverySettings.NONE);
     job.maxParallelism = 1;
     assertThat(strike(job, FaultKind.RESCALE, 1)).isFalse();
-    assertThat(report(job).untried()).containsKey("a rescale");
+    assertThat(gaps(job)).contains("a rescale");
   }
 
   @Test
   void aRunOwesNoRescaleAndNoOutage() {
-    assertThat(report(new ScriptedWorld(1, RecoverySettings.NONE)).owed())
+    assertThat(owed(new ScriptedWorld(1, RecoverySettings.NONE)))
         .as("expected to fail: few-trials-miss-a-fault")
-        .doesNotContainKeys("a rescale", "an outage");
+        .doesNotContain("a rescale", "an outage");
   }
 
   @Test
@@ -95,12 +104,12 @@ class RecoveriesTest {
     checkpoint(job);
     assertThat(strike(job, FaultKind.ROLLBACK, 1)).isTrue();
     assertThat(strike(job, FaultKind.UPGRADE, 3)).isTrue();
-    assertThat(report(job).owed()).containsOnlyKeys("the upgrade from consumer old");
+    assertThat(owed(job)).containsExactly("the upgrade from consumer old");
 
     strike(job, FaultKind.ROLLBACK, 3);
     checkpoint(job);
     strike(job, FaultKind.UPGRADE, 5);
-    assertThat(report(job).owed()).isEmpty();
+    assertThat(owed(job)).isEmpty();
   }
 
   @Test
@@ -128,9 +137,8 @@ class RecoveriesTest {
     RecoverySettings ten =
         new RecoverySettings(
             OptionalLong.empty(), OptionalLong.empty(), new RestartStrategy.FixedDelay(10, 0));
-    assertThat(report(new ScriptedWorld(1, ten)).owed()).containsOnlyKeys("the last restart");
-    assertThat(report(new ScriptedWorld(1, ten, "assume.resubmitted-after-failure=true")).owed())
-        .isEmpty();
+    assertThat(owed(new ScriptedWorld(1, ten))).containsExactly("the last restart");
+    assertThat(owed(new ScriptedWorld(1, ten, "assume.resubmitted-after-failure=true"))).isEmpty();
   }
 
   private static void checkpoint(ScriptedWorld job) {

@@ -31,7 +31,7 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
   public record Assumed(String key, String value) {}
 
   /**
-   * Something that was not put to the test.
+   * Something that was not put to the test. A {@link GapKind} makes it.
    *
    * @param required whether the spec asks for it, so that a run in which no trial tests it is
    *     inconclusive
@@ -58,6 +58,16 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
 
     public String what() {
       return subject.toString();
+    }
+
+    /** The same gap, but it is only listed. */
+    public Gap lifted() {
+      return new Gap(subject, why, false);
+    }
+
+    /** The same gap, with words before its subject that say whose it is. */
+    public Gap after(String prefix) {
+      return new Gap(prefix + what(), why, required);
     }
   }
 

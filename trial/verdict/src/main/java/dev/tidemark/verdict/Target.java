@@ -21,6 +21,11 @@ public record Target(Subject subject, String why, boolean met) {
     return subject.toString();
   }
 
+  /** The same target, with words before its subject that say whose it is. */
+  public Target after(String prefix) {
+    return new Target(prefix + what(), why, met);
+  }
+
   /** Without the misses of what another has met. */
   public static List<Target> together(Collection<Target> targets) {
     Set<Target> all = Set.copyOf(targets);

@@ -5,6 +5,7 @@ import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.UncomparedFormulas;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Gap;
 import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Target;
@@ -70,7 +71,8 @@ public final class FormulaScope {
                 .filter(aim -> !isMet(aim) && (!isOwed(aim) || isExcused(aim)))
                 .map(
                     aim ->
-                        new Gap(nameOf(aim), missed(aim.boundary().kind()) + whyNot(aim), false)),
+                        GapKind.UNAIMED_BOUNDARY.of(
+                            nameOf(aim), missed(aim.boundary().kind()) + whyNot(aim))),
             Stream.of(
                     model.aims().unseen().stream(),
                     model.texts().unmet().stream(),
@@ -80,10 +82,9 @@ public final class FormulaScope {
                 .flatMap(some -> some)
                 .map(
                     name ->
-                        new Gap(
+                        GapKind.UNAIMED_BOUNDARY.of(
                             name,
-                            "no event is aimed at its boundary (give the fields values that meet it)",
-                            false)))
+                            "no event is aimed at its boundary (give the fields values that meet it)")))
         .toList();
   }
 
@@ -132,7 +133,7 @@ public final class FormulaScope {
     if (limit.state() == State.MET || limit.state() == State.OWED) {
       return targetOf(limit.name(), limit.kind(), "keys", limit.line(), limit.state() == State.MET);
     }
-    return new Target(
+    return GapKind.BOUNDARY.target(
         limit.name(),
         "it has a total over several keys, and in the order that the job got, its sides were never equal (run more trials, give the input one partition, or reach the limit with other ranges or workload.events; if production never does, say assume: {%s: [\"%s\"]})"
             .formatted(Assumption.UNREACHED_BOUNDARIES, limit.line()),
@@ -145,7 +146,7 @@ public final class FormulaScope {
 
   private static Target targetOf(
       String name, Boundary.Kind kind, String groups, String assumed, boolean met) {
-    return new Target(
+    return GapKind.BOUNDARY.target(
         name,
         missed(kind)
             + (" (give the fields ranges that reach it, give its %s more or fewer events with workload.events, or have your generator"
@@ -192,7 +193,7 @@ public final class FormulaScope {
   }
 
   static Target deletesIn(InputModel input, boolean met) {
-    return new Target(
+    return GapKind.LAST_DELETE.target(
         "deletes in " + input.name(),
         "no key ended with one (raise workload.events or that input's share, or lower workload.keys)",
         met);
@@ -201,11 +202,11 @@ public final class FormulaScope {
   private static Target targetOf(UncomparedFormulas.Formula formula) {
     String field = formula.field();
     return field == null
-        ? new Target(
+        ? GapKind.UNCOMPARED_FORMULA.target(
             "the filter of " + formula.stage(),
             "no checked output or stage gets its records (give it one, or say filter: unknown)",
             false)
-        : new Target(
+        : GapKind.UNCOMPARED_FORMULA.target(
             "the formula of %s in %s".formatted(field, formula.stage()),
             "no checked field depends on it (name it in an output's fields, or delete it)",
             false);

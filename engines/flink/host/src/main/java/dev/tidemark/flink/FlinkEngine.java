@@ -26,6 +26,7 @@ import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.taps.OrderTap;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -128,8 +129,10 @@ final class FlinkEngine implements Engine {
     if (!clusterCopiesState
         && !spec.assume().has(Assumption.HEAP_STATE_BACKEND)
         && leavesBackendOpen()) {
-      hazards.untried(
-          "state as RocksDB keeps it", "only one seed in four copies state, so run four in a row");
+      hazards.untested(
+          GapKind.UNDRAWN_WORLD.of(
+              "state as RocksDB keeps it",
+              "only one seed in four copies state, so run four in a row"));
     }
     versions().stream()
         .flatMap(version -> version.uncheckedAssigners().stream())
@@ -144,7 +147,7 @@ final class FlinkEngine implements Engine {
     PipelineSpec pipeline = spec.pipeline();
     AgreedTables.gapsInPlan(
             pipeline.files(), pipeline.environment(), versions.own().names().sinkColumns)
-        .forEach(gap -> hazards.owed(gap.what(), gap.why()));
+        .forEach(hazards::untested);
     trial.renamedState().report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
     Sandbox.sharedStatics()
         .forEach(

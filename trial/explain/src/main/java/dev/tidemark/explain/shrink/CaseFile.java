@@ -19,6 +19,7 @@ import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -266,11 +267,10 @@ public record CaseFile(
     return harness.equals(Harness.version())
         ? List.of()
         : List.of(
-            new Scope.Gap(
+            GapKind.OLD_CASE.of(
                 "the case's own timing",
                 "only harness %s has it, so replay the case with that release too"
-                    .formatted(harness),
-                false));
+                    .formatted(harness)));
   }
 
   /** With no such row to lose or repeat, a job that has the bug passes as one that has not. */

@@ -6,7 +6,6 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.StampFiles;
-import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,17 +96,12 @@ public final class ChainVerdicts {
             scope.assumed().stream()
                 .map(each -> new Scope.Assumed(start + each.key(), each.value()))
                 .toList(),
-            scope.notChecked().stream()
-                .map(gap -> new Scope.Gap(start + gap.what(), gap.why(), gap.required()))
-                .toList(),
+            scope.notChecked().stream().map(gap -> gap.after(start)).toList(),
             scope.size());
     return own.withCoverage(
             own.coverage().stream().filter(cell -> !Scope.isPartOfOne(cell)).toList())
         .withCells(renamed.cells())
-        .withTargets(
-            own.targets().stream()
-                .map(each -> new Target(start + each.what(), each.why(), each.met()))
-                .toList());
+        .withTargets(own.targets().stream().map(each -> each.after(start)).toList());
   }
 
   private static List<String> sizeOf(Verdict verdict) {

@@ -23,6 +23,7 @@ import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TaskTap;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
@@ -312,7 +313,7 @@ public final class GraphJudge implements Judge {
         .filter(rule -> !assume.has(Assumption.UNREACHED_BOUNDARIES, rule.name))
         .map(
             rule ->
-                new Target(
+                GapKind.BOUNDARY.target(
                     "the join " + rule.name,
                     "no record ever found a partner (describe its keys alike, as in 'string user-# 50'; if production never does, say assume: {%s: [%s]})"
                         .formatted(Assumption.UNREACHED_BOUNDARIES, rule.name),

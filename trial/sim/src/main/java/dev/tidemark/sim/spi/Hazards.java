@@ -1,17 +1,13 @@
 package dev.tidemark.sim.spi;
 
 import dev.tidemark.spec.Assumption;
-import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Assumed;
-import java.util.Collections;
+import dev.tidemark.verdict.Scope.Gap;
 import java.util.Comparator;
-import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.SortedSet;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -27,10 +23,7 @@ public final class Hazards {
   private final Set<Hazard> missed = new LinkedHashSet<>();
   private final Set<Hazard> met = new LinkedHashSet<>();
   private final Set<Assumed> trusted = new LinkedHashSet<>();
-  private final Map<String, String> untried = new TreeMap<>();
-  private final Map<String, String> owed = new TreeMap<>();
-  private final SortedSet<String> leftOut = new TreeSet<>();
-  private final Map<Check, SortedSet<String>> notChecked = new EnumMap<>(Check.class);
+  private final Set<Gap> gaps = new LinkedHashSet<>();
 
   /** The hazard applies to this job, and trials exercise it unless the spec assumes it away. */
   public void exercised(Assumption assumption, String detail) {
@@ -82,49 +75,22 @@ public final class Hazards {
     return List.copyOf(trusted);
   }
 
-  /**
-   * The answer is not put to the test, and so is not {@code pass}. A finding still fails it.
-   *
-   * @param why a short clause that is the same for every seed, such as "the sink of alerts is
-   *     replaced"
-   */
-  public void notChecked(Check check, String why) {
-    notChecked.computeIfAbsent(check, unused -> new TreeSet<>()).add(why);
-  }
-
-  /** This seed does not try something that others do. A run with none of those lists it. */
-  public void untried(String what, String why) {
-    untried.put(what, why);
-  }
-
-  /** The same, of something that the spec asks for. A run with none of those does not pass. */
-  public void owed(String what, String why) {
-    owed.put(what, why);
-  }
-
-  public Map<String, String> owed() {
-    return Collections.unmodifiableMap(owed);
-  }
-
-  public Map<String, String> untried() {
-    return Collections.unmodifiableMap(untried);
+  /** Something that this trial does not put to the test. A finding still fails it. */
+  public void untested(Gap gap) {
+    gaps.add(gap);
   }
 
   /** Something that the job writes, and that the contract does not speak of. */
   public void leftOut(String what) {
-    leftOut.add(what);
+    untested(GapKind.UNNAMED.of(what, "the contract does not name them"));
   }
 
-  public SortedSet<String> leftOut() {
-    return Collections.unmodifiableSortedSet(leftOut);
+  public List<Gap> gaps() {
+    return List.copyOf(gaps);
   }
 
   /** Those that are not modelled come first. */
   public List<Hazard> all() {
     return List.copyOf(all);
-  }
-
-  public Map<Check, SortedSet<String>> notChecked() {
-    return Collections.unmodifiableMap(notChecked);
   }
 }

@@ -1,5 +1,6 @@
 package dev.tidemark.spec.sql;
 
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -103,7 +104,7 @@ public final class AgreedTables {
         String why =
             "nothing says that production has it on %s. Put production's CREATE TABLEs in a file, and name that under contract.ddl"
                 .formatted(invents ? "datagen" : "the topic " + topic);
-        gaps.add(new Gap("the table " + table.name, why, true));
+        gaps.add(GapKind.TABLE.of("the table " + table.name, why));
       }
     }
     return gaps;
@@ -140,7 +141,7 @@ public final class AgreedTables {
     for (Table table : used(catalog, planned).stream().filter(compared).toList()) {
       agreed
           .objectionTo(table, catalog.sinks().contains(table))
-          .ifPresent(why -> gaps.add(new Gap("the table " + table.name, why, true)));
+          .ifPresent(why -> gaps.add(GapKind.TABLE.of("the table " + table.name, why)));
     }
     return gaps;
   }

@@ -3,6 +3,7 @@ package dev.tidemark.flink.state;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.RestoreCells;
 import java.util.Collections;
 import java.util.HashMap;
@@ -65,8 +66,10 @@ public final class RenamedState {
   }
 
   private static void report(String lost, String empty, Hazards hazards) {
-    hazards.owed(
-        RestoreCells.LOSS_OF + lost + ", while " + empty + " starts empty", "keep its old name");
+    hazards.untested(
+        GapKind.LOST_STATE.of(
+            RestoreCells.LOSS_OF + lost + ", while " + empty + " starts empty",
+            "keep its old name"));
   }
 
   private boolean areAlike(Map.Entry<OperatorID, String> old, Map.Entry<OperatorID, String> next) {

@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.sql.Connector;
 import dev.tidemark.spec.sql.Lookup;
+import dev.tidemark.verdict.GapKind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -52,9 +53,10 @@ final class ReplacedSources {
   void report(Hazards hazards) {
     lookups.forEach(
         table ->
-            hazards.untried(
-                "changes of " + table + ", and stale lookups",
-                "its rows stay as the spec gives them"));
+            hazards.untested(
+                GapKind.FIXED_LOOKUP.of(
+                    "changes of " + table + ", and stale lookups",
+                    "its rows stay as the spec gives them")));
     replacedLookups.forEach(
         table ->
             hazards.notModelled(

@@ -1,0 +1,122 @@
+package dev.tidemark.verdict;
+
+import dev.tidemark.verdict.Scope.Gap;
+
+/**
+ * Every kind of thing that a run may leave untested, and what that does to its outcome. A {@link
+ * Gap} or a {@link Target} is made only here, so none is harmless because its author said nothing.
+ * A verdict stores a gap's words and whether it bars a pass, and not its kind.
+ */
+public enum GapKind {
+  // The contract, and what it rests on.
+  NOTHING_PROVED(Effect.BARS, "a rule for an output or a stage"),
+  HAZARD(Effect.BARS, "its key of assume"),
+  TABLE(Effect.BARS, "its CREATE TABLE in contract.ddl"),
+  LOST_STATE(Effect.BARS, "the state's old name"),
+  UNCOMPARED_FORMULA(Effect.BARS, "the field in an output"),
+
+  // The cases that the inputs must reach.
+  CUT_WORKLOAD(Effect.BARS, "no workload.only"),
+  LATE_EVENT(Effect.BARS, "workload.late: 0"),
+  EMPTY_OUTPUT(Effect.BARS, "holds: unchecked"),
+  ROWS_BEFORE_THE_END(Effect.BARS, "pipeline.bounded"),
+  STILL_EVENT_TIME(Effect.BARS, "more workload.events"),
+  PRODUCER_VERSION(Effect.BARS, "a share of 0 in the input's versions"),
+  BOUNDARY(Effect.BARS, "assume.unreached-boundaries"),
+  LAST_DELETE(Effect.BARS, "more workload.events"),
+  FIELD_OF_A_LOG(Effect.BARS, "the input's fields without it"),
+  OWN_SPAN(Effect.BARS, "more run.trials"),
+  FINE_TIMES(Effect.BARS, "assume.whole-milliseconds"),
+
+  // The faults that must strike.
+  FAULT(Effect.BARS, "faults.search: none"),
+  PINNED_FAULT(Effect.BARS, "no such entry in faults.pinned"),
+  UPGRADE(Effect.BARS, "faults.exclude: [upgrade]"),
+  LAST_RESTART(Effect.BARS, "assume.resubmitted-after-failure"),
+
+  // What the spec leaves out in so many words.
+  COPIED_CONTRACT(Effect.STATED, "the marks that confirm took off"),
+  COMPARISON(Effect.STATED, "compare: fault-free"),
+  UNCHECKED(Effect.STATED, "holds: unchecked, or unchecked: true"),
+  LOOSE_STAGE(Effect.STATED, "a stage's filter: unknown, early, repeats, purges or rows"),
+  NO_FORMULAS(Effect.STATED, "an output with no fields"),
+  IGNORED_FIELD(Effect.STATED, "ignored"),
+  UNNAMED(Effect.STATED, "a contract that does not name it"),
+  TOLERANCE(Effect.STATED, "tolerance"),
+  WEAKER_GUARANTEE(Effect.STATED, "guarantee: at-least-once or upsert"),
+  VALUES_ONLY(Effect.STATED, "a contract that follows no lineage"),
+  ANY_ORDER(Effect.STATED, "an output with no order: by-key"),
+  NO_DEADLINE(Effect.STATED, "an output with no max-delay"),
+  NO_UNREADABLE_RECORDS(Effect.STATED, "corrupt: 0"),
+  LOGGED_INPUT(Effect.STATED, "an input's recorded or from"),
+  FIXED_LOOKUP(Effect.STATED, "the rows of pipeline.tables"),
+  REPLACED_SINK(Effect.STATED, "assume.sink-guarantee"),
+  NO_PREVIOUS_RELEASE(Effect.STATED, "a spec with no pipeline.previous"),
+  NO_REWIND(Effect.STATED, "faults that do not include rewind"),
+  SCRIPTED_TABLE(Effect.STATED, "a spec with no contract.ddl"),
+
+  // What a result only reports.
+  UNAIMED_BOUNDARY(Effect.LIMIT, "no input may exist that meets it"),
+  END_OF_LATENESS(Effect.LIMIT, "no event may come that late behind another stage"),
+  UNFOLLOWED_LINEAGE(Effect.LIMIT, "the rows are still judged, by their values"),
+  UNREADABLE_ROW(Effect.LIMIT, "a record that cannot be read has no true values"),
+  NO_RESTART(Effect.LIMIT, "the result then claims neither duplicates nor loss"),
+  UNDRAWN_WORLD(Effect.LIMIT, "only some seeds draw it"),
+  ROWS_ACROSS_UPGRADE(Effect.LIMIT, "no contract holds for both releases"),
+  OLD_CASE(Effect.LIMIT, "only the release that saved a case has its timing");
+
+  /** What a gap does to a run in which every trial has it. */
+  public enum Effect {
+    /** The run is inconclusive, until the spec has the line that lifts the gap. */
+    BARS,
+    /** The run can pass, since the gap comes from a line of the spec. */
+    STATED,
+    /** The run can pass, since neither a line of the spec nor a trial is sure to close the gap. */
+    LIMIT
+  }
+
+  private final Effect effect;
+  private final String remark;
+
+  GapKind(Effect effect, String remark) {
+    this.effect = effect;
+    this.remark = remark;
+  }
+
+  public Effect effect() {
+    return effect;
+  }
+
+  /** The line that lifts or states the gap. For a limit, it is why the gap bars no pass. */
+  public String remark() {
+    return remark;
+  }
+
+  /**
+   * A gap of one trial. A run has it only if all its trials do, so its words must hold nothing that
+   * differs between seeds.
+   *
+   * @param what a {@link Check}, a {@link Subject}, or a part of the spec in words
+   */
+  public Gap of(Object what, String why) {
+    return new Gap(what.toString(), why, effect == Effect.BARS);
+  }
+
+  /** The same, but it is only listed if the spec has lifted it. */
+  public Gap unless(boolean lifted, Object what, String why) {
+    requireThatItBars();
+    return new Gap(what.toString(), why, !lifted);
+  }
+
+  /** A gap that a run has once one trial has missed it, and until another has met it. */
+  public Target target(String what, String why, boolean met) {
+    requireThatItBars();
+    return new Target(what, why, met);
+  }
+
+  private void requireThatItBars() {
+    if (effect != Effect.BARS) {
+      throw new IllegalStateException(this + " bars no pass, so it is neither lifted nor owed");
+    }
+  }
+}
