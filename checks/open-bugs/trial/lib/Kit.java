@@ -1,5 +1,6 @@
 package com.acme;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.io.Serializable;
 import java.nio.charset.StandardCharsets;
@@ -102,7 +103,7 @@ public final class Kit {
 
   public static <T> KeyedStream<T, String> guarded(
       DataStream<T> rows, KeySelector<T, String> key, String uid) {
-    return WatermarkGuard.of(rows.keyBy(key, Types.STRING), uid);
+    return WatermarkGuard.of(rows.keyBy(key, Types.STRING), uid, Timeline.named("first").droppingLate());
   }
 
   public <T> void write(DataStream<T> rows, String topic) {

@@ -1,5 +1,6 @@
 package com.example.generated;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import org.apache.flink.api.common.functions.AggregateFunction;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -28,7 +29,7 @@ final class Windows {
 
   static <K> DataStream<Item> over(KeyedStream<Item, K> items, Terms terms, Topics topics) {
     WindowedStream<Item, K, TimeWindow> windows =
-        WatermarkGuard.of(items, terms.name + "-guard")
+        WatermarkGuard.of(items, terms.name + "-guard", Timeline.named("first").droppingLate())
             .window(assigner(terms))
             .allowedLateness(terms.millis("lateness"));
     if (terms.has("late")) {

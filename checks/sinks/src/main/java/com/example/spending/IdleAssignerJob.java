@@ -1,5 +1,6 @@
 package com.example.spending;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -34,7 +35,7 @@ public final class IdleAssignerJob {
                     flink,
                     new PartitionTransformation<>(read.getTransformation(), new Unaligned())))
             .assignTimestampsAndWatermarks(SpendingJob.watermarks());
-    WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard")
+    WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard", Timeline.named("first").droppingLate())
         .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
         .apply(new SpendingJob.Sum())
         .uid("sum")

@@ -8,12 +8,8 @@ class GuardedJobsIT {
       "{kind: rescale, point: after-commit, role: sink, checkpoint: %d}";
 
   @Test
-  void aGuardBehindAPatternPassesOnlyIfItsSourceIsVouchedFor() {
+  void aGuardKeepsItsWatermarkBehindAPattern() {
     try (Job job = Job.open("files", "pattern=pay.*")) {
-      job.assertInconclusive("tidemark.guard.unchanged-sources");
-    }
-    String vouched = "pipeline.configuration.tidemark.guard.unchanged-sources=payments";
-    try (Job job = Job.open("files", "pattern=pay.*", vouched)) {
       job.assertPassesAndReplays(2);
     }
   }

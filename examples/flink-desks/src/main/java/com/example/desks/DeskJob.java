@@ -1,5 +1,6 @@
 package com.example.desks;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.SerializableTimestampAssigner;
@@ -61,7 +62,7 @@ public final class DeskJob {
 
     KeyedStream<Fill, String> byBook = valued.keyBy(fill -> fill.book);
     SingleOutputStreamOperator<Exposure> minutes =
-        (bug == Bug.NO_GUARD ? byBook : WatermarkGuard.of(byBook, "book-guard"))
+        (bug == Bug.NO_GUARD ? byBook : WatermarkGuard.of(byBook, "book-guard", Timeline.named("first")))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(bug == Bug.NO_LATENESS ? Duration.ZERO : LATENESS)
             .sideOutputLateData(LATE)
@@ -69,7 +70,7 @@ public final class DeskJob {
             .uid("book-minute");
 
     DataStream<Exposure> quarters =
-        WatermarkGuard.of(minutes.keyBy(minute -> minute.desk), "desk-guard")
+        WatermarkGuard.of(minutes.keyBy(minute -> minute.desk), "desk-guard", Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(15)))
             .allowedLateness(LATENESS)
             .aggregate(new DeskQuarter.Sum(bug), new DeskQuarter())

@@ -1,5 +1,6 @@
 package com.example.balances;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -23,7 +24,7 @@ public final class SpendingJob {
             .fromSource(source(options.getRequired("brokers")), watermarks(), "payments")
             .uid("payments");
     DataStream<Spending> rows =
-        WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard")
+        WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard", Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(Duration.ofMinutes(10))
             .aggregate(new Spending.Sum(), new Spending.ToRow())

@@ -1,5 +1,6 @@
 package com.example.prices;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -31,7 +32,7 @@ public final class PriceJob {
     DataStream<Trade> trades =
         flink.fromSource(source(brokers), watermarks(), "trades").uid("trades");
     var minutes =
-        WatermarkGuard.of(trades.keyBy(trade -> trade.symbol), "guard")
+        WatermarkGuard.of(trades.keyBy(trade -> trade.symbol), "guard", Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(WINDOW));
     var averages =
         planted

@@ -1,5 +1,6 @@
 package com.example.visits;
 
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.io.IOException;
 import java.io.InputStream;
@@ -34,7 +35,7 @@ public final class VisitsJob {
     DataStream<GenericRecord> clicks = read(environment, options, "clicks", schema("click"));
     DataStream<GenericRecord> offers = read(environment, options, "offers", schema("offer"));
     DataStream<Visit> visits =
-        WatermarkGuard.of(clicks.keyBy(VisitsJob::user))
+        WatermarkGuard.of(clicks.keyBy(VisitsJob::user), Timeline.named("first").droppingLate())
             .window(EventTimeSessionWindows.withGap(Duration.ofSeconds(30)))
             .aggregate(new Visit.Tally(), new Visit.Bounds())
             .name("visits");

@@ -2,10 +2,8 @@ package dev.tidemark.guard;
 
 import java.util.Collection;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.configuration.ConfigOption;
 import org.apache.flink.configuration.ConfigOptions;
@@ -58,19 +56,10 @@ final class Chains {
     cutAllIfAsked(job, steps);
     for (Transformation<?> step : steps) {
       guardOf(step).ifPresent(guard -> join(job, guard, step, steps));
-      operatorOf(step).ifPresent(guard -> guard.protects(Lateness.of(readers(step, steps))));
     }
   }
 
-  private static List<StreamOperatorFactory<?>> readers(
-      Transformation<?> guard, Set<Transformation<?>> steps) {
-    return steps.stream()
-        .filter(step -> guardOf(step).filter(guard::equals).isPresent())
-        .<StreamOperatorFactory<?>>map(step -> factory(step).orElseThrow())
-        .collect(Collectors.toList());
-  }
-
-  private static Set<Transformation<?>> steps(StreamExecutionEnvironment job) {
+  static Set<Transformation<?>> steps(StreamExecutionEnvironment job) {
     Set<Transformation<?>> steps = new LinkedHashSet<>();
     job.getTransformations().forEach(step -> steps.addAll(step.getTransitivePredecessors()));
     return steps;
@@ -175,15 +164,11 @@ final class Chains {
   }
 
   static boolean isGuard(Transformation<?> step) {
-    return operatorOf(step).isPresent();
-  }
-
-  private static Optional<GuardOperator<?>> operatorOf(Transformation<?> step) {
     return factory(step)
         .filter(SimpleOperatorFactory.class::isInstance)
         .map(factory -> ((SimpleOperatorFactory<?>) factory).getOperator())
         .filter(GuardOperator.class::isInstance)
-        .map(operator -> (GuardOperator<?>) operator);
+        .isPresent();
   }
 
   /** Directly, or through partitionings, unions and side outputs. */

@@ -4,7 +4,7 @@ import java.lang.reflect.Field;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reaches what Flink and its connectors have no accessors for. */
+/** Reaches what Flink has no accessors for. */
 final class Fields {
   private Fields() {}
 
@@ -16,6 +16,10 @@ final class Fields {
     } catch (IllegalAccessException e) {
       throw new IllegalStateException(field + " was made accessible", e);
     }
+  }
+
+  static boolean has(@Nullable Object owner, String name) {
+    return find(owner, name) != null;
   }
 
   static void set(Object owner, String name, Object value) {

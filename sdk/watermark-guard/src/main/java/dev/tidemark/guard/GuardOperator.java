@@ -1,11 +1,10 @@
 package dev.tidemark.guard;
 
-import java.io.IOException;
+import static dev.tidemark.guard.SavedWatermark.NONE;
+
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.function.BiFunction;
-import java.util.function.LongSupplier;
 import org.apache.flink.api.common.ExecutionConfig;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.TaskInfo;
@@ -31,48 +30,37 @@ import org.apache.flink.streaming.runtime.watermarkstatus.WatermarkStatus;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Saves each subtask's watermark, and sends it again before the first record after a restore. Where
- * it cannot be sure of that watermark it sends none, as plain Flink does: a reopened window is a
- * smaller evil than a dropped event.
+ * Saves each subtask's watermark, and sends it again before the first record after a restore on the
+ * same timeline. It decides nothing by the job's code, its sources or its records.
  */
 @SuppressWarnings("NullAway.Init")
 final class GuardOperator<T> extends AbstractStreamOperator<T>
     implements OneInputStreamOperator<T, T>, OutputTypeConfigurable<T> {
-  private static final long serialVersionUID = 3;
-  private static final long NO_WATERMARK = Long.MIN_VALUE;
-  static final String RESET =
-      "start it from the savepoint with a new uid for the guard, and --allowNonRestoredState";
+  private static final long serialVersionUID = 4;
 
-  private final Inputs inputs;
+  /** A job's id does not tell submissions apart, since it can be fixed in the configuration. */
+  private final long nonce = UUID.randomUUID().getLeastSignificantBits();
 
-  /** A job's id can be fixed in its configuration. */
-  private final long submission = UUID.randomUUID().getLeastSignificantBits();
-
-  private Lateness lateness = Lateness.NONE;
+  /** The gate reads this field by its name. */
+  private Timeline timeline = Timeline.UNNAMED;
 
   private transient Runnable onTranslation = () -> {};
   private transient GuardState state;
-  private transient RecentTimes recent;
-  private transient Handover handover;
-  private transient FirstRecords first;
-  private transient HeldRecords<T> held;
+  private transient InheritedRecords<T> inherited;
   private transient Counter behindRestored;
+  private transient String wayToReset;
   private transient long restored;
   private transient long received;
   private transient long sent;
 
-  /** A trial sets these two by name, to know a record that has waited for the event that it is. */
-  transient @Nullable LongSupplier markInHand;
-
-  /** Takes a mark and a time before their record is sent, and returns what to do after it. */
+  /**
+   * A trial sets this by its name, to follow the lineage of an inherited record. It takes the
+   * record's mark and time before the record is sent, and returns what to do after it.
+   */
   transient @Nullable BiFunction<Long, Long, Runnable> takeInHand;
 
-  GuardOperator(Inputs inputs) {
-    this.inputs = inputs;
-  }
-
-  void protects(Lateness ofTheReader) {
-    lateness = ofTheReader;
+  void follow(Timeline chosen) {
+    timeline = chosen;
   }
 
   void whenTranslated(Runnable action) {
@@ -93,25 +81,20 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
     state = new GuardState(store);
     List<SavedWatermark> saved = state.watermarks();
-    handover =
-        new Handover(
-            getRuntimeContext().getGlobalAggregateManager(),
-            getOperatorID(),
-            SavedWatermark.highest(saved));
-    restored = saved.isEmpty() ? NO_WATERMARK : trusted(saved, state.inputs());
-    recent =
-        new RecentTimes(
-            restored == NO_WATERMARK ? RecentTimes.NONE : SavedWatermark.typicalTime(saved));
-    first =
-        new FirstRecords(
-            restored, lateness, handover.inDoubt() && SavedWatermark.handedOver(saved, job()));
+    restored = restorable(saved);
+    received = NONE;
+    sent = NONE;
+    wayToReset =
+        !timeline.isNamed()
+            ? "submit the job again from its last checkpoint"
+            : saved.stream().anyMatch(each -> each.timeline == null)
+                ? "deploy it once with no timeline, since an earlier guard's state fits any name"
+                : "deploy it with a new name in " + Timeline.NAME.key();
     behindRestored = getMetricGroup().counter("numRecordsBehindRestoredWatermark");
-    received = NO_WATERMARK;
-    sent = NO_WATERMARK;
     ClassLoader loader = getUserCodeClassloader();
-    held = new HeldRecords<>(store, getOperatorConfig().getTypeSerializerIn(0, loader));
-    held.restore(loader, this::ownsKeyOf);
-    first.resume(held.records);
+    inherited =
+        new InheritedRecords<>(
+            store, getOperatorConfig().getTypeSerializerIn(0, loader), loader, this::ownsKeyOf);
   }
 
   @SuppressWarnings("unchecked") // It is the selector of the guard's only input.
@@ -145,39 +128,36 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     }
   }
 
-  private long trusted(List<SavedWatermark> saved, Set<String> savedInputs) throws IOException {
+  private long restorable(List<SavedWatermark> saved) {
+    if (!timeline.isNamed()) {
+      LOG.warn(
+          "WatermarkGuard has no timeline, so it guards failovers only. To guard deployments too,"
+              + " name one in Flink's option {}.",
+          Timeline.NAME.key());
+    }
+    if (saved.isEmpty()) {
+      return NONE;
+    }
+    if (!saved.get(0).belongsTo(timeline, submission())) {
+      LOG.warn(
+          "WatermarkGuard restores no watermark, since this deployment begins a new timeline. Until"
+              + " the sources send one, a late event can reopen a purged window, as in plain Flink.");
+      return NONE;
+    }
     long watermark =
         SavedWatermark.inherited(
             saved, task().getIndexOfThisSubtask(), task().getNumberOfParallelSubtasks());
-    if (watermark == NO_WATERMARK) {
-      return NO_WATERMARK;
+    if (watermark == NONE) {
+      LOG.info("WatermarkGuard restores no watermark: the job was drained, or had none yet.");
+    } else {
+      LOG.info("WatermarkGuard restores the watermark {}.", watermark);
     }
-    Set<String> differences = inputs.differences(savedInputs);
-    if (!differences.isEmpty()) {
-      return forget(watermark, "the job's inputs differ in " + differences);
-    }
-    if (SavedWatermark.ranAhead(watermark, saved)) {
-      return forget(watermark, "the records stood at " + SavedWatermark.typicalTime(saved));
-    }
-    if (handover.wasRefuted()) {
-      return forget(watermark, "this deployment's first records were behind it");
-    }
-    LOG.info("WatermarkGuard restores the watermark {}.", watermark);
     return watermark;
   }
 
-  private static long forget(long watermark, String reason) {
-    LOG.warn(
-        "WatermarkGuard does not restore the watermark {}, since {}. Until the sources send one, a"
-            + " late event can reopen a purged window, as in plain Flink.",
-        watermark,
-        reason);
-    return NO_WATERMARK;
-  }
-
-  private long job() {
+  private long submission() {
     JobID id = getRuntimeContext().getJobInfo().getJobId();
-    return id.getLowerPart() ^ id.getUpperPart() ^ submission;
+    return id.getLowerPart() ^ id.getUpperPart() ^ nonce;
   }
 
   private TaskInfo task() {
@@ -191,13 +171,10 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     state.save(
         new SavedWatermark(
             task().getIndexOfThisSubtask(),
-            drains(options.getCheckpointType()) ? NO_WATERMARK : highest(),
-            recent.typical(),
-            getProcessingTimeService().getCurrentProcessingTime(),
+            drains(options.getCheckpointType()) ? NONE : Math.max(restored, received),
             options.isExactlyOnceMode(),
-            first.leaveInDoubt(received) ? SavedWatermark.EARLIER_JOB : job()),
-        inputs.names);
-    held.save();
+            submission(),
+            timeline.name));
     return super.snapshotState(checkpoint, time, options, streams);
   }
 
@@ -216,37 +193,74 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
 
   @Override
   public void processElement(StreamRecord<T> record) throws Exception {
-    if (record.hasTimestamp()) {
+    releaseInherited();
+    send(restored);
+    pass(record);
+  }
+
+  @Override
+  public void processWatermark(Watermark watermark) throws Exception {
+    releaseInherited();
+    received = Math.max(received, watermark.getTimestamp());
+    send(Math.max(restored, received));
+  }
+
+  /** A chain drops watermarks while it is idle, and records can come before it is active again. */
+  @Override
+  public void processWatermarkStatus(WatermarkStatus status) throws Exception {
+    releaseInherited();
+    send(restored);
+    super.processWatermarkStatus(status);
+  }
+
+  /** No snapshot holds the inherited records, so they must leave before its barrier does. */
+  @Override
+  public void prepareSnapshotPreBarrier(long checkpoint) throws Exception {
+    releaseInherited();
+    super.prepareSnapshotPreBarrier(checkpoint);
+  }
+
+  @Override
+  public void finish() throws Exception {
+    releaseInherited();
+    super.finish();
+  }
+
+  private void releaseInherited() throws Exception {
+    if (!inherited.isEmpty()) {
+      send(restored);
+      inherited.release(this::passInherited);
+    }
+  }
+
+  private void passInherited(StreamRecord<T> record, long mark) {
+    Runnable afterwards =
+        takeInHand == null ? () -> {} : takeInHand.apply(mark, record.getTimestamp());
+    pass(record);
+    afterwards.run();
+  }
+
+  private void pass(StreamRecord<T> record) {
+    if (received < restored && record.hasTimestamp()) {
       long time = record.getTimestamp();
-      recent.add(time);
-      if (first.refute(record.getValue(), time, received)) {
-        restartWithoutWatermark(time);
-      }
       if (time <= restored && time > received) {
         noteBehindRestored(time);
       }
     }
-    sendHighest();
-    if (first.mustWait(received)) {
-      held.add(record, markInHand == null ? 0 : markInHand.getAsLong());
-    } else {
-      output.collect(record);
-    }
-  }
-
-  /** Later tasks have the watermark already, and only a failover takes it back. */
-  private void restartWithoutWatermark(long time) throws IOException {
-    handover.refute();
-    throw new IllegalStateException(
-        String.format(
-            "WatermarkGuard restored the watermark %s, and all records since are behind it, the"
-                + " last at %s. So that none is dropped, the job restarts once, without that"
-                + " watermark. If its restart strategy forbids that, %s.",
-            restored, time, RESET));
+    output.collect(record);
   }
 
   /** Plain Flink would have taken this record for one that is on time. */
   private void noteBehindRestored(long time) {
+    if (restored == Watermark.MAX_WATERMARK.getTimestamp()) {
+      throw new SuppressRestartsException(
+          new IllegalStateException(
+              "WatermarkGuard restored the end of time, but records still come, and all of them"
+                  + " would be too late. Flink sends the end of time when a source ends while the"
+                  + " others are idle. To go on, "
+                  + wayToReset
+                  + "."));
+    }
     behindRestored.inc();
     if (Long.bitCount(behindRestored.getCount()) == 1) {
       LOG.warn(
@@ -255,54 +269,8 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
           behindRestored.getCount(),
           time,
           restored,
-          RESET);
+          wayToReset);
     }
-  }
-
-  @Override
-  public void processWatermark(Watermark watermark) throws Exception {
-    received = Math.max(received, watermark.getTimestamp());
-    sendHighest();
-  }
-
-  /** A chain drops watermarks while it is idle, and records can come before it is active again. */
-  @Override
-  public void processWatermarkStatus(WatermarkStatus status) throws Exception {
-    sendHighest();
-    super.processWatermarkStatus(status);
-  }
-
-  private long highest() {
-    return Math.max(restored, received);
-  }
-
-  /** Records that have waited meet the watermark that they would have met at once. */
-  private void sendHighest() throws Exception {
-    if (!first.mustWait(received)) {
-      release();
-    }
-    send(highest());
-  }
-
-  /** An idle source ends with no last watermark. */
-  @Override
-  public void finish() throws Exception {
-    release();
-    super.finish();
-  }
-
-  private void release() throws Exception {
-    if (!held.records.isEmpty()) {
-      send(restored);
-      held.release(this::sendHeld);
-    }
-  }
-
-  private void sendHeld(StreamRecord<T> record, long mark) {
-    Runnable afterwards =
-        takeInHand == null ? () -> {} : takeInHand.apply(mark, record.getTimestamp());
-    output.collect(record);
-    afterwards.run();
   }
 
   private void send(long watermark) throws Exception {

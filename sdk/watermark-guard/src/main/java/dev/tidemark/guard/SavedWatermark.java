@@ -1,48 +1,78 @@
 package dev.tidemark.guard;
 
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
-/** What one subtask knew of event time at a snapshot. */
+/**
+ * One subtask's watermark at a snapshot, and the timeline that it belongs to.
+ *
+ * <p>It is stored as an array that begins as those of the guards of 0.6.0 to 0.8.0 do. After a
+ * rollback such a guard reads that beginning and overwrites the whole, so a name never outlives its
+ * watermark.
+ */
 final class SavedWatermark {
-  /** Longer than a monthly window, whose results are all the records that a later guard sees. */
-  private static final long MOST_LEAD = Duration.ofDays(32).toMillis();
+  static final long NONE = Long.MIN_VALUE;
 
-  /** The guards of 0.6.0 and 0.7.0 saved no id. A watermark that is still in doubt gets none. */
-  static final long EARLIER_JOB = -1;
+  private static final int SUBTASK = 0;
+  private static final int WATERMARK = 1;
+  private static final int ALIGNED = 4;
+  private static final int SUBMISSION = 6;
+  private static final int NAME = 7;
 
   final int subtask;
   final long watermark;
-  final long typicalTime;
-  final long clock;
   final boolean aligned;
 
-  /** A hash of the id and the submission of the job that saved it. */
-  final long job;
+  /** Tells the job that saved it from all others. */
+  final long submission;
+
+  /** Empty if the timeline had no name, and null if the guard was too old to know timelines. */
+  final @Nullable String timeline;
 
   SavedWatermark(
-      int subtask, long watermark, long typicalTime, long clock, boolean aligned, long job) {
+      int subtask, long watermark, boolean aligned, long submission, @Nullable String timeline) {
     this.subtask = subtask;
     this.watermark = watermark;
-    this.typicalTime = typicalTime;
-    this.clock = clock;
     this.aligned = aligned;
-    this.job = job;
+    this.submission = submission;
+    this.timeline = timeline;
   }
 
   static SavedWatermark of(long[] stored) {
+    boolean knowsTimelines = stored.length >= NAME;
+    StringBuilder name = new StringBuilder();
+    Arrays.stream(stored).skip(NAME).forEach(letter -> name.append((char) letter));
     return new SavedWatermark(
-        (int) stored[0],
-        stored[1],
-        stored[2],
-        stored[3],
-        stored[4] != 0,
-        stored.length > 5 ? stored[5] : EARLIER_JOB);
+        (int) stored[SUBTASK],
+        stored[WATERMARK],
+        stored[ALIGNED] != 0,
+        knowsTimelines ? stored[SUBMISSION] : 0,
+        knowsTimelines ? name.toString() : null);
   }
 
   long[] stored() {
-    return new long[] {subtask, watermark, typicalTime, clock, aligned ? 1 : 0, job};
+    long[] head = new long[NAME];
+    head[SUBTASK] = subtask;
+    head[WATERMARK] = watermark;
+    head[ALIGNED] = aligned ? 1 : 0;
+    head[SUBMISSION] = submission;
+    return LongStream.concat(Arrays.stream(head), requireNonNull(timeline).chars().asLongStream())
+        .toArray();
+  }
+
+  /**
+   * The guard's whole rule. What an earlier guard saved belongs to the first name that is given.
+   */
+  boolean belongsTo(Timeline running, long runningSubmission) {
+    if (timeline == null) {
+      return running.isNamed();
+    }
+    return timeline.equals(running.name) && (running.isNamed() || submission == runningSubmission);
   }
 
   /**
@@ -59,33 +89,5 @@ final class SavedWatermark {
     return all.stream().allMatch(saved -> saved.aligned)
         ? watermarks.getMax()
         : watermarks.getMin();
-  }
-
-  /** Where the traffic stood. A subtask whose keys are quiet says nothing against the others. */
-  static long typicalTime(List<SavedWatermark> all) {
-    return all.stream().mapToLong(saved -> saved.typicalTime).max().orElse(RecentTimes.NONE);
-  }
-
-  static long highest(List<SavedWatermark> all) {
-    return all.stream().mapToLong(saved -> saved.watermark).max().orElse(Long.MIN_VALUE);
-  }
-
-  /** Whether another deployment saved this. */
-  static boolean handedOver(List<SavedWatermark> all, long job) {
-    return all.stream().allMatch(saved -> saved.job != job);
-  }
-
-  /**
-   * Whether a watermark had left the traffic behind, as it does after one record with a wrong year,
-   * or once a source has ended while the others were idle. Plain Flink recovers from that at its
-   * next restart, so the guard must let it go too. Before any record, only the clock tells.
-   */
-  static boolean ranAhead(long watermark, List<SavedWatermark> all) {
-    long typical = typicalTime(all);
-    long reference =
-        typical == RecentTimes.NONE
-            ? all.stream().mapToLong(saved -> saved.clock).max().orElseThrow()
-            : typical;
-    return (double) watermark - reference > MOST_LEAD;
   }
 }

@@ -11,17 +11,18 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
  * had purged, and commits a second, partial total.
  *
  * <pre>{@code
- * WatermarkGuard.of(payments.keyBy(Payment::card)).window(...)
+ * WatermarkGuard.of(payments.keyBy(Payment::card), "guard", Timeline.named("first"))
+ *     .window(...)
+ *     .sideOutputLateData(LATE)
  * }</pre>
+ *
+ * <p>The watermark is saved with the name of a {@link Timeline}. It is restored exactly if the name
+ * is the same, and the job was not drained. With no name, it is restored only in a failover.
  *
  * <p>Put the window directly after it, at the same parallelism. Behind another shuffle, an event on
  * one channel can overtake the saved watermark on another. The guard and the window always run in
  * one task, also where chaining is off, so that an autoscaler cannot scale them apart. An operator
  * with two inputs reads the guard through a shuffle, and is not protected.
- *
- * <p>It restores no watermark after a drain, for inputs that may have changed, or if the watermark
- * had run far ahead of the records. It refuses a restore that hands it another operator's state. A
- * new deployment whose records are all behind the watermark restarts once, without it.
  *
  * <p>Barriers are always aligned on the shuffles above the guard, even if its checkpoints are
  * unaligned. A barrier that overtook records would leave each subtask with a different watermark,
@@ -30,14 +31,28 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 public final class WatermarkGuard {
   private WatermarkGuard() {}
 
-  /** Returns the same records under the same keys, with a watermark that survives a restore. */
+  /**
+   * Returns the same records under the same keys, with a watermark that survives a failover. It
+   * also survives a deployment if Flink's option {@code tidemark.guard.timeline} names a timeline.
+   */
   public static <T, K> KeyedStream<T, K> of(KeyedStream<T, K> stream) {
     return of(stream, guard -> {});
   }
 
+  /** As {@link #of(KeyedStream)}, and the watermark survives deployments too. */
+  public static <T, K> KeyedStream<T, K> of(KeyedStream<T, K> stream, Timeline timeline) {
+    return of(stream, guard -> {}, timeline);
+  }
+
   /** As {@link #of(KeyedStream)}, with the uid under which savepoints hold the watermark. */
   public static <T, K> KeyedStream<T, K> of(KeyedStream<T, K> stream, String uid) {
-    return of(stream, guard -> guard.uid(uid));
+    return of(stream, uid, Timeline.UNNAMED);
+  }
+
+  /** As {@link #of(KeyedStream, String)}, and the watermark survives deployments too. */
+  public static <T, K> KeyedStream<T, K> of(
+      KeyedStream<T, K> stream, String uid, Timeline timeline) {
+    return of(stream, guard -> guard.uid(uid), timeline);
   }
 
   /**
@@ -50,19 +65,32 @@ public final class WatermarkGuard {
    */
   public static <T, K> KeyedStream<T, K> of(
       KeyedStream<T, K> stream, Consumer<SingleOutputStreamOperator<T>> settings) {
+    return of(stream, settings, Timeline.UNNAMED);
+  }
+
+  /** As {@link #of(KeyedStream, Consumer)}, and the watermark survives deployments too. */
+  public static <T, K> KeyedStream<T, K> of(
+      KeyedStream<T, K> stream,
+      Consumer<SingleOutputStreamOperator<T>> settings,
+      Timeline timeline) {
     StreamExecutionEnvironment job = stream.getExecutionEnvironment();
-    GuardOperator<T> operator = new GuardOperator<>(Inputs.of(stream));
+    GuardOperator<T> operator = new GuardOperator<>();
     Shuffles shuffles = Shuffles.alignAbove(stream.getTransformation());
-    operator.whenTranslated(
-        () -> {
-          shuffles.requireStillWanted();
-          Chains.settle(job);
-        });
     // Flink keeps only the last of two partitionings in a row. So this adds no shuffle, and the
     // stream's other readers keep their own partitioner.
     SingleOutputStreamOperator<T> guard =
         aligned(stream.keyBy(stream.getKeySelector(), stream.getKeyType()))
             .transform("guard", stream.getType(), operator);
+    operator.whenTranslated(
+        () -> {
+          shuffles.requireStillWanted();
+          Chains.settle(job);
+          Timeline chosen = timeline.withOptionsOf(job.getConfiguration());
+          if (chosen.isNamed() && !chosen.dropsLate) {
+            LateOutputs.require(guard.getTransformation(), Chains.steps(job));
+          }
+          operator.follow(chosen);
+        });
     settings.accept(guard);
     Chains.prepare(job);
     return aligned(new GuardedStream<>(guard, stream));

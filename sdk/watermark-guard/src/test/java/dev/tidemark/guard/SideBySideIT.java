@@ -1,13 +1,14 @@
 package dev.tidemark.guard;
 
+import static dev.tidemark.guard.CountingJob.FIRST;
 import static dev.tidemark.guard.CountingJob.GUARDED;
 import static dev.tidemark.guard.CountingJob.PLAIN;
 import static dev.tidemark.guard.CountingJob.START;
+import static dev.tidemark.guard.CountingJob.UNNAMED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Random;
 import java.util.regex.Matcher;
@@ -21,7 +22,6 @@ import org.apache.flink.runtime.state.StateInitializationContext;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
-import org.apache.flink.streaming.api.windowing.assigners.EventTimeSessionWindows;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.apache.flink.util.ExceptionUtils;
 import org.junit.jupiter.api.AfterAll;
@@ -89,6 +89,7 @@ class SideBySideIT {
           job.start();
         };
     assertThat(lost(PLAIN, story)).isZero();
+    assertThat(lost(UNNAMED, story)).isZero();
     assertThat(lost(GUARDED, story)).isOne();
   }
 
@@ -105,7 +106,9 @@ class SideBySideIT {
           job.guard =
               keyed ->
                   WatermarkGuard.of(
-                      keyed, guard -> guard.uid("guard").setParallelism(3).setMaxParallelism(30));
+                      keyed,
+                      guard -> guard.uid("guard").setParallelism(3).setMaxParallelism(30),
+                      FIRST);
           job.write(feed, 290, 600);
           job.start();
           job.stop(false);
@@ -147,8 +150,8 @@ class SideBySideIT {
   }
 
   @Test
-  void aRestartMendsTheEndOfTimeThatAFinishedAndAnIdleSourceMade() throws Exception {
-    assertNeitherLoses(
+  void theEndOfTimeStopsARestoredJobAndItsAdviceWorks() throws Exception {
+    Story story =
         job -> {
           Feed history = job.addFeed();
           Feed live = job.addFeed();
@@ -161,11 +164,16 @@ class SideBySideIT {
           job.stop(false);
           job.write(live, 300, 600);
           job.start();
-        });
+          assertThat(catchThrowable(job::awaitEnd))
+              .hasStackTraceContaining("deploy it with a new name in tidemark.guard.timeline");
+          job.settings.set(Timeline.NAME, "second");
+          job.start();
+        };
+    assertThat(lost(GUARDED, story)).isZero();
   }
 
   @Test
-  void aRestartMendsAWatermarkThatOneWrongYearMade() throws Exception {
+  void aNewNameMendsAWatermarkThatOneWrongYearMade() throws Exception {
     assertNeitherLoses(
         job -> {
           Feed feed = job.addFeed();
@@ -174,189 +182,73 @@ class SideBySideIT {
           job.start();
           job.stop(false);
           job.write(feed, 300, 600);
+          job.settings.set(Timeline.NAME, "second");
           job.start();
         });
   }
 
   @Test
-  void theHistoryOfANewSourceIsCounted() throws Exception {
-    assertNeitherLoses(
-        job -> {
-          Feed first = job.addFeed();
-          job.write(first, 0, 600);
-          job.start();
-          job.stop(false);
-          job.write(first, 600, 900);
-          job.write(job.addFeed(), 0, 900);
-          job.start();
-        });
-  }
-
-  /** To the guard, a source that has been pointed at older events looks as it did before. */
-  @Test
-  void theNewHistoryOfASourceThatNamesNoInputsIsCounted() throws Exception {
-    assertNeitherLoses(
-        job -> {
-          Feed feed = job.addFeed();
-          job.settings.removeConfig(Inputs.UNCHANGED);
-          job.write(feed, 600, 900);
-          job.start();
-          job.stop(false);
-          job.write(feed, 0, 20);
-          job.start();
-        });
-  }
-
-  @Test
-  void aSourceThatNamesNoInputsIsStillGuardedInAFailover() throws Exception {
+  void aGuardWithNoNameStillGuardsAFailover() throws Exception {
     Story story =
         job -> {
           Feed feed = job.addFeed();
-          job.settings.removeConfig(Inputs.UNCHANGED);
           job.write(feed, 1, 300);
           job.start();
           job.checkpointAndFail(feed);
           job.write(feed, 0, 1);
         };
     assertThat(lost(PLAIN, story)).isZero();
-    assertThat(lost(GUARDED, story)).isOne();
+    assertThat(lost(UNNAMED, story)).isOne();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"plain", "fixed id", "at least once", "sessions", "no window"})
-  void aDeploymentThatReadsOldEventsCountsThem(String kind) throws Exception {
+  @ValueSource(strings = {"no name", "no name and a fixed id", "new name"})
+  void aReplayAfterALiveRecordIsCounted(String kind) throws Exception {
     Story story =
         job -> {
           JobID id = new JobID();
-          job.submitting = graph -> graph.setJobID(kind.equals("fixed id") ? id : new JobID());
-          job.windowed = !kind.equals("no window");
-          if (kind.equals("sessions")) {
-            job.windows = EventTimeSessionWindows.withGap(Duration.ofMinutes(1));
-          } else if (kind.equals("at least once")) {
-            job.settings.setString("execution.checkpointing.mode", "AT_LEAST_ONCE");
-          }
-          Feed feed = job.addFeed();
-          job.write(feed, 3_600, 3_900);
+          job.submitting = graph -> graph.setJobID(kind.endsWith("id") ? id : new JobID());
+          Feed live = job.addFeed();
+          Feed replayed = job.addFeed();
+          job.write(live, 5_990, 6_010);
+          job.write(replayed, 5_990, 6_010);
           try (MiniCluster earlier = RealFlink.start()) {
             job.cluster = earlier;
             job.start();
             job.stop(false);
           }
           job.cluster = cluster;
-          job.write(feed, 300, 600);
-          job.start();
-          job.awaitRestart();
-        };
-    assertThat(lost(GUARDED, story)).isZero();
-  }
-
-  @Test
-  void aSecondGuardGivesUpTheWatermarkThatTheFirstFoundWrong() throws Exception {
-    // The second sees too few records to refute anything, and the filter's are counted as lost.
-    CountingJob.Guard both =
-        keyed ->
-            WatermarkGuard.of(
-                GUARDED
-                    .apply(keyed)
-                    .filter(event -> event.f1 >= START + 590_000)
-                    .keyBy(keyed.getKeySelector(), Types.LONG),
-                "second");
-    Story story =
-        job -> {
-          Feed feed = job.addFeed();
-          job.write(feed, 3_600, 3_900);
-          job.start();
-          job.stop(false);
-          job.write(feed, 300, 600);
-          job.start();
-          job.awaitRestart();
-        };
-    assertThat(lost(both, story)).isEqualTo(290);
-  }
-
-  @Test
-  void aCheckpointAndAFailoverEndNoDoubt() throws Exception {
-    Story story =
-        job -> {
-          job.parallelism = 1;
-          job.settings.setString("restart-strategy.fixed-delay.attempts", "1");
-          Feed feed = job.addFeed();
-          job.write(feed, 3_600, 3_900);
-          job.start();
-          job.stop(false);
-          job.start();
-          job.checkpointAndFail(feed);
-          job.write(feed, 300, 600);
-          // This savepoint's barrier follows the records, so it fails only if they end the job.
-          assertThat(catchThrowable(() -> job.stop(false))).isNotNull();
-          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(GuardOperator.RESET);
-        };
-    story.tell(new CountingJob(cluster, folder, GUARDED));
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void oldEventsBeforeASnapshotAreCountedOnce(boolean rescaled) throws Exception {
-    Story story =
-        job -> {
-          job.parallelism = 1;
-          Feed feed = job.addFeed();
-          job.write(feed, 3_600, 3_900);
-          job.start();
-          job.stop(false);
-          job.write(feed, 300, 320);
-          job.start();
-          if (rescaled) {
-            job.stop(false);
-            job.parallelism = 3;
-            job.start();
+          if (kind.equals("new name")) {
+            job.settings.set(Timeline.NAME, "second");
           }
+          job.write(live, 6_010, 6_011);
+          job.start();
           job.checkpoint();
-          job.write(feed, 320, 600);
-          job.awaitRestart();
+          job.write(replayed, 0, 5_000);
         };
-    assertThat(lost(GUARDED, story)).isZero();
-    assertThat(CountingJob.timesCounted(310)).isOne();
+    assertThat(lost(kind.equals("new name") ? GUARDED : UNNAMED, story)).isZero();
   }
 
+  /** They come oldest first and before any watermark, as from a join. */
   @Test
-  void oneThatMayNotRestartIsStoppedAndItsAdviceWorks() throws Exception {
+  void noNumberOfStragglersOpensAWindowUnderTheSameName() throws Exception {
     Story story =
         job -> {
-          job.settings.setString("restart-strategy.type", "none");
+          job.parallelism = 1;
           Feed feed = job.addFeed();
-          job.write(feed, 3_600, 3_900);
+          job.write(feed, 5_990, 6_010);
           job.start();
           job.stop(false);
-          job.write(feed, 300, 600);
-          job.start();
-          assertThat(catchThrowable(job::awaitEnd)).hasStackTraceContaining(GuardOperator.RESET);
-          job.guard = keyed -> WatermarkGuard.of(keyed, "another guard");
-          job.dropsUnclaimedState = true;
+          job.write(feed, 0, 2_000);
+          job.write(feed, 6_010, 6_300);
+          feed.firstWatermarkAfter = feed.log.size() - 1;
           job.start();
         };
-    assertThat(lost(GUARDED, story)).isZero();
-  }
-
-  /** With no window, since none fires behind an idle source. */
-  @Test
-  void aDrainOfAnIdleSourceReleasesWhatIsHeld() throws Exception {
-    assertNeitherLoses(
-        job -> {
-          job.parallelism = 1;
-          job.windowed = false;
-          Feed feed = job.addFeed();
-          job.write(feed, 280, 290);
-          job.start();
-          job.stop(false);
-          job.write(feed, 0, 2);
-          feed.log.add(Feed.IDLE);
-          job.start();
-        });
+    assertThat(lost(GUARDED, story)).isEqualTo(2_000);
   }
 
   @Test
-  void lateRecordsThatTheirWindowStillTakesStopNoDeployment() throws Exception {
+  void lateRecordsThatTheirWindowStillTakesAreCounted() throws Exception {
     assertNeitherLoses(
         job -> {
           job.parallelism = 1;

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -25,9 +24,7 @@ import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.streaming.api.datastream.DataStreamUtils;
 import org.apache.flink.streaming.api.datastream.KeyedStream;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
-import org.apache.flink.streaming.api.transformations.OneInputTransformation;
 import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindows;
-import org.apache.flink.streaming.api.windowing.assigners.TumblingProcessingTimeWindows;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -57,6 +54,10 @@ class WatermarkGuardIT {
 
   private interface Guard extends UnaryOperator<KeyedStream<Tuple2<Long, Long>, String>> {}
 
+  private static <T> KeyedStream<T, String> named(KeyedStream<T, String> keyed) {
+    return WatermarkGuard.of(keyed, CountingJob.FIRST);
+  }
+
   @BeforeAll
   static void start() throws Exception {
     cluster = RealFlink.start();
@@ -76,21 +77,13 @@ class WatermarkGuardIT {
 
   @Test
   void unalignedCheckpointsAndARescaleLoseNothing() throws Exception {
-    assertThat(countedAcrossARescale(WatermarkGuard::of, UNALIGNED)).isEqualTo(EVENTS);
+    assertThat(countedAcrossARescale(WatermarkGuardIT::named, UNALIGNED)).isEqualTo(EVENTS);
   }
 
   @Test
   void theOperatorAloneLosesTheRecordsThatABarrierOvertook() throws Exception {
-    // Told of a window that drops nothing, it trusts its watermark as it does in a failover.
-    var lenient =
-        new StreamExecutionEnvironment()
-            .fromSequence(0, 1)
-            .windowAll(TumblingProcessingTimeWindows.of(Duration.ofDays(1)))
-            .reduce(Long::sum)
-            .getTransformation();
-    var operator = new GuardOperator<Tuple2<Long, Long>>(new Inputs());
-    operator.protects(
-        Lateness.of(List.of(((OneInputTransformation<?, ?>) lenient).getOperatorFactory())));
+    var operator = new GuardOperator<Tuple2<Long, Long>>();
+    operator.follow(CountingJob.FIRST);
     Guard unaligned =
         keyed ->
             DataStreamUtils.reinterpretAsKeyedStream(
@@ -102,13 +95,14 @@ class WatermarkGuardIT {
 
   @Test
   void aJobResumedFromADrainedSavepointCountsWhatComesNext() throws Exception {
-    JobID first = startBacklogged(job(WatermarkGuard::of, Map.of(), 2));
+    JobID first = startBacklogged(job(WatermarkGuardIT::named, Map.of(), 2));
     String savepoint =
         cluster
             .stopWithSavepoint(
                 first, folder.toUri().toString(), true, SavepointFormatType.CANONICAL)
             .get();
-    assertThat(countedAfter(savepoint, job(WatermarkGuard::of, Map.of(), 2))).isEqualTo(EVENTS);
+    assertThat(countedAfter(savepoint, job(WatermarkGuardIT::named, Map.of(), 2)))
+        .isEqualTo(EVENTS);
   }
 
   private static long countedAcrossARescale(Guard guard, Map<String, String> settings)
@@ -144,7 +138,6 @@ class WatermarkGuardIT {
     configuration.setString("execution.checkpointing.interval", "1 h");
     configuration.setString(
         "execution.checkpointing.externalized-checkpoint-retention", "RETAIN_ON_CANCELLATION");
-    // A restart without the watermark would hide a wrong one.
     configuration.setString("restart-strategy.type", "none");
     var flink = new StreamExecutionEnvironment(configuration);
     flink.setParallelism(1);

@@ -30,9 +30,9 @@ class BindingsIT {
   private static final String ONCE = " contract.outputs.averages.guarantee=exactly-once";
   private static final String TRUSTED = " assume.sink-guarantee=[averages]";
 
-  /** Neither a trial nor the guard can see into a source function. */
+  /** No trial can see into a source function. */
   private static final String REWINDS =
-      " assume.source-rewinds=[trades] pipeline.configuration.tidemark.guard.unchanged-sources=feed";
+      " assume.source-rewinds=[trades]";
 
   private static final String PER_TASK = " contract.inputs.trades.watermarks.per-partition=false";
   private static final String STAMPED = " contract.inputs.trades.timestamp=event-time";

@@ -14,7 +14,6 @@ public final class Releases {
       """
       package dev.tidemark.dist.flink.jobs;
 
-      import dev.tidemark.guard.WatermarkGuard;
       import org.apache.flink.api.common.functions.AggregateFunction;
       import org.apache.flink.api.common.functions.RichMapFunction;
       import org.apache.flink.api.common.state.MapStateDescriptor;
@@ -45,7 +44,7 @@ public final class Releases {
           events.getTransformation().setUid("events");
           /*before*/
           DataStream<Row> totals =
-              WatermarkGuard.of(events.keyBy(row -> row.key), "guard")
+              Guards.of(events.keyBy(row -> row.key), "guard")
                   .window(TumblingEventTimeWindows.of(java.time.Duration.ofMinutes(1)))
                   .aggregate(new Sum(), new Label())
                   .uid("minute");

@@ -6,6 +6,7 @@ import com.firm.risk.avro.Limit;
 import com.firm.risk.avro.PricedTrade;
 import com.firm.risk.avro.Side;
 import com.firm.risk.avro.Trade;
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -82,7 +83,7 @@ public final class ExposureJob {
             .name("to-usd");
 
     SingleOutputStreamOperator<Exposure> minutes =
-        WatermarkGuard.of(priced.keyBy(PricedTrade::getAccount), "minute-guard")
+        WatermarkGuard.of(priced.keyBy(PricedTrade::getAccount), "minute-guard", Timeline.named("first"))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .sideOutputLateData(LATE)
             .aggregate(new Net(), new Stamp())

@@ -4,6 +4,7 @@ import com.example.prices.Average;
 import com.example.prices.ToAverage;
 import com.example.prices.Trade;
 import com.example.prices.Turnover;
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.java.utils.ParameterTool;
@@ -35,7 +36,7 @@ public final class LegacyJob {
     KeyedStream<Trade, String> keyed =
         Steps.apply(trades, options.get("step", "none")).keyBy(trade -> trade.symbol);
     DataStream<Average> averages =
-        (options.has("unguarded") ? keyed : WatermarkGuard.of(keyed))
+        (options.has("unguarded") ? keyed : WatermarkGuard.of(keyed, Timeline.named("first").droppingLate()))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .aggregate(new Turnover(), new ToAverage());
     if (options.has("debug")) {

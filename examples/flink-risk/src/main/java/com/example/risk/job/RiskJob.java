@@ -10,6 +10,7 @@ import com.example.risk.model.Total;
 import com.example.risk.model.Trade;
 import com.example.risk.store.SinkLayout;
 import com.example.risk.store.StoreSink;
+import dev.tidemark.guard.Timeline;
 import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -114,7 +115,7 @@ public class RiskJob {
   }
 
   protected KeyedStream<Trade, Long> guard(KeyedStream<Trade, Long> trades) {
-    return WatermarkGuard.of(trades, "guard");
+    return WatermarkGuard.of(trades, "guard", Timeline.named("first"));
   }
 
   protected static KeyedStream<Trade, Long> stillKeyed(DataStream<Trade> trades) {

@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -91,13 +90,13 @@ public final class AnyJob {
                   .reduce(Row::plus);
           case "two-windows" ->
               sum(
-                  WatermarkGuard.of(
-                      sum(WatermarkGuard.of(keyed), 1)
+                  Guards.of(
+                      sum(Guards.of(keyed), 1)
                           .map(AnyJob::anonymous)
                           .keyBy(row -> row.key)),
                   5);
-          case "grand-total" -> grandTotal(WatermarkGuard.of(keyed), Duration.ZERO);
-          case "revised-grand-total" -> grandTotal(WatermarkGuard.of(keyed), Duration.ofMinutes(1));
+          case "grand-total" -> grandTotal(Guards.of(keyed), Duration.ZERO);
+          case "revised-grand-total" -> grandTotal(Guards.of(keyed), Duration.ofMinutes(1));
           case "unguarded" -> sum(keyed, 1);
           default -> keyed.reduce(Row::plus).uid("logic");
         },

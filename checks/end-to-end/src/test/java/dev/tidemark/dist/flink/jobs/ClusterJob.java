@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.text.SimpleDateFormat;
@@ -61,7 +60,7 @@ public final class ClusterJob {
             .filter(row -> isFresh(nowMillis(mistake) - row.rate, mistake));
     int salt = mistake.equals("random-in-main") ? new Random().nextInt() : 0;
     DataStream<Row> totals =
-        WatermarkGuard.of(events.keyBy(new ByKey(salt, mistake.equals("key-bytes"))))
+        Guards.of(events.keyBy(new ByKey(salt, mistake.equals("key-bytes"))))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .process(new Least(mistake.equals("map-order")));
     if (mistake.equals("object-reuse")) {

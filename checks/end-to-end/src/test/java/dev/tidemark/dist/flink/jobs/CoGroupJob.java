@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.List;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -22,7 +21,7 @@ public final class CoGroupJob {
     var minutes = TumblingEventTimeWindows.of(Duration.ofMinutes(1));
     DataStream<Row> counts =
         Options.of(arguments).has("guarded")
-            ? WatermarkGuard.of(orders.union(payments).keyBy(row -> row.key), "guard")
+            ? Guards.of(orders.union(payments).keyBy(row -> row.key), "guard")
                 .window(minutes)
                 .apply(
                     (String key, TimeWindow window, Iterable<Row> rows, Collector<Row> out) ->

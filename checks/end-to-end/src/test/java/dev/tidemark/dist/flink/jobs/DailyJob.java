@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.io.IOException;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -39,7 +38,7 @@ public final class DailyJob {
             .process(new Weigh())
             .uid("weigh");
     DataStream<Row> days =
-        WatermarkGuard.of(weighted.keyBy(row -> row.key))
+        Guards.of(weighted.keyBy(row -> row.key))
             .window(new Days(zone))
             .reduce(Row::plus)
             .uid("day");

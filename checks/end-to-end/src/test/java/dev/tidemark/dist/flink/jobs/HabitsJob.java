@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.LongSummaryStatistics;
@@ -93,7 +92,7 @@ public final class HabitsJob {
   }
 
   private static KeyedStream<Row, String> guarded(DataStream<Row> rows, String uid) {
-    return WatermarkGuard.of(rows.keyBy(row -> row.key), uid);
+    return Guards.of(rows.keyBy(row -> row.key), uid);
   }
 
   private static SingleOutputStreamOperator<Row> minutes(

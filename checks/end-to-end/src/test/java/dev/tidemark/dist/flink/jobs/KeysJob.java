@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.functions.RichMapFunction;
 import org.apache.flink.api.common.state.MapState;
@@ -50,7 +49,7 @@ public final class KeysJob {
     flink.enableCheckpointing(60_000);
     DataStream<Row> events = step(Topics.read(flink, "events", false), options.get("step", ""));
     SingleOutputStreamOperator<Row> totals =
-        WatermarkGuard.of(events.keyBy(new Selector(options.get("key", ""))), "guard")
+        Guards.of(events.keyBy(new Selector(options.get("key", ""))), "guard")
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .reduce(Row::plus, new Label())
             .uid(uid(options.get("uid", "")));

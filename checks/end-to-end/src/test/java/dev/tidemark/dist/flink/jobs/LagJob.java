@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.BoundedOutOfOrdernessWatermarks;
 import org.apache.flink.api.common.eventtime.WatermarkOutput;
@@ -37,7 +36,7 @@ public final class LagJob {
     flink.enableCheckpointing(10_000);
     KeyedStream<Row, String> keyed =
         events(flink, options.get("assigned", "in-source"), marks).keyBy(row -> row.key);
-    keyed = options.has("unguarded") ? keyed : WatermarkGuard.of(keyed, "guard");
+    keyed = options.has("unguarded") ? keyed : Guards.of(keyed, "guard");
     Topics.write(
         keyed
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))

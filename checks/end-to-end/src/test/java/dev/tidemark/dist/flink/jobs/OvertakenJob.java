@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,7 +41,7 @@ public final class OvertakenJob {
       held.setParallelism(flink.getParallelism() - 1);
     }
     Topics.write(
-        WatermarkGuard.of(held.keyBy(row -> row.key), "guard")
+        Guards.of(held.keyBy(row -> row.key), "guard")
             .window(TumblingEventTimeWindows.of(Duration.ofSeconds(1)))
             .process(new Count())
             .uid("count"),

@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -71,7 +70,7 @@ public final class PartnersJob {
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
     flink.enableCheckpointing(10_000);
     KeyedStream<Row, Long> totals =
-        WatermarkGuard.of(read(flink, "events"))
+        Guards.of(read(flink, "events"))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .process(new Count())
             .name("count")

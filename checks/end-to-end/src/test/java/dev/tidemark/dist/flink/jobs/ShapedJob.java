@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.stream.StreamSupport;
 import org.apache.flink.api.common.functions.AggregateFunction;
@@ -66,7 +65,7 @@ public final class ShapedJob {
     if (options.has("copied-guard")) {
       keyed = CopiedGuard.of(keyed);
     } else if (!options.has("unguarded")) {
-      keyed = WatermarkGuard.of(keyed);
+      keyed = Guards.of(keyed);
     }
     SingleOutputStreamOperator<Row> totals =
         total(

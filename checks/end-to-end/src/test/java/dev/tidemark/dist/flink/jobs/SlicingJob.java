@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +41,7 @@ public final class SlicingJob {
                   .withTimestampAssigner((sum, stamp) -> sum.time));
     }
     Topics.write(
-        WatermarkGuard.of(slices.keyBy(row -> row.key))
+        Guards.of(slices.keyBy(row -> row.key))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(Duration.ofMinutes(2))
             .reduce(Row::plus, new Start(way))

@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.io.IOException;
 import java.time.Duration;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -27,7 +26,7 @@ public final class TriggerJob {
             .withIdleness(Duration.ofMinutes(2))
             .withTimestampAssigner((row, unused) -> row.time);
     DataStream<Row> totals =
-        WatermarkGuard.of(Topics.read(flink, "events", "", marks).keyBy(row -> row.key), "guard")
+        Guards.of(Topics.read(flink, "events", "", marks).keyBy(row -> row.key), "guard")
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(Duration.parse(options.get("lateness", "PT0S")))
             .trigger(

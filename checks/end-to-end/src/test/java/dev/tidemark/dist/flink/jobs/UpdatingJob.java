@@ -2,7 +2,6 @@ package dev.tidemark.dist.flink.jobs;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
-import dev.tidemark.guard.WatermarkGuard;
 import dev.tidemark.store.StoreClient;
 import java.time.Duration;
 import java.util.HashMap;
@@ -46,7 +45,7 @@ public final class UpdatingJob {
       events = events.keyBy(row -> row.key).process(new Slices(options.get("first", "")));
     }
     DataStream<Row> totals =
-        WatermarkGuard.of(events.keyBy(row -> row.key))
+        Guards.of(events.keyBy(row -> row.key))
             .window(windows)
             .allowedLateness(Duration.ofMillis(LATENESS_MILLIS))
             .reduce(Row::plus, new Bounds())

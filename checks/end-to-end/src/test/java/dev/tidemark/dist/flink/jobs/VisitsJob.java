@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink.jobs;
 
-import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
@@ -21,7 +20,7 @@ public final class VisitsJob {
     flink.enableCheckpointing(10_000);
     OutputTag<Row> late = new OutputTag<>("late") {};
     SingleOutputStreamOperator<Row> visits =
-        WatermarkGuard.of(Topics.read(flink, "events", false).keyBy(row -> row.key), "guard")
+        Guards.of(Topics.read(flink, "events", false).keyBy(row -> row.key), "guard")
             .window(EventTimeSessionWindows.withGap(Duration.ofMinutes(1)))
             .allowedLateness(Duration.ofMinutes(5))
             .sideOutputLateData(late)
@@ -33,7 +32,7 @@ public final class VisitsJob {
     }
     if (options.has("rolled-up-rows")) {
       Topics.write(
-          WatermarkGuard.of(visits.keyBy(row -> row.key), "second-guard")
+          Guards.of(visits.keyBy(row -> row.key), "second-guard")
               .window(TumblingEventTimeWindows.of(Duration.ofMinutes(5)))
               .allowedLateness(Duration.ofMinutes(5))
               .process(new Sum(Integer.parseInt(options.get("rolled-up-rows", ""))))

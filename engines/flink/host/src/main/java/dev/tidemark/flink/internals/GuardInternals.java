@@ -12,27 +12,32 @@ public final class GuardInternals {
 
   private GuardInternals() {}
 
-  /** What keeps a guard from trusting its watermark in the next deployment. */
+  /** What keeps the guard of 0.8.0 from trusting its watermark in the next deployment. */
   public static Set<String> unknownInputs(@Nullable Object operator) {
-    if (operator == null || !has(operator, "Inputs")) {
+    if (operator == null || !has(operator, "handover")) {
       return Set.of();
     }
     Object inputs = Reflection.get(operator, "inputs");
     return Reflection.get(inputs, "unknown");
   }
 
-  /** Has a guard keep the lineage of each record that it holds back, also in its snapshots. */
+  /**
+   * Has a guard keep the lineage of each record that it holds back, also in its snapshots. Only the
+   * guard of 0.8.0 holds any, and later ones send on what they find in its snapshots.
+   */
   public static void markHeldRecords(
       Object operator, LongSupplier markInHand, BiFunction<Long, Long, Runnable> takeInHand) {
-    if (has(operator, "HeldRecords")) {
+    if (has(operator, "markInHand")) {
       Reflection.set(operator, "markInHand", markInHand);
+    }
+    if (has(operator, "takeInHand")) {
       Reflection.set(operator, "takeInHand", takeInHand);
     }
   }
 
-  private static boolean has(Object operator, String part) {
+  private static boolean has(Object operator, String name) {
     return operator.getClass().getName().equals(OPERATOR)
         && Stream.of(operator.getClass().getDeclaredFields())
-            .anyMatch(field -> field.getType().getName().equals("dev.tidemark.guard." + part));
+            .anyMatch(field -> field.getName().equals(name));
   }
 }
