@@ -35,7 +35,10 @@ public final class IdleAssignerJob {
                     flink,
                     new PartitionTransformation<>(read.getTransformation(), new Unaligned())))
             .assignTimestampsAndWatermarks(SpendingJob.watermarks());
-    WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard", Timeline.named("first").droppingLate())
+    WatermarkGuard.of(
+            payments.keyBy(payment -> payment.card),
+            "guard",
+            Timeline.named("first").droppingLate())
         .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
         .apply(new SpendingJob.Sum())
         .uid("sum")

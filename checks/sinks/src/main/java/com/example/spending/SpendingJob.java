@@ -40,7 +40,10 @@ public final class SpendingJob {
   /** All of the job after its source. */
   public static void build(DataStream<Payment> payments, Map<String, String> options) {
     SingleOutputStreamOperator<Spending> rows =
-        WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard", Timeline.named("first").droppingLate())
+        WatermarkGuard.of(
+                payments.keyBy(payment -> payment.card),
+                "guard",
+                Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(Duration.ofMinutes(10))
             .apply(new Sum());

@@ -31,8 +31,7 @@ class BindingsIT {
   private static final String TRUSTED = " assume.sink-guarantee=[averages]";
 
   /** No trial can see into a source function. */
-  private static final String REWINDS =
-      " assume.source-rewinds=[trades]";
+  private static final String REWINDS = " assume.source-rewinds=[trades]";
 
   private static final String PER_TASK = " contract.inputs.trades.watermarks.per-partition=false";
   private static final String STAMPED = " contract.inputs.trades.timestamp=event-time";

@@ -36,7 +36,9 @@ public final class LegacyJob {
     KeyedStream<Trade, String> keyed =
         Steps.apply(trades, options.get("step", "none")).keyBy(trade -> trade.symbol);
     DataStream<Average> averages =
-        (options.has("unguarded") ? keyed : WatermarkGuard.of(keyed, Timeline.named("first").droppingLate()))
+        (options.has("unguarded")
+                ? keyed
+                : WatermarkGuard.of(keyed, Timeline.named("first").droppingLate()))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .aggregate(new Turnover(), new ToAverage());
     if (options.has("debug")) {

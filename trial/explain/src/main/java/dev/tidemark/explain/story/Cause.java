@@ -91,8 +91,8 @@ public enum Cause {
       "Flink does not checkpoint watermarks, so after a restore a too-late event passes for a new"
           + " one.",
       "Open the window on WatermarkGuard.of(keyedStream, \"guard\"), from the artifact"
-          + " dev.tidemark:tidemark-watermark-guard. docs/flink.md shows how, also for a join or a"
-          + " coGroup, and for a running job whose operators have no uids. It restores nothing after a change of sources, topics, or the code that gives events their times, and logs why. If the job has a guard"
+          + " dev.tidemark:tidemark-watermark-guard. docs/guard.md shows how, also for a join or a"
+          + " coGroup, and for a running job whose operators have no uids. Name its timeline, or it guards only failovers. If the job has a guard"
           + " of its own, it must note every watermark, also when no event comes."),
   WATERMARK_AHEAD(
       "A watermark is ahead of what the contract's rule allows: it keeps too small a distance, or follows timestamps that are later than the events' times.",

@@ -90,10 +90,7 @@ public final class AnyJob {
                   .reduce(Row::plus);
           case "two-windows" ->
               sum(
-                  Guards.of(
-                      sum(Guards.of(keyed), 1)
-                          .map(AnyJob::anonymous)
-                          .keyBy(row -> row.key)),
+                  Guards.of(sum(Guards.of(keyed), 1).map(AnyJob::anonymous).keyBy(row -> row.key)),
                   5);
           case "grand-total" -> grandTotal(Guards.of(keyed), Duration.ZERO);
           case "revised-grand-total" -> grandTotal(Guards.of(keyed), Duration.ofMinutes(1));
