@@ -103,7 +103,8 @@ public final class Kit {
 
   public static <T> KeyedStream<T, String> guarded(
       DataStream<T> rows, KeySelector<T, String> key, String uid) {
-    return WatermarkGuard.of(rows.keyBy(key, Types.STRING), uid, Timeline.named("first").droppingLate());
+    return WatermarkGuard.of(
+        rows.keyBy(key, Types.STRING), uid, Timeline.named("first").droppingLate());
   }
 
   public <T> void write(DataStream<T> rows, String topic) {
