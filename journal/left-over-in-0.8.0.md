@@ -29,7 +29,6 @@ Each needs reproducing, and then its own page.
 
 ## Production and the cluster
 
-- Above a guard, an implicit rebalance stays unaligned if one parallelism is left to the cluster, and can lose events in a rescale as without it.
 - All workers share one key. A flipped bit in the state's files is noticed only once it is read.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
 - A finder that left before its witness joined may be taken for that witness, and its finding then lapses after a minute, which could pass a wrong job.

@@ -44,6 +44,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
   /** The gate reads this field by its name. */
   private Timeline timeline = Timeline.UNNAMED;
 
+  /** Whether a name needs {@link Timeline#DROP_LATE}. The gate reads this too, for its advice. */
+  private boolean lacksLateOutput;
+
   private transient Runnable onTranslation = () -> {};
   private transient GuardState state;
   private transient InheritedRecords<T> inherited;
@@ -59,7 +62,8 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
    */
   transient @Nullable BiFunction<Long, Long, Runnable> takeInHand;
 
-  void follow(Timeline chosen) {
+  void follow(Timeline chosen, boolean withoutLateOutput) {
+    lacksLateOutput = withoutLateOutput;
     timeline = chosen;
   }
 
@@ -132,8 +136,9 @@ final class GuardOperator<T> extends AbstractStreamOperator<T>
     if (!timeline.isNamed()) {
       LOG.warn(
           "WatermarkGuard has no timeline, so it guards failovers only. To guard deployments too,"
-              + " name one in Flink's option {}.",
-          Timeline.NAME.key());
+              + " name one in Flink's option {}{}.",
+          Timeline.NAME.key(),
+          lacksLateOutput ? ", and give the window a late output" : "");
     }
     if (saved.isEmpty()) {
       return NONE;

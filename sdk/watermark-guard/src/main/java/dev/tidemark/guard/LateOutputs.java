@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,8 +27,9 @@ final class LateOutputs {
 
   private LateOutputs() {}
 
-  /** Checks the first such operator on each path from the guard. No replay gets past that one. */
-  static void require(Transformation<?> guard, Set<Transformation<?>> steps) {
+  /** Only the first such operator on each path from the guard counts. No replay gets past it. */
+  static Optional<Transformation<?>> firstWithout(
+      Transformation<?> guard, Set<Transformation<?>> steps) {
     Set<Transformation<?>> seen = new HashSet<>();
     Deque<Transformation<?>> writers = new ArrayDeque<>(List.of(guard));
     while (!writers.isEmpty()) {
@@ -35,13 +37,14 @@ final class LateOutputs {
         Object operator = operatorOf(reader);
         List<String> tags = lateTagsOf(operator);
         if (!tags.stream().allMatch(tag -> isRead(reader, field(operator, tag), steps))) {
-          throw refusal(reader);
+          return Optional.of(reader);
         }
         if (tags.isEmpty() && seen.add(reader)) {
           writers.add(reader);
         }
       }
     }
+    return Optional.empty();
   }
 
   private static List<Transformation<?>> readers(
@@ -78,7 +81,7 @@ final class LateOutputs {
         .anyMatch(side -> ((SideOutputTransformation<?>) side).getOutputTag().equals(tag));
   }
 
-  private static IllegalStateException refusal(Transformation<?> reader) {
+  static IllegalStateException refusal(Transformation<?> reader) {
     return new IllegalStateException(
         "WatermarkGuard has a named timeline, but \""
             + reader.getName()

@@ -3,7 +3,11 @@ package dev.tidemark.guard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.dag.Transformation;
+import org.apache.flink.core.execution.CheckpointingMode;
+import org.apache.flink.streaming.api.environment.CheckpointConfig;
+import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.transformations.PartitionTransformation;
 import org.apache.flink.streaming.api.transformations.PhysicalTransformation;
 import org.apache.flink.streaming.api.transformations.SideOutputTransformation;
@@ -17,10 +21,14 @@ import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
 final class Shuffles {
   private final List<Runnable> checks = new ArrayList<>();
 
-  private Shuffles() {}
+  private final Transformation<?> keyed;
+
+  private Shuffles(Transformation<?> keyed) {
+    this.keyed = keyed;
+  }
 
   static Shuffles alignAbove(Transformation<?> keyed) {
-    Shuffles shuffles = new Shuffles();
+    Shuffles shuffles = new Shuffles(keyed);
     above(keyed).forEach(shuffles::writeOut);
     above(keyed).forEach(Shuffles::align);
     return shuffles;
@@ -37,6 +45,54 @@ final class Shuffles {
     checks.forEach(Runnable::run);
   }
 
+  /**
+   * Refuses unaligned checkpoints if Flink will add a rebalance that was not written out. That
+   * happens where a parallelism was set, or left to the job's, only after the guard was added.
+   */
+  void requireAllAligned(StreamExecutionEnvironment job) {
+    CheckpointConfig checkpoints = job.getCheckpointConfig();
+    if (!checkpoints.isUnalignedCheckpointsEnabled()
+        || checkpoints.getCheckpointingConsistencyMode() != CheckpointingMode.EXACTLY_ONCE) {
+      return;
+    }
+    for (Transformation<?> reader : above(keyed)) {
+      if (reader instanceof PhysicalTransformation && !readsSplits(reader)) {
+        directWriters(reader)
+            .filter(writer -> parallelism(job, writer) != parallelism(job, reader))
+            .findFirst()
+            .ifPresent(
+                writer -> {
+                  throw new IllegalStateException(
+                      String.format(
+                          "Checkpoints are unaligned, and WatermarkGuard cannot align the rebalance that Flink adds between \"%s\" and \"%s\". A rescale could then drop events as late. Call rebalance() between them.",
+                          writer.getName(), reader.getName()));
+                });
+      }
+    }
+  }
+
+  /** The operators that a step reads with no partitioning between them. */
+  private static Stream<Transformation<?>> directWriters(Transformation<?> reader) {
+    return reader.getInputs().stream()
+        .flatMap(
+            input ->
+                input instanceof UnionTransformation || input instanceof SideOutputTransformation
+                    ? directWriters(input)
+                    : Stream.<Transformation<?>>of(input))
+        .filter(PhysicalTransformation.class::isInstance);
+  }
+
+  private static int parallelism(StreamExecutionEnvironment job, Transformation<?> step) {
+    return step.getParallelism() > 0 ? step.getParallelism() : job.getParallelism();
+  }
+
+  /** What readFile deals out to its readers are splits, and not events. */
+  private static boolean readsSplits(Transformation<?> reader) {
+    Object factory = Fields.field(reader, "operatorFactory");
+    return factory != null
+        && factory.getClass().getName().endsWith(".ContinuousFileReaderOperatorFactory");
+  }
+
   private static List<Transformation<?>> above(Transformation<?> step) {
     return step.getInputs().stream()
         .flatMap(input -> input.getTransitivePredecessors().stream())
@@ -45,10 +101,7 @@ final class Shuffles {
   }
 
   private void writeOut(Transformation<?> reader) {
-    // What readFile deals out to its readers are splits, and not events.
-    Object factory = Fields.field(reader, "operatorFactory");
-    if (factory != null
-        && factory.getClass().getName().endsWith(".ContinuousFileReaderOperatorFactory")) {
+    if (readsSplits(reader)) {
       return;
     }
     for (String name : List.of("input", "input1", "input2", "regularInput")) {

@@ -84,12 +84,14 @@ public final class WatermarkGuard {
     operator.whenTranslated(
         () -> {
           shuffles.requireStillWanted();
+          shuffles.requireAllAligned(job);
           Chains.settle(job);
           Timeline chosen = timeline.withOptionsOf(job.getConfiguration());
-          if (chosen.isNamed() && !chosen.dropsLate) {
-            LateOutputs.require(guard.getTransformation(), Chains.steps(job));
+          var dropping = LateOutputs.firstWithout(guard.getTransformation(), Chains.steps(job));
+          if (dropping.isPresent() && chosen.isNamed() && !chosen.dropsLate) {
+            throw LateOutputs.refusal(dropping.get());
           }
-          operator.follow(chosen);
+          operator.follow(chosen, dropping.isPresent());
         });
     settings.accept(guard);
     Chains.prepare(job);

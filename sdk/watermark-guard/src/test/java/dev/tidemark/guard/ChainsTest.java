@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import org.apache.flink.api.common.serialization.SimpleStringEncoder;
 import org.apache.flink.api.common.typeinfo.Types;
 import org.apache.flink.connector.file.sink.FileSink;
@@ -213,6 +214,34 @@ class ChainsTest {
     above.setParallelism(1);
 
     assertThatThrownBy(() -> tasks(flink)).hasMessageContaining("before WatermarkGuard.of");
+  }
+
+  @Test
+  void aRebalanceThatComesAboutAfterTheGuardIsRefusedUnderUnalignedCheckpoints() {
+    for (boolean leftToTheJob : List.of(false, true)) {
+      assertThatThrownBy(() -> withALaterRebalance(leftToTheJob, true, stream -> stream))
+          .hasMessageContaining("Call rebalance() between them");
+      assertThat(withALaterRebalance(leftToTheJob, false, stream -> stream))
+          .anyMatch(StreamEdge::supportsUnalignedCheckpoints);
+      assertThat(withALaterRebalance(leftToTheJob, true, DataStream::rebalance))
+          .noneMatch(StreamEdge::supportsUnalignedCheckpoints);
+    }
+  }
+
+  private static List<StreamEdge> withALaterRebalance(
+      boolean leftToTheJob, boolean unaligned, UnaryOperator<DataStream<Long>> between) {
+    var flink = new StreamExecutionEnvironment().setParallelism(leftToTheJob ? -1 : 2);
+    flink.enableCheckpointing(1_000).getCheckpointConfig().enableUnalignedCheckpoints(unaligned);
+    var source = flink.fromSequence(0, 9).setParallelism(2);
+    step(WatermarkGuard.of(keyed(step(between.apply(source)))));
+    if (leftToTheJob) {
+      flink.setParallelism(3);
+    } else {
+      source.setParallelism(1);
+    }
+    List<StreamEdge> edges = new ArrayList<>();
+    flink.getStreamGraph().getStreamNodes().forEach(node -> edges.addAll(node.getInEdges()));
+    return edges;
   }
 
   @Test

@@ -83,7 +83,7 @@ class WatermarkGuardIT {
   @Test
   void theOperatorAloneLosesTheRecordsThatABarrierOvertook() throws Exception {
     var operator = new GuardOperator<Tuple2<Long, Long>>();
-    operator.follow(CountingJob.FIRST);
+    operator.follow(CountingJob.FIRST, true);
     Guard unaligned =
         keyed ->
             DataStreamUtils.reinterpretAsKeyedStream(

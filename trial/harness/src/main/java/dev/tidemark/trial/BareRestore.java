@@ -51,7 +51,7 @@ record BareRestore(Executor own, FormerTerms terms) {
             + obstacle);
   }
 
-  /** After a change of inputs no guard may restore its watermark, so that is no release's fault. */
+  /** A lost watermark shows only in rows, and this execution judges none. */
   static Verdict excusingLostWatermarks(Verdict verdict) {
     String hazard = "hazard " + Assumption.NO_TOO_LATE_AFTER_RESTORE;
     return verdict.withCoverage(
@@ -140,7 +140,7 @@ record BareRestore(Executor own, FormerTerms terms) {
   }
 
   /** The former terms may name a codec that this commit has deleted. */
-  private static ClassLoader orDeployed(ClassLoader code) {
+  static ClassLoader orDeployed(ClassLoader code) {
     return new ClassLoader(code) {
       @Override
       protected Class<?> findClass(String name) throws ClassNotFoundException {

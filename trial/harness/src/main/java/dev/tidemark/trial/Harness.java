@@ -50,6 +50,7 @@ public final class Harness implements AutoCloseable {
   final boolean copiesTimes;
 
   private final List<String> description;
+  private final Timelines timelines = new Timelines();
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
   private @Nullable Rehearsal rehearsal;
@@ -296,6 +297,7 @@ public final class Harness implements AutoCloseable {
                     progress,
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
+    verdict = timelines.review(verdict, executor(reading, seed, progress));
     List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());
     return stamps.isEmpty() ? verdict : verdict.withCells(stamps);
   }

@@ -10,7 +10,7 @@ import dev.tidemark.workload.EventRun;
 import java.util.List;
 
 /** Stands in the judge's place in an execution of which only the rows are wanted. */
-final class Unjudged implements Judge, TaskTap {
+class Unjudged implements Judge, TaskTap {
   private JobTimers timers = JobTimers.NONE;
 
   JobTimers timers() {

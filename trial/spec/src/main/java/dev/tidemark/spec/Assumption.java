@@ -67,7 +67,7 @@ public enum Assumption {
   NO_TOO_LATE_AFTER_RESTORE(
       "no event beyond the allowed lateness comes just after a restore",
       "Flink does not restore watermarks, so an event that is too late can reopen a purged window just after a restore.",
-      "Put `WatermarkGuard.of(keyed, uid)`, from `dev.tidemark:tidemark-watermark-guard`, before the window. In SQL, write `FROM TABLE(TUMBLE(...))`, and join by columns that have no `WATERMARK`. In place of `windowAll`, key the stream by a constant."),
+      "Each window needs a `WatermarkGuard` whose timeline has a name, as docs/guard.md shows. In SQL, write `FROM TABLE(TUMBLE(...))`, and join by columns that have no `WATERMARK`. In place of `windowAll`, key the stream by a constant."),
   RESUBMITTED_AFTER_FAILURE(
       "a job whose restart strategy gives up is submitted again from its last checkpoint",
       "A job whose restart strategy gives up stays down, and its results never come.",

@@ -10,6 +10,8 @@ public enum Symptom {
   WATERMARK_AHEAD_OF_RECORDS,
   /** A task's watermark is ahead of its slowest active input. */
   WATERMARK_AHEAD_OF_INPUTS,
+  /** A release restores the previous one's watermark, but has other topics or earlier times. */
+  TIMELINE_KEPT,
   /** A task said that it was idle, and was not. */
   FALSELY_IDLE,
   /** A row went with a checkpoint, but its window closed only behind that checkpoint's barrier. */

@@ -113,6 +113,15 @@ public final class Releases {
   private static final Map<String, Map<String, String>> CHANGES =
       Map.ofEntries(
           Map.entry("first", Map.of()),
+          Map.entry("unnamed", Map.of("Guards.of(", "dev.tidemark.guard.WatermarkGuard.of(")),
+          Map.entry(
+              "two-topics",
+              Map.of("/*before*/", "events = events.union(Topics.read(flink, \"notes\", false));")),
+          Map.entry(
+              "earlier",
+              Map.of(
+                  "Topics.read(flink, \"events\", false)",
+                  "Topics.read(flink, \"events\", \"earliest\", Topics.watermarks(false).withTimestampAssigner((row, none) -> row.time - 60_000))")),
           Map.entry("by-card", byCard("")),
           Map.entry("by-wider-card", byCard("ACCOUNT,")),
           Map.entry("map", Map.of("/*before*/", WITH_MAP)),

@@ -12,6 +12,7 @@ import dev.tidemark.flink.task.Trial;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.Guard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.RecoverySettings;
@@ -27,6 +28,7 @@ import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.OperatorTime;
 import dev.tidemark.taps.OrderTap;
 import dev.tidemark.verdict.GapKind;
+import dev.tidemark.verdict.GuardCells;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -143,6 +145,11 @@ final class FlinkEngine implements Engine {
             what -> hazards.leftOut("what main does with " + what + ", which it did not find"));
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(versions.own().own().unknownToGuards(), hazards);
+    for (int newer = 1; newer < versions().size(); newer++) {
+      Guard.gapsBetween(
+              versions().get(newer - 1).guards().all(), versions().get(newer).guards().all())
+          .forEach(hazards::untested);
+    }
     trial.expiries().report(hazards);
     PipelineSpec pipeline = spec.pipeline();
     AgreedTables.gapsInPlan(
@@ -243,10 +250,16 @@ final class FlinkEngine implements Engine {
 
   @Override
   public List<String> coverage() {
-    String shortcuts = Shortcuts.cell(trial.shortcuts());
-    return clusterCopiesState && leavesBackendOpen()
-        ? List.of(shortcuts, COPIED_STATE_CELL)
-        : List.of(shortcuts);
+    List<String> cells = new ArrayList<>(trial.lostWatermarks().cells());
+    cells.add(Shortcuts.cell(trial.shortcuts()));
+    if (clusterCopiesState && leavesBackendOpen()) {
+      cells.add(COPIED_STATE_CELL);
+    }
+    if (!guards().isEmpty()) {
+      boolean all = versions.own().guards().beforeAllWindows();
+      cells.add(all ? GuardCells.ALL_WINDOWS : GuardCells.SOME_WINDOWS);
+    }
+    return cells;
   }
 
   private boolean leavesBackendOpen() {
@@ -257,6 +270,7 @@ final class FlinkEngine implements Engine {
   public List<SimTask> createTasks(List<TaskHost> hosts, List<List<Object>> stored) {
     RestoredOperators checkpoint = new RestoredOperators(stored, versions::nameOf);
     JobPlan job = versions().get(hosts.get(0).consumer());
+    RestoredOperators.Author.of(stored).ifPresent(author -> handOver(author, hosts.get(0)));
     Sandbox.enterRelease(job.userCode());
     TableInternals.compileFor(job.userCode());
     bindings().forEach(binding -> binding.tasksStart(hosts.get(0)));
@@ -267,6 +281,20 @@ final class FlinkEngine implements Engine {
       tasks.add(new HostedTask(trial, job, host, checkpoint, order));
     }
     return tasks;
+  }
+
+  private void handOver(RestoredOperators.Author author, TaskHost to) {
+    trial
+        .lostWatermarks()
+        .restores(
+            versions().get(author.consumer()).guards().all(),
+            versions().get(to.consumer()).guards().all(),
+            !author.equals(RestoredOperators.Author.of(to)));
+  }
+
+  @Override
+  public List<Guard> guards() {
+    return versions.own().guards().all();
   }
 
   @Override

@@ -90,10 +90,19 @@ public enum Cause {
   FLINK_WATERMARK_LOST(
       "Flink does not checkpoint watermarks, so after a restore a too-late event passes for a new"
           + " one.",
-      "Open the window on WatermarkGuard.of(keyedStream, \"guard\"), from the artifact"
+      "Open the window on WatermarkGuard.of(keyedStream, \"guard\", Timeline.named(\"first\")), from the artifact"
           + " dev.tidemark:tidemark-watermark-guard. docs/guard.md shows how, also for a join or a"
-          + " coGroup, and for a running job whose operators have no uids. Name its timeline, or it guards only failovers. If the job has a guard"
+          + " coGroup, and for a running job whose operators have no uids. If the job has a guard"
           + " of its own, it must note every watermark, also when no event comes."),
+  GUARD_WITHOUT_TIMELINE(
+      "The job's WatermarkGuard has no timeline, so it restores the watermark in a failover, and not in a deployment.",
+      "Set Flink's option tidemark.guard.timeline: first, on your cluster and under pipeline.configuration. If the window has no late output, also set tidemark.guard.drop-late: true. docs/guard.md says when to change the name."),
+  GUARD_OUTDATED(
+      "The job's WatermarkGuard is of release 0.8.0 or earlier, which gives its watermark up in some deployments.",
+      "Upgrade tidemark-watermark-guard, and name a timeline. The changelog of 0.9.0 has the steps."),
+  TIMELINE_KEPT(
+      "This release restores the previous one's watermark, but it reads other topics or gives records earlier times. Events behind that watermark would be too late.",
+      "Give tidemark.guard.timeline a new name. docs/guard.md says what that deployment then does."),
   WATERMARK_AHEAD(
       "A watermark is ahead of what the contract's rule allows: it keeps too small a distance, or follows timestamps that are later than the events' times.",
       "Check the timestamp assigner and the bound. A partition's watermark is its largest event time, less the disorder, less 1 ms."),

@@ -22,6 +22,9 @@ final class CauseRules {
 
   /** What the timeline shows outright, whichever faults the failure needs. */
   static Optional<Cause> evident(Observations observed) {
+    if (observed.shows(Symptom.TIMELINE_KEPT)) {
+      return Optional.of(Cause.TIMELINE_KEPT);
+    }
     if (missesAPartition(observed)) {
       return Optional.of(Cause.PARTITION_NOT_DISCOVERED);
     }

@@ -3,6 +3,7 @@ package dev.tidemark.explain.story;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Role;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.GuardCells;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.RestoreCells;
 import java.util.List;
@@ -30,8 +31,13 @@ final class RestoreRules {
         && observed.onlySinksChange()) {
       return Optional.of(Cause.REWOUND_COMMIT_SKIPPED);
     }
+    Optional<Cause> ofTheGuard = GuardRules.causeOf(observed);
+    if (ofTheGuard.isPresent()) {
+      return ofTheGuard;
+    }
     boolean inFlight =
         coverage.contains(RestoreCells.RECORDS_IN_FLIGHT)
+            && !coverage.contains(GuardCells.ALL_WINDOWS)
             && observed.struck(FaultKind.RESCALE)
             && observed.firstChangeIn(Role.WINDOW)
             && observed.experiments().needsUnalignedCheckpoints();

@@ -13,12 +13,9 @@ final class TimeRules {
   private TimeRules() {}
 
   static Cause late(Observations observed) {
-    boolean admitted =
-        observed.found(FindingKind.WINDOW_REOPENED)
-            || observed.history().rows().stream().anyMatch(TotalRules::holdsForeign);
     if (observed.restored()) {
       Cause lost = observed.flink() ? Cause.FLINK_WATERMARK_LOST : Cause.WATERMARK_LOST;
-      return lost.onlyIf(admitted && hasTooLateEvent(observed));
+      return lost.onlyIf(admitsTooLateEvent(observed));
     }
     if (offByOne(observed)) {
       return Cause.LATENESS_BOUNDARY;
@@ -26,10 +23,19 @@ final class TimeRules {
     if (observed.shows(Symptom.WRONGLY_TOO_LATE)) {
       return Cause.LATE_WRONG_ROUTE;
     }
-    if (admitted) {
+    if (admits(observed)) {
       return Cause.LATE_ADMITTED.onlyIf(hasTooLateEvent(observed));
     }
     return Cause.LATE_DROPPED.onlyIf(observed.shows(Symptom.SIDE_ROW_MISSING));
+  }
+
+  static boolean admitsTooLateEvent(Observations observed) {
+    return admits(observed) && hasTooLateEvent(observed);
+  }
+
+  private static boolean admits(Observations observed) {
+    return observed.found(FindingKind.WINDOW_REOPENED)
+        || observed.history().rows().stream().anyMatch(TotalRules::holdsForeign);
   }
 
   static boolean hasTooLateEvent(Observations observed) {

@@ -96,6 +96,11 @@ public interface Engine extends AutoCloseable {
     return List.of();
   }
 
+  /** The watermark guards of the commit's own release. */
+  default List<Guard> guards() {
+    return List.of();
+  }
+
   /** The cells that say how this trial hosts the job, if seeds differ in that. */
   default List<String> coverage() {
     return List.of();

@@ -1,5 +1,7 @@
 package dev.tidemark.flink.internals;
 
+import dev.tidemark.sim.spi.Guard;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
@@ -11,6 +13,18 @@ public final class GuardInternals {
   public static final String OPERATOR = "dev.tidemark.guard.GuardOperator";
 
   private GuardInternals() {}
+
+  public static Guard describe(Object operator, Set<String> ids, List<String> topics) {
+    if (!has(operator, "timeline")) {
+      return new Guard(ids, null, false, topics);
+    }
+    Object timeline = Reflection.get(operator, "timeline");
+    return new Guard(
+        ids,
+        Reflection.<String>get(timeline, "name"),
+        Reflection.<Boolean>get(operator, "lacksLateOutput"),
+        topics);
+  }
 
   /** What keeps the guard of 0.8.0 from trusting its watermark in the next deployment. */
   public static Set<String> unknownInputs(@Nullable Object operator) {

@@ -31,6 +31,7 @@ public record JobPlan(
     boolean mayReadWatermarksUnseen,
     Retractions retractions,
     Buffers buffers,
+    Guards guards,
     JobNames names,
     List<String> notes) {
   /** Whether it has a source that never ends in production. */

@@ -166,6 +166,7 @@ public final class Planner {
             spec.contract(),
             connectors.sources(),
             own.recovery().checkpointPeriodMillis().orElseThrow()),
+        Guards.of(operators, ids, connectors.sources()),
         connectors.names(),
         notes);
   }

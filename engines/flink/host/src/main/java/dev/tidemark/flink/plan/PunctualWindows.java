@@ -4,6 +4,7 @@ import dev.tidemark.flink.internals.Internals;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
@@ -36,6 +37,13 @@ final class PunctualWindows {
         .filter(node -> isWindow(Operators.operator(node)) && readsTimelyResults(graph, node))
         .map(StreamNode::getId)
         .collect(Collectors.toSet());
+  }
+
+  /** The windows in event time for which a record can be late. */
+  static Stream<StreamNode> others(StreamGraph graph) {
+    return graph.getStreamNodes().stream()
+        .filter(node -> isWindow(Operators.operator(node)) && !Operators.isClockWindow(node))
+        .filter(node -> !readsTimelyResults(graph, node));
   }
 
   /** Flink 2 has a factory in the place of a {@code windowAll}. */

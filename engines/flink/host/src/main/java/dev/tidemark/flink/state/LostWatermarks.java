@@ -1,12 +1,18 @@
 package dev.tidemark.flink.state;
 
+import dev.tidemark.sim.spi.Guard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GuardCells;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.apache.flink.runtime.jobgraph.OperatorID;
 
 /**
  * What one trial does about the watermarks that Flink loses in a restore.
@@ -15,12 +21,22 @@ import java.util.TreeSet;
  * them. A comparison has none, so it notes each operator that could have been given one while it
  * had no watermark. If the spec assumes that none comes then, a late event finds the watermark
  * back, as it would a moment later.
+ *
+ * <p>A deployment that changes a guard's timeline loses the watermark on purpose. The same is then
+ * granted, but only for the windows that were purged before that deployment.
  */
 public final class LostWatermarks {
   private final boolean compared;
   private final boolean assumedAway;
   private final boolean hasTooLateEvents;
   private final Set<String> exposed = new TreeSet<>();
+  private final Set<String> cells = new TreeSet<>();
+
+  /** By operator, the highest watermark that a change of timeline has left behind. */
+  private final Map<OperatorID, Long> leftBehind = new HashMap<>();
+
+  /** Whether the running tasks have started from a snapshot of another timeline. */
+  private boolean onNewTimeline;
 
   public LostWatermarks(Spec spec) {
     compared = spec.contract().basis() == Contract.Basis.FAULT_FREE;
@@ -28,13 +44,46 @@ public final class LostWatermarks {
     hasTooLateEvents = spec.workload().inputs().values().stream().anyMatch(in -> in.tooLate() > 0);
   }
 
-  boolean assumedAway() {
-    return assumedAway && !compared;
+  /**
+   * Call it before tasks start from a snapshot.
+   *
+   * @param deployed whether another submission of the job took the snapshot
+   */
+  public void restores(List<Guard> savers, List<Guard> restorers, boolean deployed) {
+    onNewTimeline = false;
+    for (Guard.Handover handover : Guard.handovers(savers, restorers).toList()) {
+      Guard guard = handover.to();
+      if (handover.changesTimeline()) {
+        onNewTimeline = true;
+      } else if (guard.isOutdated()) {
+        cells.add(GuardCells.OUTDATED);
+      } else if (deployed && !guard.isNamed()) {
+        cells.add(GuardCells.UNNAMED);
+        if (restorers.stream().anyMatch(Guard::lacksLateOutput)) {
+          cells.add(GuardCells.UNNAMED_WITHOUT_LATE_OUTPUT);
+        }
+      }
+    }
+  }
+
+  public Set<String> cells() {
+    return Collections.unmodifiableSet(cells);
+  }
+
+  /** Up to which watermark a late event finds an operator's back, given what its subtasks saved. */
+  long grantedUpTo(OperatorID operator, List<Long> saved) {
+    if (compared) {
+      return Long.MIN_VALUE;
+    }
+    if (onNewTimeline && !saved.isEmpty()) {
+      leftBehind.merge(operator, Collections.max(saved), Math::max);
+    }
+    return assumedAway ? Long.MAX_VALUE : leftBehind.getOrDefault(operator, Long.MIN_VALUE);
   }
 
   /** Whether no input could show the mistake, so that the operators must be watched for it. */
   boolean untested() {
-    return compared;
+    return compared && !onNewTimeline;
   }
 
   void exposed(String operator) {
@@ -47,18 +96,22 @@ public final class LostWatermarks {
       for (String unknown : unknownToGuards) {
         hazards.notModelled(
             Assumption.NO_TOO_LATE_AFTER_RESTORE,
-            "WatermarkGuard forgets its watermark at each deployment, since it cannot tell %s."
+            "The WatermarkGuard of 0.8.0 forgets its watermark at each deployment, since it cannot tell %s. Upgrade it."
                 .formatted(unknown));
       }
     }
     if (hasTooLateEvents) {
       hazards.exercised(Assumption.NO_TOO_LATE_AFTER_RESTORE, "Some events are too late.");
     }
+    String cure =
+        cells.contains(GuardCells.UNNAMED)
+            ? " " + GuardCells.howToName(cells.contains(GuardCells.UNNAMED_WITHOUT_LATE_OUTPUT))
+            : "";
     for (String operator : exposed) {
       hazards.notModelled(
           Assumption.NO_TOO_LATE_AFTER_RESTORE,
-          "After a restore, operator \"%s\" judges records by a watermark that it has lost, and a comparison has no late event to show the harm."
-              .formatted(operator));
+          "After a restore, operator \"%s\" judges records by a watermark that it has lost, and a comparison has no late event to show the harm.%s"
+              .formatted(operator, cure));
     }
   }
 }

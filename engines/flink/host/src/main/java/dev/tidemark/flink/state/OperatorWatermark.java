@@ -7,6 +7,7 @@ import dev.tidemark.flink.release.ReleaseTimerService;
 import dev.tidemark.taps.StageTap;
 import java.util.Collections;
 import java.util.List;
+import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.streaming.api.operators.InternalTimerService;
 import org.apache.flink.util.function.BiConsumerWithException;
 
@@ -36,6 +37,13 @@ public final class OperatorWatermark {
   private final String operator;
   private final List<Long> saved;
   private final long lostAtStart;
+
+  /** Whether a late event finds the lost watermark back. */
+  private final boolean granted;
+
+  /** Whether it is only noted that the operator asks for a lost watermark. */
+  private final boolean untested;
+
   private long current = Long.MIN_VALUE;
   private Asker asker = Asker.DATA_STREAM;
 
@@ -47,6 +55,7 @@ public final class OperatorWatermark {
   public OperatorWatermark(
       LostWatermarks trial,
       Register register,
+      OperatorID id,
       String operator,
       boolean punctual,
       List<Long> saved,
@@ -55,14 +64,18 @@ public final class OperatorWatermark {
     this.trial = trial;
     this.register = register;
     this.operator = operator;
-    this.saved = saved;
+    long grantedUpTo = trial.grantedUpTo(id, saved);
+    granted = grantedUpTo > Long.MIN_VALUE;
+    untested = trial.untested();
+    this.saved = saved.stream().map(each -> Math.min(each, grantedUpTo)).toList();
     if (saved.isEmpty()) {
       lostAtStart = Long.MIN_VALUE;
-    } else if (trial.untested()) {
+    } else if (untested) {
       lostAtStart = punctual ? Long.MIN_VALUE : Collections.min(saved);
-    } else if (trial.assumedAway()) {
+    } else if (granted) {
       // After a rescale this task may hold keys of any earlier one.
-      lostAtStart = saved.size() == parallelism ? saved.get(subtask) : Collections.max(saved);
+      lostAtStart =
+          saved.size() == parallelism ? this.saved.get(subtask) : Collections.max(this.saved);
     } else {
       lostAtStart = Long.MIN_VALUE;
     }
@@ -73,7 +86,7 @@ public final class OperatorWatermark {
    * record that was in flight keeps that of the old subtask which it was bound for.
    */
   public long assumed(int oldSubtask) {
-    if (!trial.assumedAway() || saved.isEmpty()) {
+    if (!granted || saved.isEmpty()) {
       return Long.MIN_VALUE;
     }
     // After an upgrade, its state may be from a stage of another width. Nothing was in flight then.
@@ -91,7 +104,7 @@ public final class OperatorWatermark {
 
   /** For a snapshot. */
   public long toSave() {
-    return trial.assumedAway() ? Math.max(current, lostAtStart) : current;
+    return granted ? Math.max(current, lostAtStart) : current;
   }
 
   <N> InternalTimerService<N> watch(
@@ -118,7 +131,7 @@ public final class OperatorWatermark {
       if (lostAtStart == Long.MIN_VALUE) {
         return own;
       }
-      long lost = trial.assumedAway() ? assumed(register.replayedFrom()) : lostAtStart;
+      long lost = granted ? assumed(register.replayedFrom()) : lostAtStart;
       long recordTime =
           switch (asker) {
             case DATA_STREAM -> register.timestamp();
@@ -129,10 +142,10 @@ public final class OperatorWatermark {
       if (own >= lost || recordTime == Long.MIN_VALUE) {
         return own;
       }
-      if (trial.untested() && own == Long.MIN_VALUE) {
+      if (untested && own == Long.MIN_VALUE) {
         trial.exposed(operator);
       }
-      return trial.assumedAway() && recordTime <= lost ? lost : own;
+      return granted && recordTime <= lost ? lost : own;
     }
 
     @Override

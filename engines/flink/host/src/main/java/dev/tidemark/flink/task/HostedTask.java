@@ -283,7 +283,12 @@ public final class HostedTask implements SimTask {
                   snapshot.checkpoint(),
                   () ->
                       TaskSnapshot.finish(
-                          snapshot, host.name(), job.own().backend(), watermarks, inFlight));
+                          snapshot,
+                          host.name(),
+                          job.own().backend(),
+                          watermarks,
+                          inFlight,
+                          RestoredOperators.Author.of(host)));
             },
             work);
   }

@@ -5,6 +5,7 @@ import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.KeyGroups;
 import dev.tidemark.flink.plan.OwnSettings.Backend;
+import dev.tidemark.sim.spi.TaskHost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -21,6 +22,21 @@ import org.apache.flink.util.StateMigrationException;
  * operator and not to its chain, so another version may find it in another task.
  */
 public final class RestoredOperators {
+  /** The job and the version that took a snapshot. */
+  public record Author(String jobId, int consumer) {
+    public static Author of(TaskHost host) {
+      return new Author(host.jobId(), host.consumer());
+    }
+
+    /** Empty if there is no snapshot. */
+    public static Optional<Author> of(List<List<Object>> stored) {
+      return stored.stream()
+          .flatMap(List::stream)
+          .findFirst()
+          .map(task -> ((TaskSnapshot) task).author());
+    }
+  }
+
   private record Saved(
       String name, Backend backend, List<OperatorSubtaskState> bySubtask, List<Long> watermarks) {}
 

@@ -129,6 +129,7 @@ final class TaskEnvironment extends AbsentCluster
         new OperatorWatermark(
             trial.lostWatermarks(),
             register,
+            operator,
             name,
             stage.punctual().contains(node),
             state.savedWatermarks(operator),

@@ -30,7 +30,8 @@ record TaskSnapshot(
     Backend backend,
     Map<OperatorID, OperatorSubtaskState> operators,
     Map<OperatorID, Long> watermarks,
-    List<InFlight> inFlight) {
+    List<InFlight> inFlight,
+    RestoredOperators.Author author) {
 
   /** Does the asynchronous part of a snapshot. */
   static TaskSnapshot finish(
@@ -38,7 +39,8 @@ record TaskSnapshot(
       String task,
       Backend backend,
       Map<OperatorID, Long> watermarks,
-      List<InFlight> inFlight)
+      List<InFlight> inFlight,
+      RestoredOperators.Author author)
       throws Exception {
     Map<OperatorID, OperatorSubtaskState> operators = new TreeMap<>();
     for (Map.Entry<OperatorID, OperatorSnapshotFutures> part :
@@ -49,7 +51,7 @@ record TaskSnapshot(
         throw Failures.unwrapped(e);
       }
     }
-    return new TaskSnapshot(backend, operators, watermarks, inFlight);
+    return new TaskSnapshot(backend, operators, watermarks, inFlight, author);
   }
 
   /**
