@@ -30,7 +30,8 @@ spec:
   replicas: 5
   # With the readiness probe, this keeps a rolling update from stopping one before the last has rejoined.
   minReadySeconds: 5
-  # A new cluster serves only once all have started, so none may wait for another.
+  # A new cluster serves only once all have started and "tidemark cluster found" has run,
+  # so none may wait for another.
   podManagementPolicy: Parallel
   selector:
     matchLabels: {app: tidemark-coordinator}

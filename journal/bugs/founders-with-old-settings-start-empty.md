@@ -1,6 +1,6 @@
 # Wiped founders with old settings start an empty cluster
 
-Status: open.
+Status: mended in 0.9.0, by [a step that is taken once](../founding.md).
 
 **Found by** a model, testing the operator's tools.
 
@@ -15,7 +15,7 @@ are then built anew from their first images: empty disks, and the files of `clus
 
 **Cause:** the landmark lives only in coordinator.yaml (LandmarkFiles), so ProbeRounds sees a whole new group.
 
-**Why it is open.** No rule of the nodes can mend it. The founders' files and disks are, byte for byte, those of their first start, and they hear from nobody else.
+**Why 0.8.0 left it open.** No rule of the nodes can mend it. The founders' files and disks are, byte for byte, those of their first start, and they hear from nobody else.
 At the first start they must found a cluster, so they do now. Something from outside has to tell the two apart, and each way gives up something that is promised:
 
 | Way | What it costs |
@@ -28,4 +28,4 @@ At the first start they must found a cluster, so they do now. Something from out
 
 A cluster that is founded with five, as the manual advises, has at most nine members, so its founders are never a minority. There it takes at least four rebuilt machines.
 
-**Test.** `checks/open-bugs/run operator/founders-with-old-settings-start-empty` shows it on the packaged product.
+**Test.** `FoundingTest`, `GrowthTest.wipedFoundersWithoutLandmarksWaitThoughTheyWereOnceToldToFound` and `GateSimulationTest`.

@@ -1,5 +1,6 @@
 package dev.tidemark.faultsuite;
 
+import dev.tidemark.coordinator.setup.Founding;
 import dev.tidemark.faultsuite.history.Event;
 import dev.tidemark.faultsuite.history.History;
 import dev.tidemark.faultsuite.history.Promise;
@@ -9,6 +10,7 @@ import dev.tidemark.faultsuite.rig.Rig;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -91,6 +93,7 @@ record Suite(
       try {
         script.prepare(stage);
         stage.release();
+        Founding.complete(folder, Duration.ofMinutes(2));
         stage.awaitWhole();
         if (realWorkers > 0) {
           load.startReal(script.firstRelease().orElse(home), realWorkers);

@@ -175,6 +175,11 @@ final class LogMember implements ReplicatedLog {
   }
 
   @Override
+  public void found() {
+    throw notModelled();
+  }
+
+  @Override
   public CompletableFuture<Void> declareGone(String id, String reason) {
     throw notModelled();
   }

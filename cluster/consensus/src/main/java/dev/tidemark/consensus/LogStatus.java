@@ -21,6 +21,8 @@ public record LogStatus(
   public enum Phase {
     /** Its disk may be old, and it does not yet know what it may have forgotten. */
     REJOINING,
+    /** Only if every founder's log is blank: it waits for {@link ReplicatedLog#found}. */
+    UNFOUNDED,
     /** It knows, and is fetching that part of the log. */
     CATCHING_UP,
     /** Its log is whole and it may lead, but {@link ReplicatedState#isWhole} does not hold. */

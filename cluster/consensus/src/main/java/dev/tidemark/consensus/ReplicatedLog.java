@@ -17,6 +17,12 @@ public interface ReplicatedLog extends AutoCloseable {
   /** The largest command that {@link #submit} takes. */
   int MAX_COMMAND_BYTES = 8 << 20;
 
+  /**
+   * On each founder of a new group: lets it begin the log if all the founders' logs are blank. It
+   * holds until the node restarts. Never call it once the group has served.
+   */
+  void found();
+
   /** On the leader: the state's reply, once the command is synced on a majority and applied. */
   CompletableFuture<byte[]> submit(byte[] command);
 

@@ -117,7 +117,14 @@ public final class Coordinator implements AutoCloseable {
 
   /** Starts a node that will not outlive this release, and so keeps no copy of it. */
   public static Coordinator start(CoordinatorConfig config, Path data) throws IOException {
-    return start(config, data, null, data.toFile()::getUsableSpace, config::landmarkOrNone);
+    return start(config, data, null, data.toFile()::getUsableSpace, config::landmarkOrNone, false);
+  }
+
+  /**
+   * The same for a founder of a cluster that this process has just made, and so knows to be new.
+   */
+  public static Coordinator startNew(CoordinatorConfig config, Path data) throws IOException {
+    return start(config, data, null, data.toFile()::getUsableSpace, config::landmarkOrNone, true);
   }
 
   /**
@@ -129,7 +136,12 @@ public final class Coordinator implements AutoCloseable {
       CoordinatorConfig config, Path file, Path data, @Nullable Release release)
       throws IOException {
     return start(
-        config, data, release, data.toFile()::getUsableSpace, LandmarkFiles.watch(file, config));
+        config,
+        data,
+        release,
+        data.toFile()::getUsableSpace,
+        LandmarkFiles.watch(file, config),
+        false);
   }
 
   static Coordinator start(
@@ -137,11 +149,12 @@ public final class Coordinator implements AutoCloseable {
       Path data,
       @Nullable Release release,
       LongSupplier freeBytes,
-      Supplier<Position> landmark)
+      Supplier<Position> landmark,
+      boolean isNew)
       throws IOException {
     Coordinator node = new Coordinator(config, data, release, freeBytes, landmark);
     try {
-      node.open();
+      node.open(isNew);
       return node;
     } catch (RefusedException e) {
       node.close();
@@ -152,7 +165,7 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
-  private synchronized void open() throws IOException {
+  private synchronized void open(boolean isNew) throws IOException {
     ClusterSetup.check(config.self());
     config.members().forEach(ClusterSetup::check);
     own(DataFolder.lock(data));
@@ -172,14 +185,15 @@ public final class Coordinator implements AutoCloseable {
         executor.submit(() -> new ApiServer(config, keyring, data, room::takesJars, this::fail));
     Service service;
     try {
-      service = assemble(executor, room);
+      service = assemble(executor, room, isNew);
     } finally {
       own(await(starting));
     }
     Api api = service.api();
     List<Route> routes = api.routes();
     if (config.members().size() > 1) {
-      QuietStart.await(() -> closed || api.node().canDirectClients());
+      QuietStart.await(
+          () -> closed || api.node().canDirectClients() || api.node().awaitsFounding());
     }
     await(starting)
         .serve(
@@ -194,7 +208,7 @@ public final class Coordinator implements AutoCloseable {
 
   private record Service(Api api, Handover handover) {}
 
-  private Service assemble(Executor executor, DiskRoom room) throws IOException {
+  private Service assemble(Executor executor, DiskRoom room, boolean isNew) throws IOException {
     Database database = own(new Database(data.resolve("state"), executor));
     Queries queries = new Queries(database);
     Peers peers = own(new Peers(config, keyring.trust(Issuer.Nodes.COORDINATORS)));
@@ -221,6 +235,9 @@ public final class Coordinator implements AutoCloseable {
         own(
             LogNodes.start(
                 logConfig(config, keyring, data).withLandmark(landmark), ledger, this::fail));
+    if (isNew) {
+      log.found();
+    }
     peers.follow(() -> Members.of(log));
     Proposer proposer = new Proposer(log, queries, executor);
     keyring.start(queries, () -> proposer.read(() -> true));

@@ -36,6 +36,9 @@ public final class TestCluster implements AutoCloseable {
   /** By id, the space that a node is told that its disk has. */
   final Map<String, Long> freeBytes = new ConcurrentHashMap<>();
 
+  /** Whether each node is told at its first start that the cluster may be new. */
+  boolean foundsItself = true;
+
   private final Map<String, Coordinator> running = new ConcurrentHashMap<>();
   private final Map<String, CoordinatorConfig> startedWith = new ConcurrentHashMap<>();
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
@@ -107,7 +110,8 @@ public final class TestCluster implements AutoCloseable {
               data(id),
               null,
               () -> freeBytes.getOrDefault(id, 1L << 40),
-              LandmarkFiles.watch(ClusterSetup.coordinatorFile(folder, id), config));
+              LandmarkFiles.watch(ClusterSetup.coordinatorFile(folder, id), config),
+              foundsItself && !startedWith.containsKey(id));
       running.put(id, node);
       startedWith.put(id, config);
       return node;

@@ -2,11 +2,14 @@ package dev.tidemark.cli.local;
 
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Founding;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
+import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -128,10 +131,15 @@ public final class FolderCluster {
     coordinators().forEach(node -> awaited.add(node.name()));
     workers().forEach(node -> awaited.add(node.name()));
     long startNanos = System.nanoTime();
-    try (ClusterClient client = connectAsAdmin(Duration.ofMillis(500))) {
+    try (ClusterClient client = connectAsAdmin(Duration.ofMillis(500));
+        Founding founding = new Founding(folder)) {
       while (true) {
         requireAlive();
         long seconds = TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+        if (!founding.advance() && seconds < START_SECONDS) {
+          Thread.sleep(50);
+          continue;
+        }
         try {
           client.workers().workers().forEach(worker -> awaited.remove(worker.info().id()));
           client.coordinators().values().stream()
@@ -145,12 +153,23 @@ public final class FolderCluster {
             return;
           }
         } catch (ApiException notYet) {
+          requireSomeData(client);
           if (seconds >= START_SECONDS) {
             throw notYet;
           }
         }
         Thread.sleep(100);
       }
+    }
+  }
+
+  private void requireSomeData(ClusterClient client) {
+    if (client.coordinators().values().stream()
+        .allMatch(node -> node.role().equals(NodeStatus.UNFOUNDED))) {
+      throw new BadInputException(
+          ("The cluster in %s has served, but every coordinator's data is gone. Stop it with"
+                  + " 'cluster down'. Then restore a backup into a new folder, or begin anew in one.")
+              .formatted(folder));
     }
   }
 

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A lone coordinator on this machine, and where it listens. */
+/** The lone coordinator of a new cluster on this machine, and where it listens. */
 record LoopbackCoordinator(Coordinator coordinator, String url) {
   private static final int ATTEMPTS = 10;
 
@@ -18,7 +18,7 @@ record LoopbackCoordinator(Coordinator coordinator, String url) {
     CoordinatorConfig config = first;
     for (int attempt = 1; ; attempt++) {
       try {
-        return new LoopbackCoordinator(Coordinator.start(config, data), config.bound().url());
+        return new LoopbackCoordinator(Coordinator.startNew(config, data), config.bound().url());
       } catch (IOException | RuntimeException failure) {
         if (attempt == ATTEMPTS || !isOfAPort(failure)) {
           throw failure;

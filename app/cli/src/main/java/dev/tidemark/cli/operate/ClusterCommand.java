@@ -10,6 +10,7 @@ import picocli.CommandLine.Command;
       UpCommand.class,
       DownCommand.class,
       InitCommand.class,
+      FoundCommand.class,
       ClusterStatusCommand.class,
       TeamCommands.class,
       TokenCommands.class,

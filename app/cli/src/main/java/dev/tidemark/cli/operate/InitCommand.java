@@ -2,6 +2,7 @@ package dev.tidemark.cli.operate;
 
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
+import dev.tidemark.cli.support.Installation;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
 import dev.tidemark.protocol.message.Member;
@@ -64,6 +65,11 @@ final class InitCommand implements Callable<Integer> {
     files.add(
         List.of(ClusterSetup.AUTHORITY, "nowhere: it signs new coordinators, so keep it safe"));
     Console.OUT.print(files.render(Console.style()));
+    if (!forRestore) {
+      Console.OUT.println(
+          "Start the coordinators, and then: "
+              + Installation.commandLine(List.of("cluster", "found", "--dir", folder.toString())));
+    }
     return ExitCode.PASS;
   }
 }

@@ -9,6 +9,7 @@ import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
+import dev.tidemark.coordinator.setup.Founding;
 import dev.tidemark.coordinator.setup.Grant;
 import dev.tidemark.coordinator.setup.Rotation;
 import dev.tidemark.protocol.client.ClusterClient;
@@ -129,6 +130,7 @@ class LandmarkStepsTest {
       config(member).withRetentionDays(365).write(onHost(member));
       start(CoordinatorConfig.read(onHost(member)));
     }
+    Founding.complete(folder, Duration.ofMinutes(1));
     try (ClusterClient admin = admin()) {
       while (admin.administration().landmark().isEmpty()) {
         Thread.sleep(50);

@@ -1,6 +1,7 @@
 package dev.tidemark.faultsuite.fleet;
 
 import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Founding;
 import dev.tidemark.faultsuite.rig.Node;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.message.Member;
@@ -111,6 +112,7 @@ final class Machines implements AutoCloseable {
     for (Node node : coordinators.values()) {
       node.start();
     }
+    Founding.complete(folder, Duration.ofMinutes(2));
     while (!client.coordinators().values().stream().allMatch(NodeStatus::ready)) {
       for (Node node : coordinators.values()) {
         if (node.quit()) {

@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * round is not enough with five nodes: B acknowledges X, is wiped and probes D; X reaches D and A
  * commits it; A is wiped and answers B. Two rounds enclose a moment at which everyone held no more
  * than they report in the second.
+ *
+ * <p>Blank logs alone give no floor. Founders whose disks were wiped look, byte for byte, as they
+ * did at their first start, so only an operator can say that the group is new.
  */
 public final class ProbeRounds {
   /** Of equal logs, the one that names fewer voters knows that a removal was committed. */
@@ -27,6 +30,21 @@ public final class ProbeRounds {
   private Map<String, Long> previousBootIds = Map.of();
   private List<String> silent = List.of();
   private Optional<Position> missedLandmark = Optional.empty();
+  private volatile boolean mayFound;
+  private volatile boolean allBlank;
+
+  /**
+   * Lets this start of this node take blank logs for a new group. It is never stored or passed on:
+   * a founder that slept through the group's life must not vouch for the wiped ones.
+   */
+  public void allowFounding() {
+    mayFound = true;
+  }
+
+  /** Whether the last round lacked nothing but {@link #allowFounding}. */
+  public boolean awaitsFounding() {
+    return allBlank && !mayFound;
+  }
 
   /**
    * Ends a round.
@@ -59,7 +77,9 @@ public final class ProbeRounds {
         needed.stream()
             .allMatch(id -> before.containsKey(id) && before.get(id).equals(bootIds.get(id)));
     // A blank node that joined late knows no voters. That none is silent then proves nothing.
-    if (!steady || newest.voters().isEmpty() || missedLandmark.isPresent()) {
+    boolean heardAll = steady && !newest.voters().isEmpty() && missedLandmark.isEmpty();
+    allBlank = heardAll && newest.log().equals(Position.NONE);
+    if (!heardAll || awaitsFounding()) {
       return Optional.empty();
     }
     long term = reports.stream().mapToLong(ProbeReport::term).max().orElseThrow();

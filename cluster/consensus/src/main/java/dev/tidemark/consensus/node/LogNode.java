@@ -79,7 +79,7 @@ final class LogNode implements ReplicatedLog {
     leadership = new Leadership(config.self(), raft, gate, state, halt);
     proposer = new Proposer(raft, leadership, halt);
     barrier = new ReadBarrier(proposer::noOp);
-    rejoiner = new Rejoiner(config, raft, gate, dialer, halt, stateIndexAtStart);
+    rejoiner = new Rejoiner(config, folder, raft, gate, dialer, halt, stateIndexAtStart);
     Prober prober = new Prober(dialer);
     membership = new Membership(raft, leadership, prober);
     handover = new LeaderHandover(config.self(), raft, leadership, prober, halt);
@@ -165,7 +165,7 @@ final class LogNode implements ReplicatedLog {
 
   private ProbeReply ownAnswer() {
     // The term is read after the log, so that it is never below the log's.
-    var log = raft.lastPosition();
+    var log = folder.isUnfounded() ? Position.NONE : raft.lastPosition();
     boolean recovered = status().phase() == LogStatus.Phase.RECOVERED;
     return new ProbeReply(
         config.self(),
@@ -185,6 +185,11 @@ final class LogNode implements ReplicatedLog {
     } catch (CompletionException e) {
       throw new PeerRefusal(String.valueOf(e.getMessage()));
     }
+  }
+
+  @Override
+  public void found() {
+    rejoiner.allowFounding();
   }
 
   @Override

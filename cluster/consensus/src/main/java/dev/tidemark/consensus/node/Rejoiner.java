@@ -10,6 +10,7 @@ import dev.tidemark.consensus.gate.RejoinGate;
 import dev.tidemark.consensus.net.Call;
 import dev.tidemark.consensus.net.Dialer;
 import dev.tidemark.consensus.raft.Halt;
+import dev.tidemark.consensus.raft.LogFolder;
 import dev.tidemark.consensus.raft.Raft;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -35,6 +36,7 @@ final class Rejoiner {
   private static final long CALL_MILLIS = 3_000;
 
   private final LogConfig config;
+  private final LogFolder folder;
   private final Raft raft;
   private final RejoinGate gate;
   private final Dialer dialer;
@@ -43,18 +45,21 @@ final class Rejoiner {
   private final long stateIndexAtStart;
   private final Set<Member> known = ConcurrentHashMap.newKeySet();
   private final Declarations declarations;
+  private final ProbeRounds rounds = new ProbeRounds();
 
   private volatile SortedMap<String, String> silent = Collections.emptySortedMap();
   private volatile Optional<Position> missedLandmark = Optional.empty();
 
   Rejoiner(
       LogConfig config,
+      LogFolder folder,
       Raft raft,
       RejoinGate gate,
       Dialer dialer,
       Halt halt,
       long stateIndexAtStart) {
     this.config = config;
+    this.folder = folder;
     this.raft = raft;
     this.gate = gate;
     this.dialer = dialer;
@@ -74,8 +79,15 @@ final class Rejoiner {
     return missedLandmark;
   }
 
+  boolean awaitsFounding() {
+    return rounds.awaitsFounding();
+  }
+
+  void allowFounding() {
+    rounds.allowFounding();
+  }
+
   void run(Supplier<ProbeReply> own) {
-    ProbeRounds rounds = new ProbeRounds();
     do {
       learn(config.members());
       learn(raft.possibleVoters());
@@ -187,6 +199,7 @@ final class Rejoiner {
       // The member that told of this term may be the next to lose its disk, and will ask this one.
       if (gate.floor().isEmpty()) {
         raft.enterTerm(floor.term());
+        folder.noteFounded();
       }
       gate.adopt(floor);
     } catch (IOException e) {

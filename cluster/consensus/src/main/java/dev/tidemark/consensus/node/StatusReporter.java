@@ -25,12 +25,18 @@ record StatusReporter(
     Rejoiner rejoiner,
     Leadership leadership,
     Halt halt) {
+  private static final String UNFOUNDED =
+      " and the other founders have empty disks. If this cluster is new, run 'tidemark cluster"
+          + " found'. If it has served, start the members that hold its data, or restore a backup.";
 
   LogStatus status() {
     if (halt.isSet()) {
       return status(Phase.STOPPED, halt.message(), List.of());
     }
     Optional<Floor> floor = gate.floor();
+    if (floor.isEmpty() && rejoiner.awaitsFounding()) {
+      return status(Phase.UNFOUNDED, self + UNFOUNDED, List.of());
+    }
     if (floor.isEmpty()) {
       Map<String, String> silent = rejoiner.silent();
       return status(Phase.REJOINING, rejoining(silent), List.copyOf(silent.keySet()));

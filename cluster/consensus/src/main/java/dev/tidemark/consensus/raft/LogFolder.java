@@ -34,12 +34,14 @@ import org.jspecify.annotations.Nullable;
  * owner                 the format, the group and the member
  * origin                a digest of the backup that it was restored from, if any
  * reached               in a group of one, see LoneLog
+ * unfounded             in a group of one, until it has been told to found
  * raft/ID/current/      Ratis: term and vote, last applied membership, log segments
  * snapshots/INDEX/      see SnapshotStore
  * </pre>
  */
 public final class LogFolder implements AutoCloseable {
   static final UUID RATIS_GROUP = new UUID(0, 1);
+  private static final String UNFOUNDED = "unfounded";
   private static final String TERM = "raft-meta";
   private static final String MEMBERSHIP = "raft-meta.conf";
   private static final String SEGMENT = "log_(inprogress_[0-9]+|[0-9]+-[0-9]+)";
@@ -117,6 +119,24 @@ public final class LogFolder implements AutoCloseable {
 
   public String origin() {
     return origin;
+  }
+
+  /**
+   * Ratis elects a group of one at once and logs that, so its log cannot show that the disk was
+   * empty. This note does, also after a restart.
+   */
+  void noteUnfounded() throws IOException {
+    Durable.write(root.resolve(UNFOUNDED), new byte[0]);
+  }
+
+  public boolean isUnfounded() {
+    return lone != null && Files.exists(root.resolve(UNFOUNDED));
+  }
+
+  public void noteFounded() throws IOException {
+    if (Files.deleteIfExists(root.resolve(UNFOUNDED))) {
+      Durable.sync(root);
+    }
   }
 
   /**

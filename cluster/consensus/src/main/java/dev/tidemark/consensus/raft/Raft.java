@@ -71,6 +71,9 @@ public final class Raft implements AutoCloseable {
           folder.root()
               + " is blank, but this node's file names a landmark. Empty the data folder, and restore a backup into it.");
     }
+    if (config.isAlone() && !folder.hasLog() && snapshotPosition().equals(Position.NONE)) {
+      folder.noteUnfounded();
+    }
     RaftInvariants invariants = new RaftInvariants(config.self(), halt);
     hooks = new RatisHooks(driver, folder, client, invariants, halt);
     sender = new SnapshotSender(folder.snapshots(), driver.audit(), invariants, halt);

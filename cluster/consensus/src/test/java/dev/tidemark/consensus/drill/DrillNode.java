@@ -48,6 +48,8 @@ public final class DrillNode implements ReplicatedState {
               System.out.println("fatal " + failure.getMessage());
               System.exit(1);
             });
+    // A drill never empties more than a minority of the disks.
+    log.found();
     Semaphore room = new Semaphore(16);
     String phase = "";
     while (ProcessHandle.current().parent().map(parent -> parent.pid() > 1).orElse(false)) {

@@ -64,20 +64,27 @@ class GateSimulationTest {
   }
 
   @Test
-  void withoutLandmarksTwoWipedFoundersOfFiveFoundTheGroupAgain() {
-    assertThat(entriesOfWrongLeaders(2)).contains(0);
+  void ifEveryStartMayFoundTwoWipedFoundersOfFiveFoundTheGroupAgain() {
+    assertThat(entriesOfWrongLeaders(2, Rules.EVERY_START_FOUNDS)).contains(0);
+  }
+
+  /** Old disks still roll such a group back, which is what landmarks are for. */
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void evenWithoutLandmarksNoBlankLogLeadsAGroupThatHasServed(int founders) {
+    assertThat(entriesOfWrongLeaders(founders, Rules.NO_LANDMARKS)).isNotEmpty().doesNotContain(0);
   }
 
   /** Only two of five may forget, so the third founder is one that missed the additions. */
   @Test
   void withoutLandmarksALaggingFounderRollsTheGroupBack() {
-    assertThat(entriesOfWrongLeaders(3)).anyMatch(entries -> entries > 0);
+    assertThat(entriesOfWrongLeaders(3, Rules.NO_LANDMARKS)).anyMatch(entries -> entries > 0);
   }
 
-  private static List<Integer> entriesOfWrongLeaders(int founders) {
+  private static List<Integer> entriesOfWrongLeaders(int founders, Rules rules) {
     List<Integer> entries = new ArrayList<>();
     for (long seed = 0; seed < 500; seed++) {
-      ModelGroup world = new ModelGroup(founders, 5, Rules.NO_LANDMARKS, seed);
+      ModelGroup world = new ModelGroup(founders, 5, rules, seed);
       try {
         world.run();
       } catch (ModelGroup.Violation violation) {

@@ -33,7 +33,9 @@ final class ModelGroup {
     ONE_ROUND,
     MAJORITY_ONLY,
     NO_GATE,
-    NO_LANDMARKS
+    NO_LANDMARKS,
+    /** Without landmarks too, and blank founders need no word from an operator. */
+    EVERY_START_FOUNDS
   }
 
   enum Kind {

@@ -77,6 +77,10 @@ final class ModelNode {
     if (world.rules == Rules.NO_GATE) {
       gate.adopt(new Floor(0, Position.NONE));
     }
+    // The operator's command tells each start of a founder, until the group has served.
+    if (world.committed.isEmpty() || world.rules == Rules.EVERY_START_FOUNDS) {
+      rounds.allowFounding();
+    }
     probe();
     tick();
   }

@@ -97,7 +97,7 @@ final class ModelOperator {
     if (newcomer < 0 || !world.nodes.get(newcomer).hasFloor()) {
       return Optional.empty();
     }
-    if (world.rules != Rules.NO_LANDMARKS) {
+    if (world.rules != Rules.NO_LANDMARKS && world.rules != Rules.EVERY_START_FOUNDS) {
       while (!mayGrow(members, since)) {
         landmarks[anyOf(members)] = leader.landmark();
       }

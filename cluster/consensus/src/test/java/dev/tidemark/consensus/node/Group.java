@@ -48,6 +48,10 @@ final class Group implements AutoCloseable {
   final Map<String, Running> running = new ConcurrentSkipListMap<>();
   final Map<String, IOException> failures = new ConcurrentHashMap<>();
   final Map<String, Position> landmarks = new ConcurrentHashMap<>();
+
+  /** As the most careless operator would, so that the other rules must hold by themselves. */
+  boolean foundsAtEveryStart = true;
+
   volatile boolean cutsKeepBytes;
   String name = "test";
   UnaryOperator<LogConfig> tuning = config -> config;
@@ -113,6 +117,9 @@ final class Group implements AutoCloseable {
     for (String id : ids) {
       KeyList state = new KeyList(disk(id).resolve("state"));
       ReplicatedLog log = LogNodes.start(config(id), state, failure -> failures.put(id, failure));
+      if (foundsAtEveryStart) {
+        log.found();
+      }
       running.put(id, new Running(log, state));
     }
   }

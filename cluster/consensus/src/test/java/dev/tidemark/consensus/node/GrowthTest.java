@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.tidemark.consensus.LandmarkException;
+import dev.tidemark.consensus.LogStatus;
 import dev.tidemark.consensus.ReplicatedLog;
 import dev.tidemark.consensus.gate.Position;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,6 +67,33 @@ class GrowthTest {
       awaitLandmarkOrLeader(group);
 
       group.start("d", "e");
+      assertThat(group.agreedKeys()).contains("X");
+      assertThat(group.failures).isEmpty();
+    }
+  }
+
+  @Test
+  void wipedFoundersWithoutLandmarksWaitThoughTheyWereOnceToldToFound() throws Exception {
+    try (Group group = new Group(root, 2).startFounders()) {
+      group.foundsAtEveryStart = false;
+      add(group, "c", "d", "e");
+      group.write("X");
+      group.stop("a", "b", "c", "d", "e");
+      for (String founder : List.of("a", "b")) {
+        group.wipe(founder);
+        group.landmarks.remove(founder);
+      }
+
+      group.start("a", "b");
+      group.await(
+          "both to find only blank logs",
+          () ->
+              group.currentLeader().isPresent()
+                  || group.running.values().stream()
+                      .allMatch(node -> node.log().status().phase() == LogStatus.Phase.UNFOUNDED));
+      assertThat(group.currentLeader()).isEmpty();
+
+      group.start("c", "d", "e");
       assertThat(group.agreedKeys()).contains("X");
       assertThat(group.failures).isEmpty();
     }

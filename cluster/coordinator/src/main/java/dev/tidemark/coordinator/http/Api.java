@@ -186,6 +186,7 @@ public record Api(
                 call -> stops.replace(first(call), call.json(Member.class)),
                 Right.ADMINISTER)
             .blocking(),
+        Route.of("POST /v1/founding", this::found, Right.ADMINISTER),
         Route.of("POST /v1/members/*/gone", this::declareGone, Right.ADMINISTER).blocking(),
         Route.of(
                 "POST /v1/harnesses",
@@ -281,14 +282,23 @@ public record Api(
     return chunk(call, false);
   }
 
-  /** There is no majority to say whether the token still holds, so it is not enough. */
+  private Object found(Exchange call) {
+    requireCertificate(call, "cluster found");
+    return node.found();
+  }
+
   private Object declareGone(Exchange call) {
+    requireCertificate(call, "cluster declare-gone");
+    return node.declareGone(first(call), call.caller().name());
+  }
+
+  /** There is no majority to say whether the token still holds, so it is not enough. */
+  private static void requireCertificate(Exchange call, String command) {
     if (!call.caller().rights().contains(Right.REPLICATE)) {
       throw new ApiException(
           ApiError.Code.FORBIDDEN,
-          "This also needs a coordinator's certificate, which 'cluster declare-gone' presents");
+          "This also needs a coordinator's certificate, which '" + command + "' presents");
     }
-    return node.declareGone(first(call), call.caller().name());
   }
 
   private Object chunk(Exchange call, boolean localOnly) {

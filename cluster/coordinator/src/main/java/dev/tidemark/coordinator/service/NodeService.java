@@ -83,6 +83,15 @@ public final class NodeService {
     return log.status().hasCaughtUp() && log.leader().isPresent();
   }
 
+  public boolean awaitsFounding() {
+    return log.status().phase() == LogStatus.Phase.UNFOUNDED;
+  }
+
+  public NodeStatus found() {
+    log.found();
+    return status();
+  }
+
   /** The member that this node believes to lead, unless that is itself. */
   public Optional<Member> otherLeader() {
     return log.leader().map(Members::fromLog).filter(member -> !peers.isSelf(member));
@@ -104,6 +113,7 @@ public final class NodeService {
     String role =
         switch (status.phase()) {
           case REJOINING, CATCHING_UP -> "rejoining";
+          case UNFOUNDED -> NodeStatus.UNFOUNDED;
           case HEALING, RECOVERED -> status.leader() ? "leader" : "follower";
           case STOPPED -> "out";
         };

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * admin.yaml           read, administer       worker.yaml   work; the same on every worker
  * ID/coordinator.yaml  one for each member    ca.pem        for curl, browsers and Prometheus
  * authority.yaml       the signing keys; needed only to add a coordinator
+ * unfounded            until the cluster has been founded; see {@link Founding}
  * </pre>
  */
 public final class ClusterSetup {
@@ -181,6 +182,7 @@ public final class ClusterSetup {
     members.forEach(member -> configure(folder, keys, member, members, policy));
     Files.writeString(folder.resolve(CERTIFICATE), keys.coordinators().certificate());
     SecretFiles.write(folder.resolve(AUTHORITY), keys);
+    Founding.makeDue(folder);
     last.run();
     Files.delete(unfinished);
     Folders.sync(folder);

@@ -3,11 +3,13 @@ package dev.tidemark.coordinator.load;
 import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.TestCluster;
 import dev.tidemark.coordinator.setup.ClusterSetup;
+import dev.tidemark.coordinator.setup.Founding;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.protocol.message.Member;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,11 +20,12 @@ public final class CoordinatorProcesses implements AutoCloseable {
   final TestCluster cluster;
   final Map<String, Process> processes = new ConcurrentHashMap<>();
 
-  CoordinatorProcesses(Path folder, int count) throws IOException {
+  CoordinatorProcesses(Path folder, int count) throws IOException, InterruptedException {
     this(folder, count, null);
   }
 
-  CoordinatorProcesses(Path folder, int count, @Nullable Path backup) throws IOException {
+  CoordinatorProcesses(Path folder, int count, @Nullable Path backup)
+      throws IOException, InterruptedException {
     cluster = new TestCluster(folder, count);
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> processes.values().forEach(Process::destroyForcibly)));
@@ -32,6 +35,7 @@ public final class CoordinatorProcesses implements AutoCloseable {
       }
       start(member.id());
     }
+    Founding.complete(folder, Duration.ofMinutes(2));
     cluster.members.forEach(member -> cluster.awaitReady(member.id()));
   }
 

@@ -6,7 +6,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one coordinator says of itself, without asking the others.
  *
- * @param role {@code leader}, {@code follower}, {@code rejoining} or {@code out}
+ * @param role {@code leader}, {@code follower}, {@code rejoining}, {@link #UNFOUNDED} or {@code
+ *     out}
  * @param ready whether it has rejoined, knows a leader, holds every jar and has room for more
  * @param detail what it is waiting for, or why it took itself out
  * @param leader the URL of the leader that it knows of
@@ -31,6 +32,9 @@ public record NodeStatus(
     long start,
     long upMillis,
     @Nullable String landmark) {
+
+  /** The role of a founder that has found all the founders' disks empty. */
+  public static final String UNFOUNDED = "unfounded";
 
   public boolean knows(ClusterVersion version) {
     return supports != null && supports.isAtLeast(version);
