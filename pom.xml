@@ -85,6 +85,9 @@
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>
     <formatter.version>1.28.0</formatter.version>
+    <!-- Tests load many jobs and run each briefly. At its defaults, the optimising compiler takes half of their CPU time. -->
+    <patient.compiler>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:ReservedCodeCacheSize=400m</patient.compiler>
+    <argLine>${patient.compiler}</argLine>
     <linter>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:OperatorPrecedence:OFF</linter>
   </properties>
 
@@ -269,7 +272,7 @@
   <profiles>
     <profile>
       <!-- The formatter and the linter on all code, and the nullness checker on the source. -->
-      <id>checks</id>
+      <id>lint</id>
       <activation>
         <property>
           <name>!quick</name>

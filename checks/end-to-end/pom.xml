@@ -12,8 +12,9 @@
   <description>Tests that drive the packaged product from outside.</description>
 
   <properties>
-    <!-- A test keeps two to five cores busy. Maven rounds this down, but not below one fork. -->
-    <forkCount>0.32C</forkCount>
+    <!-- A test keeps one to five cores busy. Maven rounds this down, but not below one fork. -->
+    <forkCount>0.5C</forkCount>
+    <argLine>${patient.compiler} -XX:+UseSerialGC -XX:MetaspaceSize=512m</argLine>
   </properties>
 
   <dependencies>

@@ -13,7 +13,7 @@
 
   <properties>
     <!-- Two forks on 32 cores end before the end-to-end tests do. -->
-    <forkCount>0.07C</forkCount>
+    <forkCount>0.13C</forkCount>
   </properties>
 
   <dependencies>
@@ -297,7 +297,7 @@
       <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
-          <argLine>@target/jvm-flags</argLine>
+          <argLine>@target/jvm-flags ${patient.compiler} -XX:+UseSerialGC -XX:MetaspaceSize=512m</argLine>
           <systemPropertyVariables>
             <tidemark.home>${project.basedir}/../../dist/target/tidemark</tidemark.home>
           </systemPropertyVariables>

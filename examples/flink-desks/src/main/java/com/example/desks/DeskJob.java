@@ -62,7 +62,9 @@ public final class DeskJob {
 
     KeyedStream<Fill, String> byBook = valued.keyBy(fill -> fill.book);
     SingleOutputStreamOperator<Exposure> minutes =
-        (bug == Bug.NO_GUARD ? byBook : WatermarkGuard.of(byBook, "book-guard", Timeline.named("first")))
+        (bug == Bug.NO_GUARD
+                ? byBook
+                : WatermarkGuard.of(byBook, "book-guard", Timeline.named("first")))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(bug == Bug.NO_LATENESS ? Duration.ZERO : LATENESS)
             .sideOutputLateData(LATE)
@@ -70,7 +72,10 @@ public final class DeskJob {
             .uid("book-minute");
 
     DataStream<Exposure> quarters =
-        WatermarkGuard.of(minutes.keyBy(minute -> minute.desk), "desk-guard", Timeline.named("first").droppingLate())
+        WatermarkGuard.of(
+                minutes.keyBy(minute -> minute.desk),
+                "desk-guard",
+                Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(15)))
             .allowedLateness(LATENESS)
             .aggregate(new DeskQuarter.Sum(bug), new DeskQuarter())

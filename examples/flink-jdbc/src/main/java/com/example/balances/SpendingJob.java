@@ -24,7 +24,10 @@ public final class SpendingJob {
             .fromSource(source(options.getRequired("brokers")), watermarks(), "payments")
             .uid("payments");
     DataStream<Spending> rows =
-        WatermarkGuard.of(payments.keyBy(payment -> payment.card), "guard", Timeline.named("first").droppingLate())
+        WatermarkGuard.of(
+                payments.keyBy(payment -> payment.card),
+                "guard",
+                Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .allowedLateness(Duration.ofMinutes(10))
             .aggregate(new Spending.Sum(), new Spending.ToRow())

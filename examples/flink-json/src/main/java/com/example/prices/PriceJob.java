@@ -32,7 +32,10 @@ public final class PriceJob {
     DataStream<Trade> trades =
         flink.fromSource(source(brokers), watermarks(), "trades").uid("trades");
     var minutes =
-        WatermarkGuard.of(trades.keyBy(trade -> trade.symbol), "guard", Timeline.named("first").droppingLate())
+        WatermarkGuard.of(
+                trades.keyBy(trade -> trade.symbol),
+                "guard",
+                Timeline.named("first").droppingLate())
             .window(TumblingEventTimeWindows.of(WINDOW));
     var averages =
         planted

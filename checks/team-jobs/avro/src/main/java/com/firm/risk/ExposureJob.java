@@ -83,7 +83,8 @@ public final class ExposureJob {
             .name("to-usd");
 
     SingleOutputStreamOperator<Exposure> minutes =
-        WatermarkGuard.of(priced.keyBy(PricedTrade::getAccount), "minute-guard", Timeline.named("first"))
+        WatermarkGuard.of(
+                priced.keyBy(PricedTrade::getAccount), "minute-guard", Timeline.named("first"))
             .window(TumblingEventTimeWindows.of(Duration.ofMinutes(1)))
             .sideOutputLateData(LATE)
             .aggregate(new Net(), new Stamp())
