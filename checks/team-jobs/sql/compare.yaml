@@ -5,6 +5,7 @@ pipeline:
   entry-point: com.firm.risk.SqlRunner
   arguments: [/opt/sql/desk-pnl.sql]
   files: {/opt/sql/desk-pnl.sql: desk-pnl.sql}
+  environment: {TZ: UTC}
   bindings: {refdata.public.instruments: instruments, "top_instruments[23]": top_instruments}
   tables:
     top_instruments: >
