@@ -34,6 +34,17 @@ class StagesIT {
     }
   }
 
+  /** The inputs are idle between records, and the salt puts the fault at the final notice. */
+  @Test
+  void theEndOfOneInputDoesNotPassTheLastRecordOfAnother() {
+    String sparse =
+        "workload.events=400 workload.keys=20 workload.span=40h faults.search=none"
+            + " faults.pinned=[{\"kind\":\"close\",\"point\":\"end-of-input\",\"role\":\"window\",\"salt\":3}]";
+    try (Harness harness = open(EXAMPLE, sparse)) {
+      assertThat(verdicts(harness, 40)).extracting(Verdict::outcome).containsOnly(Outcome.PASS);
+    }
+  }
+
   @ParameterizedTest
   @CsvSource({"'', PASS", "pipeline.options.bug=ids-on-the-heap, FAIL"})
   void restoresFallBetweenRecordsAndResendsThatFollowThemClosely(String bug, Outcome outcome) {

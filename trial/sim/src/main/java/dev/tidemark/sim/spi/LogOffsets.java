@@ -43,6 +43,9 @@ public interface LogOffsets {
   /** Whether the contract lets a silent partition of this topic go idle. */
   boolean mayGoIdle(String topic);
 
+  /** Whether it lets that happen in any of its inputs. */
+  boolean anyTopicMayGoIdle();
+
   /** Notes on the timeline that the task will not find a partition that is yet to be added. */
   void undiscovered(String topic, int partition);
 

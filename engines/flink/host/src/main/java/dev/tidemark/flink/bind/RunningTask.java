@@ -33,6 +33,7 @@ public final class RunningTask {
   private BooleanSupplier hasMail = () -> false;
   private List<LongSupplier> lingering = List.of();
   private boolean spareReadersIdle;
+  private boolean timeHasEnded;
   private long lineage;
   private boolean betweenRecords;
   private @Nullable OrderTap order;
@@ -190,6 +191,15 @@ public final class RunningTask {
   /** For the host. */
   public void lingerFor(List<LongSupplier> waits) {
     lingering = waits;
+  }
+
+  /** Says that the task's watermarks from now on stem from the end of the trial. */
+  public void endTime() {
+    timeHasEnded = true;
+  }
+
+  public boolean timeHasEnded() {
+    return timeHasEnded;
   }
 
   /** Whether a reader with no partition may say at once that it is idle, to save the wait. */

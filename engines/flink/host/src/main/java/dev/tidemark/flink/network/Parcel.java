@@ -3,6 +3,9 @@ package dev.tidemark.flink.network;
 import dev.tidemark.taps.Place;
 import java.util.Arrays;
 import org.apache.flink.runtime.event.AbstractEvent;
+import org.apache.flink.runtime.io.network.api.EndOfData;
+import org.apache.flink.runtime.io.network.api.StopMode;
+import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +28,9 @@ final class Parcel {
 
   @Nullable AbstractEvent event;
 
+  /** Beside an end of data, the watermark that the trial's end made. See {@link EndOfTime}. */
+  @Nullable Watermark lastWatermark;
+
   /** Stands for the parcel in the trace. Serialized bytes would differ between JVMs. */
   long digest;
 
@@ -32,6 +38,24 @@ final class Parcel {
     elements = new StreamElement[capacity];
     lineages = new long[capacity];
     keyHashes = new int[capacity];
+  }
+
+  static Parcel of(Watermark watermark) {
+    Parcel alone = new Parcel(1);
+    alone.add(watermark, 0, watermark.getTimestamp(), 0);
+    return alone;
+  }
+
+  /** Moves the event into a parcel of its own. */
+  Parcel takeEvent() {
+    Parcel alone = new Parcel(0);
+    alone.event = event;
+    event = null;
+    return alone;
+  }
+
+  boolean endsData() {
+    return event instanceof EndOfData end && end.getStopMode() == StopMode.DRAIN;
   }
 
   /** Gives a place to the record that is added next. */

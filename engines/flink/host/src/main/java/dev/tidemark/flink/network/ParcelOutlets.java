@@ -17,6 +17,7 @@ import org.apache.flink.runtime.io.network.partition.ResultPartitionID;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartitionIndexSet;
 import org.apache.flink.runtime.io.network.partition.ResultSubpartitionView;
 import org.apache.flink.runtime.metrics.groups.TaskIOMetricGroup;
+import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.streamrecord.StreamElement;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +34,9 @@ final class ParcelOutlets implements ResultPartitionWriter {
 
   /** For a parcel that begins with a record. It follows the sizes of the last few. */
   private int capacity = MIN_CAPACITY;
+
+  private @Nullable Watermark lastWatermark;
+  private boolean ended;
 
   ParcelOutlets(List<? extends Outlet> outlets, int keyGroups) {
     this.outlets = outlets;
@@ -76,7 +80,17 @@ final class ParcelOutlets implements ResultPartitionWriter {
 
   @Override
   public void notifyEndOfData(StopMode mode) {
+    ended = true;
+    for (int channel = 0; channel < open.length; channel++) {
+      parcel(channel, MIN_CAPACITY).lastWatermark = lastWatermark;
+    }
     broadcastEvent(new EndOfData(mode), false);
+  }
+
+  /** Keeps a watermark to send it with the end of data. False if that has been sent. */
+  boolean keepForTheEnd(Watermark watermark) {
+    lastWatermark = watermark;
+    return !ended;
   }
 
   @Override

@@ -87,6 +87,9 @@ final class ParcelWriter extends UnbufferedRecordWriter<SerializationDelegate<St
       if (reportsTime) {
         tap.watermarkOut(digest);
       }
+      if (task.timeHasEnded() && outlets.keepForTheEnd(element.asWatermark())) {
+        return;
+      }
     } else if (element.isWatermarkStatus()) {
       digest = element.asWatermarkStatus().getStatus();
       if (reportsTime) {

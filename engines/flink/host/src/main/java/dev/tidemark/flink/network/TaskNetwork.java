@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.apache.flink.runtime.io.network.api.EndOfData;
 import org.apache.flink.runtime.io.network.api.StopMode;
 import org.apache.flink.runtime.io.network.api.writer.RecordWriter;
 import org.apache.flink.runtime.io.network.api.writer.ResultPartitionWriter;
@@ -43,6 +42,7 @@ public final class TaskNetwork {
   private final @Nullable DirectInput[] directOfInlet;
   private final List<Lookahead> lookaheads = new ArrayList<>();
   private final boolean neverEnds;
+  private final EndOfTime endOfTime;
   private @Nullable Consumer<TaskHost.Action> deferral;
   private int endedInlets;
 
@@ -58,6 +58,7 @@ public final class TaskNetwork {
     gateOfInlet = new ParcelGate[host.inputs().size()];
     channelOfInlet = new int[gateOfInlet.length];
     directOfInlet = new DirectInput[gateOfInlet.length];
+    endOfTime = new EndOfTime(gateOfInlet.length, task::endTime);
     for (Inlet inlet : host.inputs()) {
       int gate = stage.gateOf(inlet.edge());
       boolean partners = stage.inputs().get(gate).partners();
@@ -153,16 +154,25 @@ public final class TaskNetwork {
 
   /** Hands the simulator's next parcel to the task or its gate. False if this step gets no more. */
   public boolean takeParcel() throws Exception {
+    EndOfTime.Delivery held = endOfTime.next();
+    if (held != null) {
+      deliver(held.inlet(), held.parcel());
+      return true;
+    }
     Inlet inlet = host.nextInput();
     if (inlet == null) {
       return false;
     }
-    deliver(inlet.index(), (Parcel) inlet.take());
+    Parcel parcel = (Parcel) inlet.take();
+    if (parcel.endsData()) {
+      endOfTime.hold(inlet.index(), parcel);
+    }
+    deliver(inlet.index(), parcel);
     return true;
   }
 
   void deliver(int index, Parcel parcel) throws Exception {
-    if (parcel.event instanceof EndOfData end && end.getStopMode() == StopMode.DRAIN) {
+    if (parcel.endsData()) {
       boolean last = ++endedInlets == gateOfInlet.length;
       if (neverEnds) {
         parcel.event = null;
@@ -170,9 +180,7 @@ public final class TaskNetwork {
           passEndOn();
         }
       } else if (last && deferral != null) {
-        parcel.event = null;
-        Parcel deferred = new Parcel(0);
-        deferred.event = end;
+        Parcel deferred = parcel.takeEvent();
         deferral.accept(() -> offer(index, deferred));
       }
     }

@@ -180,9 +180,7 @@ public final class UnalignedInputs implements UnalignedTask {
   private void replayWatermark(int inlet, long watermark, long lowest) throws Exception {
     if (watermark != Long.MIN_VALUE) {
       host.tap().inherited(watermark);
-      Parcel alone = new Parcel(1);
-      alone.add(new Watermark(watermark), 0, watermark, 0);
-      caller.call(() -> network.deliver(inlet, alone));
+      caller.call(() -> network.deliver(inlet, Parcel.of(new Watermark(watermark))));
     }
     if (watermark > lowest) {
       host.inputs().get(inlet).holdFor(SLOW_START_MILLIS);

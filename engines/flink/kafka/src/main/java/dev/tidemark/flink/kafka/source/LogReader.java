@@ -100,6 +100,8 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
     }
     if (lifetime == Lifetime.BOUNDED) {
       task.host().beforeEndOfInput();
+    } else if (lifetime == Lifetime.ENDLESS && task.host().offsets().anyTopicMayGoIdle()) {
+      task.endTime();
     }
     output.markActive();
     return InputStatus.END_OF_INPUT;
