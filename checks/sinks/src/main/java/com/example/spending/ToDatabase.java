@@ -1,6 +1,10 @@
 package com.example.spending;
 
 import java.sql.Timestamp;
+import java.sql.Types;
+import java.time.Instant;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
 import java.util.Map;
 import javax.sql.XADataSource;
 import org.apache.flink.connector.jdbc.JdbcConnectionOptions;
@@ -13,7 +17,8 @@ import org.postgresql.xa.PGXADataSource;
 
 /**
  * Inserts the rows, or with {@code --key} upserts them, or runs a {@code --statement}. {@code --api
- * xa} commits in two phases, and {@code --before} is the statement of another sink.
+ * xa} commits in two phases, and {@code --before} is the statement of another sink. {@code --time}
+ * says how the window's start is sent.
  */
 final class ToDatabase {
   private static final String INSERT =
@@ -35,10 +40,17 @@ final class ToDatabase {
   private static void write(
       DataStream<Spending> rows, String sql, String uid, Map<String, String> options) {
     String url = options.getOrDefault("to", "");
+    String form = options.getOrDefault("time", "instant");
     JdbcStatementBuilder<Spending> parameters =
         (statement, row) -> {
           statement.setString(1, row.card);
-          statement.setTimestamp(2, new Timestamp(row.windowStart));
+          LocalDateTime inUtc =
+              Instant.ofEpochMilli(row.windowStart).atOffset(ZoneOffset.UTC).toLocalDateTime();
+          switch (form) {
+            case "utc" -> statement.setObject(2, inUtc.toString(), Types.OTHER);
+            case "utc-through-the-machine" -> statement.setTimestamp(2, Timestamp.valueOf(inUtc));
+            default -> statement.setTimestamp(2, new Timestamp(row.windowStart));
+          }
           statement.setLong(3, row.payments);
           statement.setLong(4, row.cents);
         };

@@ -1,6 +1,8 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.MachineSetup;
 import dev.tidemark.oracle.compare.Comparison;
+import dev.tidemark.oracle.compare.MovedTimes;
 import dev.tidemark.oracle.compare.Observed;
 import dev.tidemark.oracle.compare.Timetable;
 import dev.tidemark.oracle.rows.RowTexts;
@@ -18,6 +20,7 @@ import dev.tidemark.workload.Workload;
 import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.TimeZone;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.LongStream;
@@ -93,8 +96,12 @@ final class Comparisons implements Comparison.Runs {
     try {
       Comparison.Result result = byQueries(rows);
       if (result.findings().isEmpty() && !spec.contract().queriesAll()) {
-        Observed baseline = calm(own.plan(), spec.pipeline(), own.input());
+        long pace = nextPace();
+        Observed baseline = calm(own.plan(), spec.pipeline(), own.input(), pace);
         result = new Comparison(spec, rows, baseline, this).judge().or(result);
+        if (result.findings().isEmpty()) {
+          result = new Comparison.Result(movedTimes(baseline, pace), null).or(result);
+        }
       }
       String waiting = faulty.seen.sightings().whyRowsMayWait();
       if (waiting != null && Withdrawal.onlyMissingRows(result.findings())) {
@@ -107,6 +114,35 @@ final class Comparisons implements Comparison.Runs {
     } catch (OutOfMemoryError e) {
       return conclude(List.of(), Breakdowns.endingBy(e));
     }
+  }
+
+  /** See {@link MovedTimes}. */
+  private List<Finding> movedTimes(Observed baseline, long pace) {
+    ClockChange change = executor.clockChange(own.plan(), plainMachine()).orElse(null);
+    if (change == null) {
+      return List.of();
+    }
+    Observed before = calmIn(change.before(), pace);
+    Observed after = calmIn(change.after(), pace);
+    return before == null || after == null
+        ? List.of()
+        : MovedTimes.in(spec, baseline, before, after);
+  }
+
+  /** Null if the job does not run in that zone. */
+  private @Nullable Observed calmIn(TimeZone zone, long pace) {
+    executor.commit.sandbox().use(Machines.inZone(plainMachine(), zone));
+    return again(own.plan(), spec.pipeline(), List.of(), withoutAborts(own.input()), pace).rows;
+  }
+
+  private MachineSetup plainMachine() {
+    return executor.on(own.plan(), Machines.plain(spec));
+  }
+
+  /** An abort upstream is a fault too. */
+  private static Function<ClassLoader, Scenario> withoutAborts(
+      Function<ClassLoader, Scenario> input) {
+    return input.andThen(Scenario::hidingAborted);
   }
 
   private Comparison.Result byQueries(Observed rows) {
@@ -163,19 +199,20 @@ final class Comparisons implements Comparison.Runs {
     return calm(
         planFor(probe),
         pipelineFor(probe),
-        own.input().andThen(made -> made.withWorkload(timetable.appliedTo(made.workload()))));
+        own.input().andThen(made -> made.withWorkload(timetable.appliedTo(made.workload()))),
+        nextPace());
   }
 
   @Override
   public @Nullable Observed withTheSameFaults() {
-    executor.commit.sandbox().use(Machines.of(spec, own.pace()));
-    return again(own.plan(), spec.pipeline(), faulty.seen.planned(), own.input()).rows;
+    executor.commit.sandbox().use(executor.on(own.plan(), Machines.of(spec, own.pace())));
+    return again(own.plan(), spec.pipeline(), faulty.seen.planned(), own.input(), nextPace()).rows;
   }
 
-  private Observed calm(Plan plan, PipelineSpec pipeline, Function<ClassLoader, Scenario> input) {
-    executor.commit.sandbox().use(Machines.plain(spec));
-    // An abort upstream is a fault too.
-    Run run = again(plan, pipeline, List.of(), input.andThen(Scenario::hidingAborted));
+  private Observed calm(
+      Plan plan, PipelineSpec pipeline, Function<ClassLoader, Scenario> input, long pace) {
+    executor.commit.sandbox().use(plainMachine());
+    Run run = again(plan, pipeline, List.of(), withoutAborts(input), pace);
     if (run.rows == null) {
       Verdict verdict = run.seen.verdict();
       throw new Unfinished(
@@ -185,16 +222,22 @@ final class Comparisons implements Comparison.Runs {
     return run.rows;
   }
 
+  private long nextPace() {
+    return LongStream.generate(paces::nextLong)
+        .limit(MOST_PACES_DRAWN)
+        .filter(drawn -> executor.commit.engines().hostsAlike(own.pace(), drawn))
+        .findFirst()
+        .orElseThrow();
+  }
+
   private Run again(
-      Plan plan, PipelineSpec pipeline, List<Fault> faults, Function<ClassLoader, Scenario> input) {
+      Plan plan,
+      PipelineSpec pipeline,
+      List<Fault> faults,
+      Function<ClassLoader, Scenario> input,
+      long pace) {
     Spec other =
         spec.withPipeline(pipeline).withFaults(spec.faults().only(faults, spec.faults().exclude()));
-    long pace =
-        LongStream.generate(paces::nextLong)
-            .limit(MOST_PACES_DRAWN)
-            .filter(drawn -> executor.commit.engines().hostsAlike(own.pace(), drawn))
-            .findFirst()
-            .orElseThrow();
     Run run =
         execute(new Setup(plan.with(Plan.Twist.ASIDE), other, pace, input), Recording.NOTHING);
     Verdict verdict = run.seen.verdict();

@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import static dev.tidemark.trial.Plan.Twist.DISTINCT_EVENTS;
 import static dev.tidemark.trial.Plan.Twist.NO_ABORTS;
 
+import dev.tidemark.determinism.MachineSetup;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.oracle.Oracle;
 import dev.tidemark.oracle.fine.Ties;
@@ -46,11 +47,37 @@ final class Executor implements Trial.Executions {
   @Override
   public Observations of(Plan plan, Recording shown) {
     Spec spec = plan.appliedTo(commit.spec());
-    commit.sandbox().use(Machines.of(spec, seed));
+    commit.sandbox().use(on(plan, Machines.of(spec, seed)));
     Execution.Setup setup = new Execution.Setup(plan, spec, seed, inputOf(plan));
     return spec.contract().basis() == Contract.Basis.FAULT_FREE
         ? Comparisons.observe(this, setup, shown)
         : execute(setup, shown, judgeOf(spec, shown));
+  }
+
+  /** The machine as the plan has it. */
+  MachineSetup on(Plan plan, MachineSetup machine) {
+    return plan.has(Plan.Twist.STEADY_CLOCKS)
+        ? clockChange(plan, machine)
+            .map(change -> Machines.inZone(machine, change.before()))
+            .orElse(machine)
+        : machine;
+  }
+
+  /** The first change of that machine's clocks during the plan's events. */
+  Optional<ClockChange> clockChange(Plan plan, MachineSetup machine) {
+    if (machine.zone().toZoneId().getRules().isFixedOffset()) {
+      return Optional.empty();
+    }
+    long startMillis =
+        commit
+            .sandbox()
+            .runTrial(
+                seed,
+                () -> 0,
+                userCode ->
+                    commit.scenariosOf(plan).create(seed, userCode).workload().epochMillis());
+    return ClockChange.during(
+        machine.zone(), startMillis, plan.appliedTo(commit.spec()).workload().spanMillis());
   }
 
   /** Every run of the job goes through here. */

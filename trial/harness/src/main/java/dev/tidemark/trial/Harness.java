@@ -13,6 +13,7 @@ import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FormerTerms;
+import dev.tidemark.spec.JvmOptions;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
@@ -313,7 +314,8 @@ public final class Harness implements AutoCloseable {
             trusted,
             copiesTimes && withDigits,
             plan -> executor.oneOfEachKind(plan).isPresent());
-    return unlessEventsVary(Trial.run(terms, executor, recording), progress);
+    Step.End end = Trial.run(terms, executor, recording);
+    return unlessEventsVary(ClockChange.namedIn(end, executor), progress);
   }
 
   /** The job is not to blame if the oracle was shown other events than it was. */

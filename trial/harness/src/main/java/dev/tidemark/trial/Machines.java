@@ -4,7 +4,9 @@ import dev.tidemark.determinism.MachineSetup;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.JvmOptions;
 import dev.tidemark.spec.Spec;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Locale;
@@ -39,22 +41,38 @@ final class Machines {
     boolean manyProcesses = random.nextBoolean() || Math.floorMod(seed, SEEDS_PER_CLUSTER) == 1;
     // Java 17 and older take ASCII from a machine with no locale.
     boolean ascii = random.nextBoolean() && !spec.assume().has(Assumption.UTF8_CHARSET);
-    return JvmOptions.of(spec.pipeline())
-        .over(
-            spec.assume().has(Assumption.UTC_TIME_ZONE) ? MachineSetup.PLAIN.zone() : zone,
-            spec.assume().has(Assumption.ENGLISH_LOCALE) ? MachineSetup.PLAIN.locale() : locale,
-            ascii ? StandardCharsets.US_ASCII : MachineSetup.PLAIN.charset(),
-            manyProcesses);
+    return over(
+        JvmOptions.of(spec.pipeline()),
+        spec.assume().has(Assumption.UTC_TIME_ZONE) ? MachineSetup.PLAIN.zone() : zone,
+        spec.assume().has(Assumption.ENGLISH_LOCALE) ? MachineSetup.PLAIN.locale() : locale,
+        ascii ? StandardCharsets.US_ASCII : MachineSetup.PLAIN.charset(),
+        manyProcesses);
   }
 
   /** The machine that hides the most, on which a job is checked and its baseline is run. */
   static MachineSetup plain(Spec spec) {
-    return JvmOptions.of(spec.pipeline())
-        .over(
-            MachineSetup.PLAIN.zone(),
-            MachineSetup.PLAIN.locale(),
-            MachineSetup.PLAIN.charset(),
-            false);
+    return over(
+        JvmOptions.of(spec.pipeline()),
+        MachineSetup.PLAIN.zone(),
+        MachineSetup.PLAIN.locale(),
+        MachineSetup.PLAIN.charset(),
+        false);
+  }
+
+  /** The machine with what is named, and otherwise with the given choices. */
+  static MachineSetup over(
+      JvmOptions named, TimeZone zone, Locale locale, Charset charset, boolean manyProcesses) {
+    return new MachineSetup(
+        named.zone().orElse(zone),
+        named.locale().orElse(locale),
+        named.charset().orElse(charset),
+        named.properties(),
+        manyProcesses);
+  }
+
+  static MachineSetup inZone(MachineSetup machine, TimeZone zone) {
+    return new MachineSetup(
+        zone, machine.locale(), machine.charset(), machine.properties(), machine.manyProcesses());
   }
 
   static void report(Spec spec, Hazards hazards) {

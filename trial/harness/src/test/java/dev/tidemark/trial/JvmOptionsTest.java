@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.determinism.MachineSetup;
+import dev.tidemark.spec.JvmOptions;
 import dev.tidemark.verdict.BadInputException;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
@@ -60,7 +61,7 @@ class JvmOptionsTest {
   }
 
   private static MachineSetup machine(Map<String, String> settings, Map<String, String> variables) {
-    return JvmOptions.of(settings, variables)
-        .over(DRAWN, Locale.ITALY, StandardCharsets.UTF_16, false);
+    return Machines.over(
+        JvmOptions.of(settings, variables), DRAWN, Locale.ITALY, StandardCharsets.UTF_16, false);
   }
 }

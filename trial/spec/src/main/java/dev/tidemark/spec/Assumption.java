@@ -93,7 +93,7 @@ public enum Assumption {
   UTC_TIME_ZONE(
       "every machine's default time zone is UTC",
       "A machine's default time zone may be any.",
-      "Name the zone in the code, or set `TZ` where the job is deployed, and the same in `pipeline.environment`."),
+      "Name the zone wherever the code needs one, and set `TZ=UTC` where the job is deployed and in `pipeline.environment`. A library may use the machine's zone whatever the code names, as Flink's JDBC connector does."),
   ENGLISH_LOCALE(
       "every machine's default locale is English",
       "A machine's default locale may change how numbers are written and how letters change case.",

@@ -89,6 +89,7 @@ final class ChainRules {
     }
     if (jobs > 1) {
       off.put(Edge.CALENDAR_TURNS.toString(), 0.0);
+      off.put(Edge.SKIPPED_HOUR.toString(), 0.0);
     }
     return withEdges(upstream, off);
   }

@@ -45,7 +45,10 @@ public enum Edge {
   MET_CONDITIONS(
       100,
       "Joined fields share their values, pairs lie at a join's bounds, and texts and keys pass a query's tests."),
-  UNMATCHED_KEYS(50, "Each input of a join lacks a key that the others have.");
+  UNMATCHED_KEYS(50, "Each input of a join lacks a key that the others have."),
+  SKIPPED_HOUR(
+      10,
+      "If the pipeline names a time zone with summer time: the events' times, read in UTC, cross the hour that its clocks skip.");
 
   private final int defaultPercent;
   private final String doc;

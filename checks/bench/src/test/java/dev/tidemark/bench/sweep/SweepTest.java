@@ -57,6 +57,14 @@ class SweepTest {
     return seed == 9
         ? Verdict.inconclusive(seed, "It was stopped.")
         : new Verdict(
-            seed, Outcome.PASS, "", "", Checks.all(Outcome.PASS), List.of(), null, List.of(), List.of());
+            seed,
+            Outcome.PASS,
+            "",
+            "",
+            Checks.all(Outcome.PASS),
+            List.of(),
+            null,
+            List.of(),
+            List.of());
   }
 }

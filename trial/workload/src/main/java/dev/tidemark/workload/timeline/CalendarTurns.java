@@ -2,7 +2,12 @@ package dev.tidemark.workload.timeline;
 
 import dev.tidemark.workload.draw.Dice;
 import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.zone.ZoneOffsetTransition;
+import java.time.zone.ZoneRules;
 import java.util.List;
+import java.util.Optional;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 
 /**
@@ -30,12 +35,27 @@ final class CalendarTurns {
 
   private CalendarTurns() {}
 
+  static long any(Dice dice) {
+    return TURNS.get(dice.below(TURNS.size())).toEpochMilli();
+  }
+
+  /** The moment at which a clock on UTC shows the first time that the zone skipped in 2024. */
+  static Optional<Long> skippedIn(TimeZone zone) {
+    ZoneRules rules = zone.toZoneId().getRules();
+    return Stream.iterate(
+            rules.nextTransition(Instant.parse("2024-01-01T00:00:00Z")),
+            change -> change != null && change.getDateTimeBefore().getYear() == 2024,
+            change -> rules.nextTransition(change.getInstant()))
+        .filter(ZoneOffsetTransition::isGap)
+        .map(gap -> gap.getDateTimeBefore().toInstant(ZoneOffset.UTC).toEpochMilli())
+        .findFirst();
+  }
+
   /**
    * A start from which a trial crosses a turn. It is whole hours from the given one, or whole
    * minutes for a short trial, so that windows fall on the events as they would have.
    */
-  static long startBefore(Dice dice, long epochMillis, long spanMillis) {
-    long turn = TURNS.get(dice.below(TURNS.size())).toEpochMilli();
+  static long startBefore(long turn, long epochMillis, long spanMillis) {
     long grain =
         spanMillis >= 2 * HOUR_MILLIS
             ? HOUR_MILLIS

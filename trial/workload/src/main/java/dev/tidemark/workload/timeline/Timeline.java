@@ -4,6 +4,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Grid;
+import dev.tidemark.spec.JvmOptions;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.avro.Column;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /**
@@ -70,17 +72,26 @@ public final class Timeline {
             case BAD_TIMES -> dice(11);
             case MET_CONDITIONS -> dice(14);
             case UNMATCHED_KEYS -> dice(15);
+            case SKIPPED_HOUR -> dice(31);
             default -> dice;
           };
       edges[edge.ordinal()] =
           own.chance(spec.workload().edges().getOrDefault(edge.toString(), 0.0));
     }
     long anyMillis = FIRST_ORIGIN_MILLIS + Dice.below(10 * YEAR_MILLIS, dice.nextLong());
+    Optional<Long> turn =
+        JvmOptions.of(spec.pipeline())
+            .zone()
+            .filter(named -> has(Edge.SKIPPED_HOUR))
+            .flatMap(CalendarTurns::skippedIn)
+            .or(
+                () ->
+                    has(Edge.CALENDAR_TURNS)
+                        ? Optional.of(CalendarTurns.any(calendar))
+                        : Optional.empty());
     epochMillis =
         startMillis.orElse(
-            has(Edge.CALENDAR_TURNS)
-                ? CalendarTurns.startBefore(calendar, anyMillis, spanMillis)
-                : anyMillis);
+            turn.map(at -> CalendarTurns.startBefore(at, anyMillis, spanMillis)).orElse(anyMillis));
     boolean crossing = dice.chance(2 / 3.0);
     long beforeZero =
         (long)

@@ -1,7 +1,5 @@
-package dev.tidemark.trial;
+package dev.tidemark.spec;
 
-import dev.tidemark.determinism.MachineSetup;
-import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.verdict.BadInputException;
 import java.nio.charset.Charset;
 import java.util.HashMap;
@@ -16,7 +14,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What a spec says of its JVMs, read as a JVM on Linux would: a property beats a variable. */
-record JvmOptions(Map<String, String> properties, Map<String, String> variables) {
+public record JvmOptions(Map<String, String> properties, Map<String, String> variables) {
   /** In both lists, a later one wins. */
   private static final List<String> VARIABLES =
       List.of("JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS", "JVM_ARGS", "FLINK_ENV_JAVA_OPTS");
@@ -35,11 +33,11 @@ record JvmOptions(Map<String, String> properties, Map<String, String> variables)
   private static final Pattern ENCODING = Pattern.compile("\\.([^@]+)");
   private static final Pattern POSIX_LOCALE = Pattern.compile("([a-z]{2,3})(?:_([A-Z]{2}))?\\b");
 
-  static JvmOptions of(PipelineSpec pipeline) {
+  public static JvmOptions of(PipelineSpec pipeline) {
     return of(pipeline.configuration(), pipeline.environment());
   }
 
-  static JvmOptions of(Map<String, String> settings, Map<String, String> environment) {
+  public static JvmOptions of(Map<String, String> settings, Map<String, String> environment) {
     Map<String, String> variables = new HashMap<>(environment);
     settings.forEach(
         (key, value) -> {
@@ -60,17 +58,7 @@ record JvmOptions(Map<String, String> properties, Map<String, String> variables)
     }
   }
 
-  /** The machine with what is named here, and otherwise with the given choices. */
-  MachineSetup over(TimeZone zone, Locale locale, Charset charset, boolean manyProcesses) {
-    return new MachineSetup(
-        zone().orElse(zone),
-        locale().orElse(locale),
-        charset().orElse(charset),
-        properties,
-        manyProcesses);
-  }
-
-  Optional<TimeZone> zone() {
+  public Optional<TimeZone> zone() {
     return firstSet(properties.get("user.timezone"), variables.get("TZ"))
         .map(JvmOptions::zoneNamed);
   }
@@ -87,7 +75,7 @@ record JvmOptions(Map<String, String> properties, Map<String, String> variables)
     return zone;
   }
 
-  Optional<Locale> locale() {
+  public Optional<Locale> locale() {
     Optional<Locale> ofSystem = systemLocale().map(JvmOptions::posixLocale);
     if (!properties.containsKey("user.language") && !properties.containsKey("user.country")) {
       return ofSystem;
@@ -100,7 +88,7 @@ record JvmOptions(Map<String, String> properties, Map<String, String> variables)
   }
 
   /** A locale that names no encoding, such as C or de_DE, is taken for the narrowest. */
-  Optional<Charset> charset() {
+  public Optional<Charset> charset() {
     return firstSet(properties.get("file.encoding"))
         .filter(name -> !name.equals("COMPAT"))
         .or(() -> systemLocale().map(JvmOptions::encodingOf))
