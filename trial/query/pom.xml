@@ -124,7 +124,8 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
           <!-- Most of the tests' code is generated and runs once, so optimizing it costs more than it gains. -->
-          <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC</argLine>
+          <!-- Without intrinsics, Math is StrictMath, so the tests' Flink computes as it does in a trial. -->
+          <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-InlineIntrinsics</argLine>
         </configuration>
       </plugin>
     </plugins>

@@ -1,5 +1,6 @@
 package dev.tidemark.dist.flink;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -144,6 +145,27 @@ class OwnQueryIT {
             "CAST(d AS TIME(3)), CAST(d AS TIME(3)), CAST(d AS TIME), CAST(CAST(d AS TIME(3)) AS STRING),"
                 + " EXTRACT(MILLISECOND FROM CAST(d AS TIME)), EXTRACT(MILLISECOND FROM CAST(d AS TIME(1))),"
                 + " k || '_' LIKE '%\\_', k || '%' NOT LIKE '%\\%'");
+    assertThat(verdicts(script, script, release)).allSatisfy(each -> requirePass(each, script));
+  }
+
+  /** Flink computes some in its runtime and some in generated code, by the operand's type. */
+  @ParameterizedTest
+  @ValueSource(strings = {"1.20", "2.3"})
+  void logarithmsAndTheirKinHaveTheSameLastBit(String release) throws IOException {
+    List<String> values =
+        Stream.of("x", "d", "n")
+            .flatMap(
+                column ->
+                    Stream.of("LN(# + 1)", "LOG10(# + 1)", "LOG2(# + 1)", "SIN(#)", "COS(#)", "TAN(#)", "EXP(# / 1000)", "POWER(#, 0.37)", "POWER(#, 0.37E0)")
+                        .map(form -> form.replace("#", column)))
+            .toList();
+    String script =
+        scriptOf(
+            "x DOUBLE, d DECIMAL(10, 2), n INT",
+            IntStream.range(0, values.size())
+                .mapToObj(at -> "c" + at + " DOUBLE")
+                .collect(Collectors.joining(", ")),
+            String.join(", ", values));
     assertThat(verdicts(script, script, release)).allSatisfy(each -> requirePass(each, script));
   }
 

@@ -141,11 +141,7 @@ final class Redirects {
     replace("java/net/InetAddress", "getLocalHost getCanonicalHostName", HOOKS + "Machine");
     // An engine reads single properties for itself, and hands whole sets to the pipeline.
     replace(SYSTEM, "getProperties getenv", HOOKS + "Settings");
-    // Math may round differently on another processor or JDK, or once compiled.
-    replace(
-        "java/lang/Math",
-        "sin cos tan asin acos atan atan2 sinh cosh tanh exp expm1 log log10 log1p cbrt hypot",
-        "java/lang/StrictMath");
+    replace("java/lang/Math", StrictCalls.INEXACT, "java/lang/StrictMath");
     replace("java/lang/Math", "pow", HOOKS + "Powers");
   }
 
