@@ -2,9 +2,9 @@ package dev.tidemark.trial;
 
 import dev.tidemark.sim.Throwables;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.spec.expression.FormulaOverflowException;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
-import dev.tidemark.workload.SumOverflowException;
 
 /** The ending of a trial that something thrown has cut short. */
 final class Breakdowns {
@@ -34,7 +34,7 @@ final class Breakdowns {
       return "the job cannot be built on this seed's machine, which may have another locale, time zone or charset. "
           + thrown.getMessage();
     }
-    if (thrown instanceof SumOverflowException) {
+    if (thrown instanceof FormulaOverflowException) {
       return String.valueOf(thrown.getMessage());
     }
     if (thrown instanceof EngineFailure) {

@@ -201,7 +201,8 @@ public final class RowFormula {
           ignored.add(name);
           return;
         }
-        Value value = new Translator(code, new Names()).translate(formula);
+        Translator translator = new Translator(code, new Names());
+        Value value = written ? translator.translate(formula) : translator.intermediate(formula);
         names.putIfAbsent(name, value);
         if (written) {
           Use use =

@@ -5,6 +5,7 @@ import static java.lang.Double.longBitsToDouble;
 
 import dev.tidemark.spec.EventFormula;
 import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.spec.expression.FormulaOverflowException;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Type;
 import java.util.Arrays;
@@ -117,7 +118,7 @@ final class Totals implements Aggregates {
     try {
       return Program.exact(Math.addExact(a, b));
     } catch (ArithmeticException overflow) {
-      throw new SumOverflowException();
+      throw FormulaOverflowException.ofSum();
     }
   }
 

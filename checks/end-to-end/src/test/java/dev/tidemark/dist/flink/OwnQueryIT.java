@@ -1,6 +1,5 @@
 package dev.tidemark.dist.flink;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,6 +16,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -156,7 +156,16 @@ class OwnQueryIT {
         Stream.of("x", "d", "n")
             .flatMap(
                 column ->
-                    Stream.of("LN(# + 1)", "LOG10(# + 1)", "LOG2(# + 1)", "SIN(#)", "COS(#)", "TAN(#)", "EXP(# / 1000)", "POWER(#, 0.37)", "POWER(#, 0.37E0)")
+                    Stream.of(
+                            "LN(# + 1)",
+                            "LOG10(# + 1)",
+                            "LOG2(# + 1)",
+                            "SIN(#)",
+                            "COS(#)",
+                            "TAN(#)",
+                            "EXP(# / 1000)",
+                            "POWER(#, 0.37)",
+                            "POWER(#, 0.37E0)")
                         .map(form -> form.replace("#", column)))
             .toList();
     String script =

@@ -4,11 +4,11 @@ import static dev.tidemark.spec.expression.Type.NULL;
 import static java.lang.Double.longBitsToDouble;
 
 import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.spec.expression.FormulaOverflowException;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.stages.WindowProjection;
-import dev.tidemark.workload.SumOverflowException;
 import java.util.Arrays;
 import java.util.Locale;
 
@@ -146,7 +146,7 @@ final class Folds {
     try {
       return Program.exact(Math.addExact(a, b));
     } catch (ArithmeticException overflow) {
-      throw new SumOverflowException();
+      throw FormulaOverflowException.ofSum();
     }
   }
 }

@@ -2,8 +2,10 @@ package dev.tidemark.query.sql;
 
 import org.apache.calcite.linq4j.function.Strict;
 
-/** Flink's {@link Functions} of doubles, which give NaN where Calcite's throw. A job in a trial gets
- * the bits of {@link StrictMath} on every processor, and so does a query. */
+/**
+ * Flink's {@link Functions} of doubles, which give NaN where Calcite's throw. A job in a trial gets
+ * the bits of {@link StrictMath} on every processor, and so does a query.
+ */
 @Strict
 public final class Maths {
   private Maths() {}

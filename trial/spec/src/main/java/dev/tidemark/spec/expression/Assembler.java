@@ -10,6 +10,10 @@ import java.util.stream.Stream;
 
 /** Builds a {@link Program} step by step, and converts numbers between types on the way. */
 public final class Assembler {
+  /** Enough for the product of two of SQL's widest decimals. */
+  private static final int MOST_DIGITS_ON_THE_WAY = 76;
+
+  private final List<Program.Result> results = new ArrayList<>();
   private final List<Step> steps = new ArrayList<>();
   private final List<Long> initial = new ArrayList<>();
   private final List<Boundary> boundaries = new ArrayList<>();
@@ -25,14 +29,24 @@ public final class Assembler {
   }
 
   public Program build() {
-    return new Program(steps, initial.stream().mapToLong(Long::longValue).toArray(), boundaries);
+    return new Program(
+        steps, initial.stream().mapToLong(Long::longValue).toArray(), boundaries, results);
+  }
+
+  /** Notes that the program's caller reads this value. */
+  Value result(Expression source, Value value) {
+    requireScale(value.type().scale(), Type.MAX_SCALE);
+    results.add(new Program.Result(source.text(), value));
+    return value;
   }
 
   /** A step whose first two operands meet at a boundary. Of two that read alike, one is noted. */
   Value stepAt(Expression source, Boundary.Kind kind, Op op, Type type, Value... operands) {
     Value result = step(op, type, operands);
     String text = source.text();
-    if (boundaries.stream().noneMatch(known -> known.toString().equals(text))) {
+    // With more decimals, no register holds the operands, so no input could be seen to meet it.
+    if (operands[0].type().scale() <= Type.MAX_SCALE
+        && boundaries.stream().noneMatch(known -> known.toString().equals(text))) {
       boundaries.add(new Boundary(text, kind, operands[0], operands[1], result));
     }
     return result;
@@ -99,15 +113,21 @@ public final class Assembler {
     return new Value[] {a, b};
   }
 
+  /** The type of a step on the way to a result. */
   static Type exact(int scale) {
-    if (scale > Type.MAX_SCALE) {
-      throw new Mistake(
-          "an exact number has at most " + Type.MAX_SCALE + " digits after its point");
-    }
+    requireScale(scale, MOST_DIGITS_ON_THE_WAY);
     return new Type(Kind.EXACT, scale, false);
   }
 
+  static void requireScale(int scale, int most) {
+    if (scale > most) {
+      throw new Mistake("an exact number has at most " + most + " digits after its point");
+    }
+  }
+
   private Value power(int exponent) {
-    return constant(Type.powerOfTen(exponent));
+    return exponent <= Type.MAX_SCALE
+        ? constant(Type.powerOfTen(exponent))
+        : step(Op.MULTIPLY, Type.INTEGER, power(Type.MAX_SCALE), power(exponent - Type.MAX_SCALE));
   }
 }

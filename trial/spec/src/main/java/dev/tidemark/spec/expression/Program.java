@@ -5,15 +5,18 @@ import static dev.tidemark.spec.expression.Type.bits;
 import static java.lang.Double.longBitsToDouble;
 
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Straight-line code over an array of registers. The caller fills the input registers, runs it and
  * reads the results; nothing is allocated. As in SQL, null spreads through operators, and so does a
- * division by zero. Exact arithmetic throws rather than wrap around.
+ * division by zero. Exact arithmetic never wraps around: a run in which a step passes 64 bits is
+ * repeated as a {@link WideRun}.
  */
 public final class Program {
   enum Op {
@@ -45,6 +48,10 @@ public final class Program {
 
   record Step(Op op, int result, int first, int second, int third) {}
 
+  /** A value that the caller reads, so it must fit in its register. */
+  record Result(String formula, Value value) {}
+
+  private static final int NONE = -1;
   private static final RoundingMode[] MODES = RoundingMode.values();
 
   private final Step[] steps;
@@ -52,10 +59,20 @@ public final class Program {
 
   private final List<Boundary> boundaries;
 
-  Program(List<Step> steps, long[] initial, List<Boundary> boundaries) {
+  private final WideRun wide;
+
+  /**
+   * Whether the last run was too wide, in which case the next is not tried in 64 bits, since an
+   * exception costs more than wide arithmetic. Both give the same values, so threads may race on
+   * it.
+   */
+  private boolean wasWide;
+
+  Program(List<Step> steps, long[] initial, List<Boundary> boundaries, List<Result> results) {
     this.boundaries = List.copyOf(boundaries);
     this.steps = steps.toArray(Step[]::new);
     this.initial = initial;
+    wide = new WideRun(this.steps, List.copyOf(results));
   }
 
   /** Registers with the constants in place, for any number of runs on one thread. */
@@ -72,10 +89,24 @@ public final class Program {
     return columns;
   }
 
+  /**
+   * @throws FormulaOverflowException if a formula's own value does not fit in 64 bits
+   */
   public void run(long[] registers) {
-    for (Step step : steps) {
-      registers[step.result] =
-          compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
+    if (wasWide || !runsIn64Bits(registers)) {
+      wasWide = wide.run(registers, NONE);
+    }
+  }
+
+  private boolean runsIn64Bits(long[] registers) {
+    try {
+      for (Step step : steps) {
+        registers[step.result] =
+            compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
+      }
+      return true;
+    } catch (ArithmeticException overflow) {
+      return false;
     }
   }
 
@@ -86,10 +117,14 @@ public final class Program {
 
   /** Runs as a job would that has one boundary wrong. */
   public void runWrongly(long[] registers, Boundary wrong) {
-    for (Step step : steps) {
-      long value =
-          compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
-      registers[step.result] = step.result == wrong.result && value != NULL ? value ^ 1 : value;
+    try {
+      for (Step step : steps) {
+        long value =
+            compute(step.op, registers[step.first], registers[step.second], registers[step.third]);
+        registers[step.result] = step.result == wrong.result && value != NULL ? value ^ 1 : value;
+      }
+    } catch (ArithmeticException overflow) {
+      wide.run(registers, wrong.result);
     }
   }
 
@@ -106,6 +141,23 @@ public final class Program {
 
   /** Runs for a range of rows at once. Each register is a column, with a cell for each row. */
   public void run(long[][] registers, int from, int to) {
+    try {
+      runIn64Bits(registers, from, to);
+    } catch (ArithmeticException overflow) {
+      long[] ofRow = new long[registers.length];
+      for (int row = from; row < to; row++) {
+        for (int register = 0; register < ofRow.length; register++) {
+          ofRow[register] = registers[register][row];
+        }
+        run(ofRow);
+        for (Step step : steps) {
+          registers[step.result][row] = ofRow[step.result];
+        }
+      }
+    }
+  }
+
+  private void runIn64Bits(long[][] registers, int from, int to) {
     for (Step step : steps) {
       Op op = step.op;
       long[] a = registers[step.first];
@@ -119,7 +171,7 @@ public final class Program {
   }
 
   /** The commonest steps come first, in a method that is small enough to be inlined. */
-  private static long compute(Op op, long a, long b, long c) {
+  static long compute(Op op, long a, long b, long c) {
     if (op == Op.COALESCE) {
       return a == NULL ? b : a;
     } else if (a == NULL || b == NULL) {
@@ -149,14 +201,14 @@ public final class Program {
       case LEAST -> Math.min(a, b);
       case GREATEST -> Math.max(a, b);
       case EQUAL -> a == b ? 1 : 0;
-      case DIVIDE_ROUNDED -> b == 0 ? NULL : divide(a, b, MODES[(int) c]);
+      case DIVIDE_ROUNDED -> b == 0 ? NULL : divide(a, b, modeOf(c));
       case TO_FLOATING -> bits(a / (double) b);
       case FLOATING_ADD -> bits(longBitsToDouble(a) + longBitsToDouble(b));
       case FLOATING_SUBTRACT -> bits(longBitsToDouble(a) - longBitsToDouble(b));
       case FLOATING_MULTIPLY -> bits(longBitsToDouble(a) * longBitsToDouble(b));
       case FLOATING_DIVIDE -> b == 0 ? NULL : bits(longBitsToDouble(a) / longBitsToDouble(b));
       case FLOATING_LESS -> longBitsToDouble(a) < longBitsToDouble(b) ? 1 : 0;
-      case FLOATING_ROUND -> round(longBitsToDouble(a), (int) b, MODES[(int) c]);
+      case FLOATING_ROUND -> narrowed(rounded(longBitsToDouble(a), (int) b, c));
       case NOT -> 1 - a;
       case AND -> a & b;
       case IS_NULL -> 0;
@@ -177,10 +229,19 @@ public final class Program {
     return BigDecimal.valueOf(dividend).divide(BigDecimal.valueOf(divisor), mode).longValueExact();
   }
 
-  private static long round(double value, int scale, RoundingMode mode) {
+  static RoundingMode modeOf(long ordinal) {
+    return MODES[(int) ordinal];
+  }
+
+  /** Null unless the value is finite. */
+  static @Nullable BigInteger rounded(double value, int scale, long mode) {
     double scaled = value * Type.powerOfTen(scale);
     return Double.isFinite(scaled)
-        ? exact(new BigDecimal(scaled).setScale(0, mode).longValueExact())
-        : NULL;
+        ? new BigDecimal(scaled).setScale(0, modeOf(mode)).toBigIntegerExact()
+        : null;
+  }
+
+  private static long narrowed(@Nullable BigInteger value) {
+    return value == null ? NULL : exact(value.longValueExact());
   }
 }

@@ -49,7 +49,13 @@ public final class Translator {
     this.scope = scope;
   }
 
+  /** A value that the program's caller reads, so it must fit in 64 bits. */
   public Value translate(Expression expression) {
+    return code.result(expression, intermediate(expression));
+  }
+
+  /** A value that only other formulas use, so it may have any size. */
+  public Value intermediate(Expression expression) {
     if (expression instanceof Numeral numeral) {
       BigDecimal value = numeral.value().setScale(Math.max(0, numeral.value().scale()));
       if (value.unscaledValue().bitLength() >= Long.SIZE) {
@@ -88,7 +94,8 @@ public final class Translator {
       case "or" -> not(and(not(truth(call, 0, 2)), not(truth(call, 1, 2))));
       case "if" -> choose(truth(call, 0, 3), pair(call, 1));
       case "coalesce" -> coalesce(pair(call, 0));
-      case "is_null" -> code.stepOfType(Op.IS_NULL, Type.BOOLEAN, translate(argument(call, 0, 1)));
+      case "is_null" ->
+          code.stepOfType(Op.IS_NULL, Type.BOOLEAN, intermediate(argument(call, 0, 1)));
       case "abs" -> absolute(number(call, 0, 1));
       case "least", "greatest" -> extreme(function, number(call, 0, 2), number(call, 1, 2));
       case "double" -> code.floating(number(call, 0, 1));
@@ -98,7 +105,7 @@ public final class Translator {
       case "ceil" -> rounded(call, RoundingMode.CEILING);
       case "trunc" -> rounded(call, RoundingMode.DOWN);
       case "sum", "min", "max", "first", "last" -> scope.total(function, argument(call, 0, 1));
-      case "avg" -> translate(asQuotient(call));
+      case "avg" -> intermediate(asQuotient(call));
       case "count" -> call.arguments().isEmpty() ? scope.count() : countOf(argument(call, 0, 1));
       default -> throw new Mistake(Nearest.unknown("function", function, FUNCTIONS));
     };
@@ -190,6 +197,7 @@ public final class Translator {
     if (!(digits instanceof Numeral numeral) || !numeral.value().toString().matches("\\d{1,2}")) {
       throw new Mistake("'" + call.function() + "' takes a plain count of digits, such as 2");
     }
+    Assembler.requireScale(numeral.value().intValue(), Type.MAX_SCALE);
     Type type = Assembler.exact(numeral.value().intValue());
     Value dividend = number(quotient, 0, 2);
     Value divisor = number(quotient, 1, 2);
@@ -230,18 +238,18 @@ public final class Translator {
     Expression right = argument(call, first + 1, first + 2);
     Name nothing = new Name("null");
     if (!left.equals(nothing) && !right.equals(nothing)) {
-      return code.alike(translate(left), translate(right), call.function());
+      return code.alike(intermediate(left), intermediate(right), call.function());
     }
     if (!call.function().equals("if")) {
       throw new Mistake("'" + call.function() + "' with null is of no use; test with is_null(x)");
     }
-    Value some = translate(left.equals(nothing) ? right : left);
+    Value some = intermediate(left.equals(nothing) ? right : left);
     Value none = code.constant(Type.NULL, some.type().orNull(true));
     return left.equals(nothing) ? new Value[] {none, some} : new Value[] {some, none};
   }
 
   private Value number(Call call, int index, int arity) {
-    Value value = translate(argument(call, index, arity));
+    Value value = intermediate(argument(call, index, arity));
     if (!value.type().numeric()) {
       throw new Mistake("'" + call.function() + "' needs a number, not " + value.type());
     }
@@ -249,7 +257,7 @@ public final class Translator {
   }
 
   private Value truth(Call call, int index, int arity) {
-    Value value = translate(argument(call, index, arity));
+    Value value = intermediate(argument(call, index, arity));
     if (value.type().kind() != Kind.BOOLEAN) {
       throw new Mistake("'" + call.function() + "' needs a boolean, not " + value.type());
     }

@@ -130,7 +130,7 @@ class GeneratedFormulasTest {
   }
 
   @Test
-  void eachHasItsValueOrStopsAtAnOverflow() {
+  void eachHasItsValueUnlessThatItselfIsTooWide() {
     Random random = new Random(1);
     int computed = 0;
     for (int tried = 0; tried < 5_000; tried++) {
@@ -141,8 +141,13 @@ class GeneratedFormulasTest {
             .as(term.text)
             .isEqualTo(term.value == null ? null : term.value.stripTrailingZeros());
         computed++;
-      } catch (ArithmeticException overflow) {
-        assertThat(term.text).as("only an extreme overflows").containsPattern("\\d{19}|\\*.*\\*");
+      } catch (FormulaOverflowException overflow) {
+        BigDecimal named =
+            new BigDecimal(
+                String.valueOf(overflow.getMessage())
+                    .replaceAll(".* gives (\\S+), which .*", "$1"));
+        assertThat(named).as(term.text).isEqualByComparingTo(term.value);
+        assertThat(named.unscaledValue().abs().bitLength()).isGreaterThanOrEqualTo(Long.SIZE);
       }
     }
     assertThat(computed).isGreaterThan(4_000);

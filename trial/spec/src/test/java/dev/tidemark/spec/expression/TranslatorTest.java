@@ -14,31 +14,35 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class TranslatorTest {
+  /** Every name stands for the same value. */
+  private static Scope scopeOf(Assembler code, Value named) {
+    return new Scope() {
+      @Override
+      public Value name(String name) {
+        return named;
+      }
+
+      @Override
+      public long text(String literal) {
+        return literal.hashCode();
+      }
+
+      @Override
+      public Value total(String function, Expression perEvent) {
+        return count();
+      }
+
+      @Override
+      public Value count() {
+        return code.constant(3);
+      }
+    };
+  }
+
   /** Evaluates an expression in which every name is a null integer. */
   static String evaluate(String text) {
     Assembler code = new Assembler();
-    Scope scope =
-        new Scope() {
-          @Override
-          public Value name(String name) {
-            return code.constant(Type.NULL, Type.INTEGER.orNull(true));
-          }
-
-          @Override
-          public long text(String literal) {
-            return literal.hashCode();
-          }
-
-          @Override
-          public Value total(String function, Expression perEvent) {
-            return count();
-          }
-
-          @Override
-          public Value count() {
-            return code.constant(3);
-          }
-        };
+    Scope scope = scopeOf(code, code.constant(Type.NULL, Type.INTEGER.orNull(true)));
     Value value = new Translator(code, scope).translate(Parser.parse(text));
     long[] registers = code.build().newRegisters();
     code.build().run(registers);
@@ -116,7 +120,41 @@ class TranslatorTest {
 
   @Test
   void exactArithmeticNeverWrapsAround() {
-    assertThatThrownBy(() -> evaluate("4e18 * 3")).isInstanceOf(ArithmeticException.class);
+    assertThatThrownBy(() -> evaluate("4e18 * 3"))
+        .isInstanceOf(FormulaOverflowException.class)
+        .hasMessageContaining("'4000000000000000000 * 3' gives 12000000000000000000");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+      trunc(50000000000 * 412000000 / 412000000)                ; 50000000000
+      round(1.23456789 * 2.00000001 * 1000.00000001, 2)         ; 2469.14
+      if(count() > 5, 4e18 * 3, 7)                              ; 7
+      4e18 * 3 > 4e18 * 2 + 4e18 - 1                            ; true
+      double(4e18 * 4)                                          ; 1.6E19d
+      floor(double(4e18) * 4) % 7                               ; 2
+      """)
+  void aStepOnTheWayMayPass64Bits(String expression, String value) {
+    assertThat(evaluate(expression)).isEqualTo(value);
+  }
+
+  @Test
+  void aWideRowAmongColumnsLeavesTheOthersAsTheyAre() {
+    Assembler code = new Assembler();
+    Value amount = code.input(Type.INTEGER, false);
+    Value result =
+        new Translator(code, scopeOf(code, amount)).translate(Parser.parse("trunc(x * x / 1e9)"));
+    Program program = code.build();
+    long[][] columns = program.newColumns(4);
+    columns[amount.register()] = new long[] {1_000_000, 50_000_000_000L, Type.NULL, 2_000_000};
+
+    program.run(columns, 0, 4);
+
+    assertThat(columns[result.register()])
+        .containsExactly(1_000, 2_500_000_000_000L, Type.NULL, 4_000);
   }
 
   @Property(seed = "1", tries = 300)

@@ -18,7 +18,9 @@ class LocalMidnightTest {
 
   private static long trialsThatCross(int hourUtc) {
     return LongStream.range(0, 1_000)
-        .map(seed -> CalendarTurns.startBefore(CalendarTurns.any(new Dice(seed, 4)), seed * HOUR, SPAN))
+        .map(
+            seed ->
+                CalendarTurns.startBefore(CalendarTurns.any(new Dice(seed, 4)), seed * HOUR, SPAN))
         .filter(start -> Math.floorMod(hourUtc * HOUR - start, 24 * HOUR) < SPAN)
         .count();
   }
