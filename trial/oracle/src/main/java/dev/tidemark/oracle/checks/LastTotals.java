@@ -152,11 +152,11 @@ final class LastTotals {
     }
   }
 
-  void finishRolledBack() {
-    endsUnmatched.values().stream().distinct().forEach(this::judge);
+  void finishRolledBack(UndoneTotals undone) {
+    endsUnmatched.values().stream().distinct().forEach(last -> judge(last, undone));
   }
 
-  private void judge(Unmatched last) {
+  private void judge(Unmatched last, UndoneTotals undone) {
     row.read(last.rows, last.index);
     Pane pane = Objects.requireNonNull(find());
     Set<Outcome> outcomes = EnumSet.noneOf(Outcome.class);
@@ -164,7 +164,7 @@ final class LastTotals {
       outcomes.add(
           last.equals(endsUnmatched.get(new Slot(pane, slot)))
               ? unmatchedRow.asLast(
-                  pane, last.rows.lineage(last.index), unmatchedRow.writes(pane, slot))
+                  pane, last.rows.lineage(last.index), undone.countsOf(last.rows, last.index), unmatchedRow.writes(pane, slot))
               : Outcome.PASS);
     }
     if (outcomes.equals(Set.of(Outcome.FAIL))) {
@@ -212,7 +212,7 @@ final class LastTotals {
                   Words.time(pane.window().end()),
                   row.windowLineage
                       ? "it was rolled back, and fits several partners. Give the output a field that tells partners apart"
-                      : "its values do not tell whether it is older than the row that it replaced. Set contract.window.lineage to checked");
+                      : "its values do not tell whether it is older than the row that it replaced. " + (context.hindsight.byValues() ? "Give the output a field with count()" : "Set contract.window.lineage to checked"));
     }
   }
 

@@ -366,7 +366,7 @@ public final class ResultCheck implements RowCheck {
           missing.finish(pane, shared.unfinished(pane));
           lastTotals.finish(pane);
         });
-    lastTotals.finishRolledBack();
+    lastTotals.finishRolledBack(undone);
   }
 
   public Course courseOf(Pane pane) {

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.checks;
 
+import java.util.LongSummaryStatistics;
+import java.util.function.Predicate;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.claims.SurvivorListener;
@@ -70,6 +72,12 @@ final class UndoneTotals implements SurvivorListener {
   private final List<Integer> savedEpochs = new ArrayList<>();
   private final Map<Integer, List<Written>> rowsByRestart = new TreeMap<>();
   private @Nullable PossiblePartners partners;
+
+  /**
+   * By the place of its write, the counts of the totals that an upsert's row looks like. It is kept
+   * only where rows have no lineage to tell that.
+   */
+  private final Map<Long, LongSummaryStatistics> counts = new HashMap<>();
 
   UndoneTotals(
       CheckContext context,
@@ -151,9 +159,15 @@ final class UndoneTotals implements SurvivorListener {
           sessions.values().forEach(ofKey -> ofKey.forEach(this::fire));
           open.values().stream()
               .flatMap(List::stream)
+              .filter(each -> countsOf(each.rows, each.index) == null)
               .forEach(each -> report.accept(each.rows, each.index));
           List.of(open, fixed, sessions).forEach(Map::clear);
         });
+  }
+
+  /** How many events a row may have had in its own history, or null if that is not known. */
+  @Nullable LongSummaryStatistics countsOf(Rows rows, int index) {
+    return counts.get(rows.sequence(index));
   }
 
   private void open(Written written) {
@@ -208,6 +222,9 @@ final class UndoneTotals implements SurvivorListener {
     for (int next = from; next < to; next++) {
       long id = context.inputs.eventOf(lineages[next]);
       if (id == Inputs.NO_EVENT) {
+        open.values().stream()
+            .flatMap(List::stream)
+            .forEach(each -> counts.remove(each.rows.sequence(each.index)));
         open.clear();
       } else if (context.inputs.nameOf(EventIds.input(id)).equals(rule.input())) {
         context.scenario.workload().load(id, event);
@@ -270,9 +287,22 @@ final class UndoneTotals implements SurvivorListener {
 
   private void fire(RowFacts total) {
     List<Written> rows = open.get(new Place(total.key, total.windowStart, total.windowEnd));
-    if (rows != null && total.count > 0) {
-      rows.removeIf(
-          each -> row.read(each.rows, each.index) && isThatOf(total, each.surePartnerTime));
+    if (rows == null || total.count == 0) {
+      return;
     }
+    Predicate<Written> fits =
+        each -> row.read(each.rows, each.index) && isThatOf(total, each.surePartnerTime);
+    if (row.windowLineage || !context.contract.upserts()) {
+      rows.removeIf(fits);
+      return;
+    }
+    rows.stream()
+        .filter(fits)
+        .forEach(
+            each ->
+                counts
+                    .computeIfAbsent(
+                        each.rows.sequence(each.index), first -> new LongSummaryStatistics())
+                    .accept(total.count));
   }
 }

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.checks;
 
+import java.util.LongSummaryStatistics;
+import org.jspecify.annotations.Nullable;
 import static dev.tidemark.oracle.checks.Pairing.NO_TOTAL;
 
 import dev.tidemark.oracle.model.Pane;
@@ -65,20 +67,31 @@ final class UnmatchedRow {
     return sessions() || events <= leftOut.count(row.shape.key(), row.shape.windowStart());
   }
 
-  /** It may be last if it has more events than the floor, and no more than there are. */
-  Outcome asLast(Pane pane, long lineage, Writes writes) {
+  /**
+   * It may be last if it has more events than the floor, and no more than there are.
+   *
+   * @param counts without lineage, those of the totals of its own history that it looks like
+   */
+  Outcome asLast(Pane pane, long lineage, @Nullable LongSummaryStatistics counts, Writes writes) {
     int extra = leftOut.count(pane.key(), pane.window().start());
     boolean floored = writes.floor() != NO_TOTAL;
     // A rolled-back session may hold events that the replay gave to another.
     if (writes.lost() || (!floored && (sessions() || !row.windowLineage))) {
       return Outcome.PASS;
     }
-    if (!row.windowLineage) {
-      boolean noNewer = writes.sureFloor() == pane.totals() - 1 && extra == 0;
-      return noNewer ? Outcome.FAIL : Outcome.INCONCLUSIVE;
-    }
     int least = floored ? pane.total(writes.floor()).count() + 1 : 1;
     int most = pane.count() + extra;
+    if (!row.windowLineage) {
+      if (counts != null && Math.max(least, counts.getMin()) <= Math.min(most, counts.getMax())) {
+        return Outcome.PASS;
+      }
+      boolean noNewer = writes.sureFloor() == pane.totals() - 1 && extra == 0;
+      boolean older =
+          counts != null
+              && writes.sureFloor() != NO_TOTAL
+              && counts.getMax() <= pane.total(writes.sureFloor()).count();
+      return noNewer || older ? Outcome.FAIL : Outcome.INCONCLUSIVE;
+    }
     return Math.max(least, fewestEvents(lineage)) <= Math.min(most, mostEvents(pane, lineage))
         ? Outcome.PASS
         : Outcome.FAIL;
