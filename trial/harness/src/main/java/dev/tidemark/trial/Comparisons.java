@@ -94,14 +94,9 @@ final class Comparisons implements Comparison.Runs {
 
   private Verdict compare(Observed rows) {
     try {
-      Comparison.Result result = byQueries(rows);
-      if (result.findings().isEmpty() && !spec.contract().queriesAll()) {
-        long pace = nextPace();
-        Observed baseline = calm(own.plan(), spec.pipeline(), own.input(), pace);
-        result = new Comparison(spec, rows, baseline, this).judge().or(result);
-        if (result.findings().isEmpty()) {
-          result = new Comparison.Result(movedTimes(baseline, pace), null).or(result);
-        }
+      Comparison.Result result = judge(rows);
+      if (result.afterIdleness() && agreesWhenAwake()) {
+        result = new Comparison.Result(List.of(), null);
       }
       String waiting = faulty.seen.sightings().whyRowsMayWait();
       if (waiting != null && Withdrawal.onlyMissingRows(result.findings())) {
@@ -113,6 +108,39 @@ final class Comparisons implements Comparison.Runs {
       return conclude(List.of(), unfinished.ending);
     } catch (OutOfMemoryError e) {
       return conclude(List.of(), Breakdowns.endingBy(e));
+    }
+  }
+
+  private Comparison.Result judge(Observed rows) {
+    Comparison.Result queried = byQueries(rows);
+    if (!queried.findings().isEmpty() || spec.contract().queriesAll()) {
+      return queried;
+    }
+    long pace = nextPace();
+    Observed baseline = calm(own.plan(), spec.pipeline(), own.input(), pace);
+    Comparison.Result result = new Comparison(spec, rows, baseline, this).judge().or(queried);
+    return result.findings().isEmpty()
+        ? new Comparison.Result(movedTimes(baseline, pace), null).or(result)
+        : result;
+  }
+
+  /**
+   * A source that goes idle and returns can make events late, and then no answer is known. So the
+   * same seed and faults are judged again where none goes idle. That can only clear the job: event
+   * time may stand still there, which a right job need not survive.
+   */
+  private boolean agreesWhenAwake() {
+    Plan plan = own.plan().with(Plan.Twist.ASIDE, Plan.Twist.AWAKE);
+    executor.commit.sandbox().use(executor.on(plan, Machines.of(spec, own.pace())));
+    try (ScratchFile other = new ScratchFile()) {
+      Setup setup = new Setup(plan, spec, own.pace(), own.input());
+      Comparisons awake = new Comparisons(executor, setup, other, Recording.NOTHING);
+      Observed rows = awake.faulty.rows;
+      Verdict verdict = awake.faulty.seen.verdict();
+      if (!verdict.ending().repeatable()) {
+        throw new Unfinished(verdict.ending(), String.valueOf(verdict.reason()));
+      }
+      return rows != null && awake.judge(rows).agrees();
     }
   }
 
@@ -255,6 +283,9 @@ final class Comparisons implements Comparison.Runs {
             shown,
             (scenario, findings, scratch, hindsight) -> {
               rows[0] = new Observed(setup.spec(), scenario, texts);
+              if (setup.plan().has(Plan.Twist.AWAKE)) {
+                Objects.requireNonNull(rows[0]).isKeptAwake();
+              }
               return Objects.requireNonNull(rows[0]);
             });
     boolean finished =

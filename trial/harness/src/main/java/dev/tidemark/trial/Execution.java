@@ -238,6 +238,9 @@ final class Execution {
             planned,
             hindsight.byValues());
 
+    if (setup.plan.has(Plan.Twist.AWAKE)) {
+      simulation.keepAwake();
+    }
     if (setup.plan.has(Plan.Twist.WIDER)) {
       simulation.startWider();
     }

@@ -62,6 +62,8 @@ record Plan(
     DENSE_RESENDS,
     /** No event is old by the clock. */
     CLOCK_SET_BACK,
+    /** No source goes idle. */
+    AWAKE,
     /** The machine's clocks do not change for summer time. */
     STEADY_CLOCKS,
     /** The job starts as a rescale to one more task would leave it. */

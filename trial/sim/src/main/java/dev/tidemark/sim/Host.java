@@ -123,7 +123,7 @@ record Host(
 
   @Override
   public long backpressuredMillis() {
-    return run.hindrances.backpressuredMillis();
+    return world.keptAwake ? nowMillis() : run.hindrances.backpressuredMillis();
   }
 
   @Override

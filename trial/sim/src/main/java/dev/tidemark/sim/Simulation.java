@@ -113,6 +113,11 @@ public final class Simulation {
         : OptionalInt.of(older[Math.floorMod(seed / SEEDS_PER_UPGRADE, older.length)]);
   }
 
+  /** Stops the clocks on which tasks measure idleness, as lasting backpressure would. */
+  public void keepAwake() {
+    world.keptAwake = true;
+  }
+
   /** Has the job start as a rescale to one more task would leave it. */
   public void startWider() {
     world.job.startWider();

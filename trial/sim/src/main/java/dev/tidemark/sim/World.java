@@ -37,6 +37,9 @@ final class World {
   final FaultInjector faults;
   final Job job;
 
+  /** Whether no task is to go idle. */
+  boolean keptAwake;
+
   private final List<String> outputs;
   private @Nullable Ending ending;
 

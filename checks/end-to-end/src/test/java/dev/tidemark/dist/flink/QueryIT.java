@@ -191,6 +191,32 @@ class QueryIT {
    */
   @Test
   void anInputThatWaitsForAnothersBacklogAtTheEndLosesNoRow() {
+    Harness harness =
+        pairing(
+            "2m",
+            "workload={events: 1500, keys: 1, span: 20m, inputs: {payments: {partitions: 1}, refunds: {partitions: 1, share: 4%}}}",
+            "faults={search: none, checkpoints: 5, pinned: [{kind: backpressure, point: any-time, role: window, at: 1152s, salt: 2}]}");
+
+    assertThat(verdicts(harness, 3))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+  }
+
+  /** The job's idleness is two minutes. The rows that an idle input still holds are late. */
+  @ParameterizedTest
+  @CsvSource({"2m, PASS", "1h, INCONCLUSIVE"})
+  void aSparseInputIsJudgedWithoutIdlenessIfItIdlesAsTheContractSays(String idleness, Outcome outcome) {
+    Harness harness =
+        pairing(
+            idleness,
+            "workload={events: 1500, keys: 1, span: 1h, inputs: {payments: {partitions: 1}, refunds: {partitions: 1, share: 1%}}}",
+            "faults.search=none");
+
+    assertThat(verdicts(harness, 2))
+        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(outcome));
+  }
+
+  /** Each input is deduplicated, and then they are joined by time. */
+  private static Harness pairing(String idleness, String workload, String faults) {
     String once =
         "(SELECT card, cents, paid_at FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY card, cents, ts ORDER BY paid_at) AS n FROM %s) WHERE n = 1)";
     String pairs =
@@ -200,18 +226,14 @@ class QueryIT {
     String job =
         "CREATE TABLE refunds WITH ('topic' = 'refunds') LIKE payments; INSERT INTO spend "
             + pairs.formatted(once.formatted("payments"), once.formatted("refunds"));
-    Harness harness =
-        spending(
-            "",
-            pairs.formatted(distinct.formatted("payments"), distinct.formatted("refunds")),
-            "pipeline.options.sql=" + job.replace("@", "paid_at"),
-            "pipeline.parallelism=1",
-            "contract.inputs.refunds={key: card, time: ts, fields: {cents: long 1..9}, watermarks: {disorder: 4999ms, idleness: 2m}}",
-            "workload={events: 1500, keys: 1, span: 20m, inputs: {payments: {partitions: 1}, refunds: {partitions: 1, share: 4%}}}",
-            "faults={search: none, checkpoints: 5, pinned: [{kind: backpressure, point: any-time, role: window, at: 1152s, salt: 2}]}");
-
-    assertThat(verdicts(harness, 3))
-        .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
+    return spending(
+        "",
+        pairs.formatted(distinct.formatted("payments"), distinct.formatted("refunds")),
+        "pipeline.options.sql=" + job.replace("@", "paid_at"),
+        "pipeline.parallelism=1",
+        "contract.inputs.refunds={key: card, time: ts, fields: {cents: long 1..9}, watermarks: {disorder: 4999ms, idleness: %s}}".formatted(idleness),
+        workload,
+        faults);
   }
 
   @Test

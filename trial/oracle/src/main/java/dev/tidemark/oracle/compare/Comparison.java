@@ -41,11 +41,24 @@ public final class Comparison {
     @Nullable Observed withTheSameFaults();
   }
 
-  /** What was found, and why some of it could not be judged. */
-  public record Result(List<Finding> findings, @Nullable String reason) {
+  /**
+   * What was found, and why some of it could not be judged.
+   *
+   * @param afterIdleness whether all that could not be judged may stem from sources that went idle
+   *     as the contract allows
+   */
+  public record Result(List<Finding> findings, @Nullable String reason, boolean afterIdleness) {
+    public Result(List<Finding> findings, @Nullable String reason) {
+      this(findings, reason, false);
+    }
+
+    public boolean agrees() {
+      return findings.isEmpty() && reason == null;
+    }
+
     /** This one, unless it has nothing to say. */
     public Result or(Result other) {
-      return findings.isEmpty() && reason == null ? other : this;
+      return agrees() ? other : this;
     }
   }
 
@@ -104,12 +117,21 @@ public final class Comparison {
       reason =
           "the job wrote no result, so there was nothing to compare. Describe fields whose values make it write some";
     }
-    return new Result(findings.list(), findings.list().isEmpty() ? reason : null);
+    return findings.list().isEmpty() && reason != null
+        ? new Result(List.of(), reason, mayStemFromIdleness())
+        : new Result(findings.list(), null);
+  }
+
+  private boolean mayStemFromIdleness() {
+    return outputs.stream().anyMatch(DifferingOutput::differs)
+        && outputs.stream().filter(DifferingOutput::differs).allMatch(DifferingOutput::wasLate)
+        && !faulty.lateAgainstTheContract()
+        && !baseline.lateAgainstTheContract();
   }
 
   private void investigate() {
     probe(0);
-    outputs.forEach(output -> output.excuseLateness("under the faults", faulty));
+    outputs.forEach(output -> output.excuseOwnLateness("under the faults", faulty));
     // An overtaken event is a race that was seen, so it need not come about again.
     for (int left = faulty.overtaken() ? 0 : REPEATS;
         left > 0 && open().stream().anyMatch(each -> each.recurrences() < RECURRENCES);

@@ -19,6 +19,7 @@ final class DifferingOutput {
   private final List<Integer> rightCounts = new ArrayList<>();
   private int recurrences;
   private @Nullable String excuse;
+  private boolean wasLate;
 
   DifferingOutput(String name, int output, Observed faulty, Observed calm) {
     this.name = name;
@@ -27,7 +28,7 @@ final class DifferingOutput {
     baseline = calm.rows.of(output);
     difference = new Difference(baseline, faulty.rows.of(output));
     rightCounts.add(baseline.size());
-    excuseLateness("without faults", calm);
+    excuseOwnLateness("without faults", calm);
   }
 
   boolean differs() {
@@ -80,7 +81,18 @@ final class DifferingOutput {
             .formatted(name, difference.example(), Comparison.DID_NOT_RECUR);
   }
 
-  void excuseLateness(String when, Observed run) {
+  /** For one of the two runs that differ. */
+  void excuseOwnLateness(String when, Observed run) {
+    wasLate |= excuse == null && run.lateness() != null;
+    excuseLateness(when, run);
+  }
+
+  /** Whether its excuse is a late event in one of the two runs that differ. */
+  boolean wasLate() {
+    return wasLate;
+  }
+
+  private void excuseLateness(String when, Observed run) {
     if (excuse == null && run.lateness() != null) {
       excuse = lateness(name, when, run);
     }

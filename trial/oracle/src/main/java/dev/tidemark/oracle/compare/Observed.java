@@ -67,6 +67,8 @@ public final class Observed implements Judge {
 
   private boolean finished;
   private boolean overtaken;
+  private boolean lateAgainstTheContract;
+  private boolean keptAwake;
 
   public Observed(Spec spec, Scenario scenario, RowTexts texts) {
     this.spec = spec;
@@ -98,6 +100,16 @@ public final class Observed implements Judge {
       lateness = lateInLogs().firstInWords;
     }
     return timers.mayUseEventTime() ? lateness : null;
+  }
+
+  /** Whether it broke the contract's watermarks, so that idleness cannot explain a late event. */
+  boolean lateAgainstTheContract() {
+    return lateAgainstTheContract || lateInLogs().firstInWords != null;
+  }
+
+  /** Says that no source will go idle, so the job's watermarks may rightly lag the contract's. */
+  public void isKeptAwake() {
+    keptAwake = true;
   }
 
   private LateInLogs lateInLogs() {
@@ -183,7 +195,7 @@ public final class Observed implements Judge {
     finished = true;
     rows.finish();
     rows.postTo(ledger);
-    if (timers.isEndless() && goesByEventTime()) {
+    if (timers.isEndless() && goesByEventTime() && !keptAwake) {
       lag.report(own);
       lag.reportLead(own);
     }
@@ -209,6 +221,7 @@ public final class Observed implements Judge {
     private final TaskView task;
     private final SentWatermarks.Task sent;
     private final WatermarkLag.Maker maker;
+    private final IdleSpells spells;
     private long watermark = Long.MIN_VALUE;
     private long inherited = Long.MIN_VALUE;
     private boolean wasIdle;
@@ -223,16 +236,19 @@ public final class Observed implements Judge {
       this.task = task;
       sent = watermarks.taskStarted(task);
       maker = lag.taskStarted(task);
+      spells = new IdleSpells(spec.contract(), task.nowMillis());
     }
 
     @Override
     public void opened(int input, int partition, int offset) {
       timetable.rewind(input, partition, offset);
+      spells.opened(input, partition, task.nowMillis());
     }
 
     @Override
     public void read(EventRun run, int from, int to) {
       Inputs.Reader reader = inputs.reader(EventIds.input(run.firstId), task.consumer());
+      spells.heard(run.firstId, task.nowMillis());
       for (int index = from; index < to; index++) {
         lastRead = run.firstId + index;
         lastTime = run.times[index];
@@ -252,6 +268,8 @@ public final class Observed implements Judge {
       if (!(behind || (wasIdle && anotherHasAWatermark()))) {
         return;
       }
+      lateAgainstTheContract |=
+          behind && !spells.hasReturned(id) && !Relations.isResend(workload, id);
       if (spec.logs() != null && time <= highestWatermark) {
         seenLate.add(id);
       }
@@ -293,7 +311,10 @@ public final class Observed implements Judge {
 
     @Override
     public void idleOut(boolean idle) {
-      wasIdle |= idle && duty != WatermarkDuty.NONE;
+      if (idle && duty != WatermarkDuty.NONE) {
+        wasIdle = true;
+        lateAgainstTheContract |= !spells.allAreSilent(task.nowMillis());
+      }
     }
 
     @Override
@@ -329,6 +350,7 @@ public final class Observed implements Judge {
         overtaken |= arriving.time <= Math.min(inherited, sent.watermark());
         return;
       }
+      spells.heard(id, task.nowMillis());
       if (replays) {
         // The rescale has put it behind another subtask's records, so this is no excuse.
         overtaken |= arriving.time <= watermark;

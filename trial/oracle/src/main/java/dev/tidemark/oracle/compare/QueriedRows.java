@@ -69,6 +69,7 @@ public final class QueriedRows {
   private final Reruns reruns;
   private Reading reading = Reading.AS_SENT;
   private Difference difference;
+  private boolean wasLate;
 
   private QueriedRows(String name, int output, RowTable right, Observed run, Reruns reruns) {
     this.name = name;
@@ -113,7 +114,11 @@ public final class QueriedRows {
       run.ledger.reportHeld();
       findings.addAll(run.own);
     }
-    return new Comparison.Result(findings.list(), findings.list().isEmpty() ? doubt : null);
+    if (!findings.list().isEmpty()) {
+      return new Comparison.Result(findings.list(), null);
+    }
+    boolean wasLate = outputs.stream().anyMatch(one -> one.wasLate);
+    return new Comparison.Result(List.of(), doubt, wasLate && !run.lateAgainstTheContract());
   }
 
   /** Returns why it cannot tell, if so. */
@@ -146,6 +151,7 @@ public final class QueriedRows {
     if (run.lateness() != null
         && !(run.onlyResendsWereLate() && dropsResends(asSent))
         && mayBeOfLateRecords()) {
+      wasLate = true;
       return DifferingOutput.lateness(name, "under the faults", run);
     }
     Difference ties = new Difference(difference.expected, other);
