@@ -106,10 +106,17 @@ class JdbcIT {
   void aZombiesLastRowMayHoldAnEventThatWasTooLate() {
     String zombies =
         IntStream.rangeClosed(1, 6)
-            .mapToObj(i -> "{kind: zombie, point: commit-gap, role: sink, checkpoint: " + 3 * i + "}")
+            .mapToObj(
+                i -> "{kind: zombie, point: commit-gap, role: sink, checkpoint: " + 3 * i + "}")
             .collect(Collectors.joining(", ", "faults.pinned=[", "]"));
     try (Harness harness =
-        open(zombies, "faults.search=none", "workload.events=4000", "workload.keys=100", "workload.too-late=10%", "pipeline.parallelism=1")) {
+        open(
+            zombies,
+            "faults.search=none",
+            "workload.events=4000",
+            "workload.keys=100",
+            "workload.too-late=10%",
+            "pipeline.parallelism=1")) {
       assertThat(Examples.verdicts(harness, 11))
           .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
     }

@@ -204,7 +204,8 @@ class QueryIT {
   /** The job's idleness is two minutes. The rows that an idle input still holds are late. */
   @ParameterizedTest
   @CsvSource({"2m, PASS", "1h, INCONCLUSIVE"})
-  void aSparseInputIsJudgedWithoutIdlenessIfItIdlesAsTheContractSays(String idleness, Outcome outcome) {
+  void aSparseInputIsJudgedWithoutIdlenessIfItIdlesAsTheContractSays(
+      String idleness, Outcome outcome) {
     Harness harness =
         pairing(
             idleness,
@@ -231,7 +232,8 @@ class QueryIT {
         pairs.formatted(distinct.formatted("payments"), distinct.formatted("refunds")),
         "pipeline.options.sql=" + job.replace("@", "paid_at"),
         "pipeline.parallelism=1",
-        "contract.inputs.refunds={key: card, time: ts, fields: {cents: long 1..9}, watermarks: {disorder: 4999ms, idleness: %s}}".formatted(idleness),
+        "contract.inputs.refunds={key: card, time: ts, fields: {cents: long 1..9}, watermarks: {disorder: 4999ms, idleness: %s}}"
+            .formatted(idleness),
         workload,
         faults);
   }

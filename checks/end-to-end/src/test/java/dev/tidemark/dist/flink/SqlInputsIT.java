@@ -1,7 +1,6 @@
 package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
@@ -65,11 +64,14 @@ class SqlInputsIT {
   }
 
   @Test
-  void aRecordedMinusZeroIsRefusedOnlyWhereItsSignShows() throws IOException {
+  void aQuerySeesTheSignOfARecordedZero() throws IOException {
     record();
-    String spelled = ALL.replace("id", "d");
-    assertThatThrownBy(() -> require(Outcome.PASS, spelled, spelled, RECORDED))
-        .hasMessageContaining("its 'd' is -0.0");
+    String spelled = "SELECT CAST(e AS STRING) AS v FROM (SELECT d * 2 AS e FROM pay)";
+    require(Outcome.PASS, spelled, spelled, RECORDED);
+    require(Outcome.FAIL, spelled.replace("d * 2", "ABS(d)"), spelled, RECORDED);
+    String joined =
+        "SELECT CAST(a.id AS STRING) AS v FROM pay a JOIN pay b ON a.d = b.d WHERE b.id = 1";
+    require(Outcome.PASS, joined, joined, RECORDED);
     require(Outcome.PASS, ALL + " WHERE d >= 0", ALL + " WHERE d >= 0", RECORDED);
   }
 
@@ -83,11 +85,14 @@ class SqlInputsIT {
 
   private void record() throws IOException {
     String line =
-        "{\"partition\": %d, \"ts\": %d, \"payload\": {\"id\": %d, \"status\": \"NEW\", \"d\": -0.0, \"n\": %3$d, \"due\": \"2023-11-14\", \"fee\": 1}}";
+        "{\"partition\": %d, \"ts\": %d, \"payload\": {\"id\": %d, \"status\": \"NEW\", \"d\": %4$s, \"n\": %3$d, \"due\": \"2023-11-14\", \"fee\": 1}}";
     Files.write(
         folder.resolve("pay.jsonl"),
         IntStream.range(0, 200)
-            .mapToObj(id -> line.formatted(id % 2, FIRST_MILLIS + id * 1_000L, id))
+            .mapToObj(
+                id ->
+                    line.formatted(
+                        id % 2, FIRST_MILLIS + id * 1_000L, id, id % 3 == 0 ? "0.0" : "-0.0"))
             .toList());
   }
 

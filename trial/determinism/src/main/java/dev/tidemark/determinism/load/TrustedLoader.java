@@ -1,9 +1,9 @@
 package dev.tidemark.determinism.load;
 
-import dev.tidemark.determinism.rewrite.StrictCalls;
 import dev.tidemark.determinism.rewrite.EngineLibraries;
 import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.rewrite.Rewriter;
+import dev.tidemark.determinism.rewrite.StrictCalls;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.ResettingLoader;
 import java.io.IOException;
@@ -56,7 +56,9 @@ public final class TrustedLoader extends URLClassLoader implements ResettingLoad
     if (manifest != null) {
       definePackage(packageName, manifest, location);
     }
-    byte[] classFile = Hooks.rewriting(name, () -> Rewriter.trusted(StrictCalls.inClassesOf(name, item.read()), plans));
+    byte[] classFile =
+        Hooks.rewriting(
+            name, () -> Rewriter.trusted(StrictCalls.inClassesOf(name, item.read()), plans));
     return defineClass(
         name, classFile, 0, classFile.length, new CodeSource(location, (CodeSigner[]) null));
   }

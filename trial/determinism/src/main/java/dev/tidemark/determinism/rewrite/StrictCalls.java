@@ -1,7 +1,7 @@
 package dev.tidemark.determinism.rewrite;
 
-import java.util.function.UnaryOperator;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -19,7 +19,8 @@ public final class StrictCalls {
 
   private static final Set<String> METHODS = Set.of((INEXACT + " pow").split(" ", -1));
 
-  private static final String JANINOS_LOADER = "org.codehaus.commons.compiler.util.reflect.ByteArrayClassLoader";
+  private static final String JANINOS_LOADER =
+      "org.codehaus.commons.compiler.util.reflect.ByteArrayClassLoader";
 
   private StrictCalls() {}
 

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import dev.tidemark.logs.store.Frames;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Logs;
@@ -22,7 +23,7 @@ import dev.tidemark.workload.RecordEncoder;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Upstream;
 import dev.tidemark.workload.Workload;
-import dev.tidemark.workload.format.RecordReader;
+import dev.tidemark.workload.format.SpelledJson;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -135,10 +136,11 @@ public final class SavedRecords {
     Wire wire = input.versions().get(event.version).wire();
     try {
       return switch (wire.format()) {
-        case JSON -> {
-          JsonNode object = RecordReader.JSON.readTree(value);
-          yield object.isObject() ? object : spelled(value);
-        }
+        // A job may read a number as a text, so the record keeps its bytes.
+        case JSON ->
+            SpelledJson.isKeptAsAMember(value)
+                ? JsonNodeFactory.instance.rawValueNode(new RawValue(new String(value, UTF_8)))
+                : spelled(value);
         case AVRO -> avro(requireNonNull(wire.schema()), value);
         case CONFLUENT_AVRO ->
             avro(

@@ -7,11 +7,12 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.NamingText;
 import dev.tidemark.spec.sql.Script;
+import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Json;
+import dev.tidemark.workload.format.MinusZero;
 import java.util.Arrays;
-import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -23,25 +24,17 @@ public final class UsedFields {
   private static final Pattern EVERY_COLUMN =
       Pattern.compile("(?i)(\\bSELECT|\\bDISTINCT|\\bALL|[,.])\\s*\\*|\\bNATURAL\\b");
 
-  private static final Pattern CAST =
-      Pattern.compile("(?is)CAST\\s*\\((.*?)\\bAS\\s+(STRING|VARCHAR|CHAR)?");
-
-  private static final Pattern KEYS =
-      Pattern.compile(
-          "(?is)\\b(?:DISTINCT|(?:GROUP|PARTITION)\\s+BY)\\b(.*?)(?:\\b(?:FROM|ORDER|HAVING)\\b|[);]|$)");
-
-  /** What a cast ends in is no name. */
-  private static final Pattern ALIAS =
-      Pattern.compile("(?i)\\b(\\w+)\\s+AS\\s+(\\w++)(?!\\s*[()])");
-
+  private final Contract contract;
+  private final Contract.Input rule;
   private final String rules;
 
   /** All that can use a field, unless some of it is code. */
   private final Optional<String> users;
 
   public UsedFields(Spec spec, String input) {
-    Contract contract = spec.contract();
-    rules = textOf(rulesOf(contract, requireNonNull(contract.inputs().get(input))));
+    contract = spec.contract();
+    rule = requireNonNull(contract.inputs().get(input));
+    rules = textOf(rulesOf(contract, rule));
     Optional<String> stated = Optional.of(rules).filter(any -> contract.logic() == null);
     users =
         switch (contract.basis()) {
@@ -65,21 +58,25 @@ public final class UsedFields {
     return has(rules, field, "\\w");
   }
 
-  /** Whether a query makes a text or a key of it, where Flink tells -0.0 from 0.0. */
-  boolean showsAZerosSign(String field) {
-    Set<String> names = new HashSet<>(Set.of(field));
-    for (int known = 0; known < names.size(); ) {
-      known = names.size();
-      ALIAS
-          .matcher(rules)
-          .results()
-          .filter(alias -> names.contains(alias.group(1)))
-          .forEach(alias -> names.add(alias.group(2)));
+  MinusZero minusZeroIn(String field) {
+    if (keys().anyMatch(field::equals)) {
+      return MinusZero.REFUSED;
     }
+    return contract.queried().isEmpty() ? MinusZero.AS_ZERO : MinusZero.KEPT;
+  }
+
+  private Stream<String> keys() {
+    Stream<String> ofStages =
+        Stream.ofNullable(contract.graph())
+            .flatMap(graph -> graph.stages().values().stream())
+            .flatMap(
+                stage ->
+                    Stream.concat(
+                        Stream.ofNullable(stage.key()),
+                        Stream.ofNullable(stage.join()).map(Stage.Join::key)))
+            .flatMap(List::stream);
     return Stream.concat(
-            CAST.matcher(rules).results().filter(cast -> cast.group(2) != null),
-            KEYS.matcher(rules).results())
-        .anyMatch(part -> names.stream().anyMatch(name -> has(part.group(1), name, "\\w")));
+        Arrays.stream(rule.keySlots()).mapToObj(slot -> rule.fields().get(slot).name()), ofStages);
   }
 
   /** Nothing shows which fields a model reads, or a jar that is only compared with itself. */

@@ -43,7 +43,7 @@ public final class Versions {
     used = new UsedFields(spec, name);
     readers =
         input.versions().stream()
-            .map(version -> new RecordReader(input, version, used::showsAZerosSign))
+            .map(version -> new RecordReader(input, version, used::minusZeroIn))
             .toList();
     schemas =
         input.versions().stream()

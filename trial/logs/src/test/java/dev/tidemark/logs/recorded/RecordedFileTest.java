@@ -524,6 +524,16 @@ class RecordedFileTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"0.00000012", "1e3", "-0.0", "-0"})
+  void aCaseKeepsThatSpelling(String number) throws IOException {
+    String line = "{\"payload\": " + FIRST.replace("}", ", \"note\": " + number + "}") + "}";
+    Scenario played = play(JSON, line.getBytes(UTF_8), 1);
+
+    assertThat(SavedRecords.of(load(JSON).spec(), played).orElseThrow().logsOrNone().toString())
+        .contains("\"note\":" + number + "}");
+  }
+
   @Test
   void anAbortedLineAtTheEndIsPlayedToo() throws IOException {
     String aborted = "{\"payload\": " + FIRST + ", \"aborted\": true}\n";

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.workload.format.MinusZero;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,24 +22,18 @@ class UsedFieldsTest {
       delimiter = '|',
       textBlock =
           """
-          true  | SELECT CAST(d AS STRING) AS x FROM a
-          true  | SELECT CAST(f AS STRING) AS x FROM (SELECT e AS f FROM (SELECT d AS e FROM a))
-          true  | SELECT COUNT(DISTINCT d) AS x FROM a
-          true  | SELECT COUNT(*) AS x FROM a GROUP BY k, d
-          false | SELECT COUNT(DISTINCT k) AS x, SUM(d) AS y FROM a WHERE d >= 0 GROUP BY k HAVING MAX(d) > 1
-          false | SELECT CAST(d AS DOUBLE) AS x, CAST(CAST(k AS DOUBLE) AS STRING) AS y FROM a
+          KEPT    | compare: fault-free, outputs: {b: {query: SELECT d FROM a}}
+          AS_ZERO | stages: {s: {key: k, window: {tumbling: 1m, late: dropped}, fields: {n: sum(d)}}}, outputs: {b: {}}
+          REFUSED | stages: {s: {key: d, window: {tumbling: 1m, late: dropped}, fields: {n: count()}}}, outputs: {b: {}}
           """)
-  void aZerosSignShowsInATextAndInAKey(boolean shows, String query) {
+  void aQuerySeesAZerosSignAndAFormulaDoesNot(MinusZero fate, String rules) {
     String yaml =
         """
-        pipeline: {name: any, jars: none.jar, entry-point: none.None}
-        contract:
-          compare: fault-free
-          inputs: {a: {key: k, fields: {d: double}}}
-          outputs: {b: {query: '%s'}}
+        pipeline: {name: any, engine: flink, jars: none.jar, entry-point: none.None}
+        contract: {inputs: {a: {key: k, time: ts, watermarks: 5s, fields: {d: double}}}, %s}
         """;
-    Spec spec = SpecFile.parse(yaml.formatted(query), folder, List.of());
-    assertThat(new UsedFields(spec, "a").showsAZerosSign("d")).isEqualTo(shows);
+    Spec spec = SpecFile.parse(yaml.formatted(rules), folder, List.of());
+    assertThat(new UsedFields(spec, "a").minusZeroIn("d")).isEqualTo(fate);
   }
 
   /** For a table with a date, the stored query begins with a list of all its columns. */

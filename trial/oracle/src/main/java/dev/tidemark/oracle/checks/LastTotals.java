@@ -164,7 +164,10 @@ final class LastTotals {
       outcomes.add(
           last.equals(endsUnmatched.get(new Slot(pane, slot)))
               ? unmatchedRow.asLast(
-                  pane, last.rows.lineage(last.index), undone.countsOf(last.rows, last.index), unmatchedRow.writes(pane, slot))
+                  pane,
+                  last.rows.lineage(last.index),
+                  undone.countsOf(last.rows, last.index),
+                  unmatchedRow.writes(pane, slot))
               : Outcome.PASS);
     }
     if (outcomes.equals(Set.of(Outcome.FAIL))) {
@@ -212,7 +215,10 @@ final class LastTotals {
                   Words.time(pane.window().end()),
                   row.windowLineage
                       ? "it was rolled back, and fits several partners. Give the output a field that tells partners apart"
-                      : "its values do not tell whether it is older than the row that it replaced. " + (context.hindsight.byValues() ? "Give the output a field with count()" : "Set contract.window.lineage to checked"));
+                      : "its values do not tell whether it is older than the row that it replaced. "
+                          + (context.hindsight.byValues()
+                              ? "Give the output a field with count()"
+                              : "Set contract.window.lineage to checked"));
     }
   }
 

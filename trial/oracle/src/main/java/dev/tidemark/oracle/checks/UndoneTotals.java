@@ -1,7 +1,5 @@
 package dev.tidemark.oracle.checks;
 
-import java.util.LongSummaryStatistics;
-import java.util.function.Predicate;
 import dev.tidemark.oracle.claims.JobMonitor;
 import dev.tidemark.oracle.claims.LostHistory;
 import dev.tidemark.oracle.claims.SurvivorListener;
@@ -22,9 +20,11 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

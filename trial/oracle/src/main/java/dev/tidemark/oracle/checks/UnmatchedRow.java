@@ -1,7 +1,5 @@
 package dev.tidemark.oracle.checks;
 
-import java.util.LongSummaryStatistics;
-import org.jspecify.annotations.Nullable;
 import static dev.tidemark.oracle.checks.Pairing.NO_TOTAL;
 
 import dev.tidemark.oracle.model.Pane;
@@ -12,7 +10,9 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.workload.Lineage;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Questions about the row in hand, which was rolled back and is no surviving total: whose row it

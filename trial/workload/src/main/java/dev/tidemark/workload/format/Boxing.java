@@ -17,7 +17,8 @@ public final class Boxing {
     }
     return switch (type.kind()) {
       case EXACT -> exact(value, type.scale());
-      case FLOATING -> Double.valueOf(Double.longBitsToDouble(value));
+      case FLOATING ->
+          Double.valueOf(value == MinusZero.BITS ? -0.0 : Double.longBitsToDouble(value));
       case BOOLEAN -> Boolean.valueOf(value != 0);
       case TEXT -> texts.text(value);
     };

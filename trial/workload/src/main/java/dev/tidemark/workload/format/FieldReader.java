@@ -79,7 +79,7 @@ final class FieldReader {
     return fine;
   }
 
-  /** Whether the last value was -0.0, which a true value holds as 0. */
+  /** Whether the last value was -0.0, which {@link #read} gives as 0. */
   boolean wasMinusZero() {
     return minusZero;
   }

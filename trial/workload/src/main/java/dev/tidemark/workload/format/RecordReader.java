@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -59,16 +58,17 @@ public final class RecordReader {
   private final List<FieldReader> inValue;
   private final List<FieldReader> inKey;
   private final List<FieldReader> inHeaders;
-  private final List<Boolean> showsSign;
+  private final List<MinusZero> zeros;
   private final boolean keyIsAnObject;
   private final @Nullable Object[] defaults;
   private final @Nullable ProtobufReader protobuf;
 
   /**
-   * @param showsSign whether a query would show the sign of a zero in the field of a name
+   * @param zeros by a field's name
    */
-  public RecordReader(Contract.Input input, Contract.Version version, Predicate<String> showsSign) {
-    this.showsSign = input.fields().stream().map(Field::name).map(showsSign::test).toList();
+  public RecordReader(
+      Contract.Input input, Contract.Version version, Function<String, MinusZero> zeros) {
+    this.zeros = input.fields().stream().map(Field::name).map(zeros).toList();
     this.input = input;
     this.version = version;
     columns = version.wire().columns();
@@ -127,10 +127,12 @@ public final class RecordReader {
 
       written = written == Absent.MEMBER ? inItsPlace(members, field.column(), writer) : written;
       values[field.slot] = field.read(written == Absent.PARENT ? null : written);
-      if (field.wasMinusZero() && showsSign.get(field.slot)) {
+      if (field.wasMinusZero() && zeros.get(field.slot) == MinusZero.KEPT) {
+        values[field.slot] = MinusZero.BITS;
+      } else if (field.wasMinusZero() && zeros.get(field.slot) == MinusZero.REFUSED) {
         throw new Misfit(
             Misfit.Kind.UNJUDGED,
-            "its '%s' is -0.0, and a query that casts it to a text or groups by it would lose the sign. Write 0.0 there"
+            "its '%s' is -0.0, and the contract cannot tell that key from 0.0, as a job can. Write 0.0 there"
                 .formatted(field.column()));
       }
       fine |= field.wasFine();

@@ -1,5 +1,7 @@
 package dev.tidemark.workload.format;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonRawValue;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.core.JsonParseException;
@@ -9,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidemark.verdict.Json;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,12 @@ public final class SpelledJson {
   public static String member(byte[] object, String name) throws IOException {
     return PLAIN.writeValueAsString(
         read(object) instanceof Map<?, ?> members ? members.get(name) : null);
+  }
+
+  /** Whether {@link #member} gives these very bytes back, if they are an object's member. */
+  public static boolean isKeptAsAMember(byte[] value) throws IOException {
+    return read(value) instanceof Map<?, ?> object
+        && Arrays.equals(PLAIN.writeValueAsString(object).getBytes(UTF_8), value);
   }
 
   static @Nullable Object read(byte[] bytes) throws IOException {
