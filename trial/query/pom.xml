@@ -125,7 +125,7 @@
         <configuration>
           <!-- Most of the tests' code is generated and runs once, so optimizing it costs more than it gains. -->
           <!-- Without intrinsics, Math is StrictMath, so the tests' Flink computes as it does in a trial. -->
-          <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-InlineIntrinsics</argLine>
+          <argLine>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m -XX:+UseSerialGC -XX:+UnlockDiagnosticVMOptions -XX:-InlineMathNatives</argLine>
         </configuration>
       </plugin>
     </plugins>
