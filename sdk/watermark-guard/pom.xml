@@ -48,4 +48,46 @@
       </plugin>
     </plugins>
   </build>
+
+  <profiles>
+    <profile>
+      <id>full</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-failsafe-plugin</artifactId>
+            <executions>
+              <execution>
+                <!-- The same classes, which were compiled for 1.20, run on 2.3 as users run them. -->
+                <id>on-flink-2</id>
+                <goals>
+                  <goal>integration-test</goal>
+                  <goal>verify</goal>
+                </goals>
+                <configuration>
+                  <includes>
+                    <include>DrawnHistoriesIT</include>
+                  </includes>
+                  <groups>any-flink</groups>
+                  <reportNameSuffix>flink-2</reportNameSuffix>
+                  <systemPropertyVariables>
+                    <flink>2.3</flink>
+                  </systemPropertyVariables>
+                  <classpathDependencyScopeExclude>compile</classpathDependencyScopeExclude>
+                  <classpathDependencyExcludes>org.apache.flink:*</classpathDependencyExcludes>
+                  <additionalClasspathDependencies>
+                    <dependency>
+                      <groupId>org.apache.flink</groupId>
+                      <artifactId>flink-streaming-java</artifactId>
+                      <version>2.3.0</version>
+                    </dependency>
+                  </additionalClasspathDependencies>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
+  </profiles>
 </project>

@@ -316,6 +316,30 @@ class SideBySideIT {
     assertThat(lost(earlier, story)).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void recordsThatAnEarlierGuardHeldAreCountedOnce(int parallelism) throws Exception {
+    CountingJob.Guard earlier =
+        keyed ->
+            DataStreamUtils.reinterpretAsKeyedStream(
+                keyed.transform("guard", keyed.getType(), new HoldingGuard<>()).uid("guard"),
+                keyed.getKeySelector(),
+                Types.LONG);
+    Story story =
+        job -> {
+          job.write(job.addFeed(), 0, 30);
+          job.start();
+          job.stop(false);
+          job.guard = GUARDED;
+          job.parallelism = parallelism;
+          job.start();
+          job.stop(false);
+          job.start();
+        };
+    assertThat(lost(earlier, story)).isZero();
+    assertThat(CountingJob.timesCounted(7)).isOne();
+  }
+
   @Test
   void aGuardThatTakesAWindowsStateRefusesTheRestoreAndItsAdviceWorks() throws Exception {
     Story story =
