@@ -74,7 +74,16 @@ public final class DrawnJobs {
   }
 
   private static void save(MiniCluster cluster, int seed, Path notes) throws Exception {
-    StreamGraph graph = draw(seed, true, new Properties());
+    StreamGraph graph;
+    try {
+      graph = draw(seed, true, new Properties());
+    } catch (IllegalStateException refusal) {
+      // The guard of 0.8.0 asks for fixed ids too, so a job that runs with it has followed that.
+      require(refusal.getMessage().contains("setUidHash"), seed, refusal.getMessage());
+      Properties pins = new Properties();
+      pins.putAll(ids(draw(seed, false, pins)));
+      graph = draw(seed, true, pins);
+    }
     Properties saved = new Properties();
     saved.putAll(ids(graph));
     saved.put("savepoint", run(cluster, graph.getJobGraph(), notes.getParent()));

@@ -52,6 +52,7 @@ public enum GapKind {
   FIXED_LOOKUP(Effect.STATED, "the rows of pipeline.tables"),
   REPLACED_SINK(Effect.STATED, "assume.sink-guarantee"),
   NO_PREVIOUS_RELEASE(Effect.STATED, "a spec with no pipeline.previous"),
+  NO_TIMELINE(Effect.STATED, "a WatermarkGuard with no tidemark.guard.timeline"),
   NEW_TIMELINE(Effect.STATED, "another name in tidemark.guard.timeline"),
   NO_REWIND(Effect.STATED, "faults that do not include rewind"),
   SCRIPTED_TABLE(Effect.STATED, "a spec with no contract.ddl"),

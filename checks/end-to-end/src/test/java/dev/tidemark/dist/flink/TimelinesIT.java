@@ -49,7 +49,10 @@ class TimelinesIT {
 
   @Test
   void aGuardWithNoNameFailsAtADeploymentWithTheLineThatCuresIt() throws Exception {
-    assertPasses(run(load("unnamed", struckBy("kill"))));
+    List<Verdict> ofFailovers = run(load("unnamed", struckBy("kill")));
+    assertPasses(ofFailovers);
+    assertThat(ofFailovers.get(0).notChecked())
+        .anyMatch(gap -> gap.what().equals("the watermark across deployments"));
 
     LoadedSpec unnamed = load("unnamed", struckBy("new-job-id"));
     Finding reopened = findings(run(unnamed)).findFirst().orElseThrow();

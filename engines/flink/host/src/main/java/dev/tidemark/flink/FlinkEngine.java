@@ -144,7 +144,7 @@ final class FlinkEngine implements Engine {
         .forEach(
             what -> hazards.leftOut("what main does with " + what + ", which it did not find"));
     bindings().forEach(binding -> binding.report(hazards));
-    trial.lostWatermarks().report(versions.own().own().unknownToGuards(), hazards);
+    trial.lostWatermarks().report(guards(), versions.own().own().unknownToGuards(), hazards);
     for (int newer = 1; newer < versions().size(); newer++) {
       Guard.gapsBetween(
               versions().get(newer - 1).guards().all(), versions().get(newer).guards().all())

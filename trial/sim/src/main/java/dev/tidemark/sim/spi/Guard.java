@@ -60,6 +60,10 @@ public record Guard(
     return timeline == null;
   }
 
+  public boolean isUnnamed() {
+    return "".equals(timeline);
+  }
+
   public boolean isNamed() {
     return timeline != null && !timeline.isEmpty();
   }

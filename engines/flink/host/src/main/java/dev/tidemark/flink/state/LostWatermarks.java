@@ -5,6 +5,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.GuardCells;
 import java.util.Collections;
 import java.util.HashMap;
@@ -57,7 +58,7 @@ public final class LostWatermarks {
         onNewTimeline = true;
       } else if (guard.isOutdated()) {
         cells.add(GuardCells.OUTDATED);
-      } else if (deployed && !guard.isNamed()) {
+      } else if (deployed && guard.isUnnamed()) {
         cells.add(GuardCells.UNNAMED);
         if (restorers.stream().anyMatch(Guard::lacksLateOutput)) {
           cells.add(GuardCells.UNNAMED_WITHOUT_LATE_OUTPUT);
@@ -90,7 +91,14 @@ public final class LostWatermarks {
     exposed.add(operator);
   }
 
-  public void report(List<String> unknownToGuards, Hazards hazards) {
+  public void report(List<Guard> guards, List<String> unknownToGuards, Hazards hazards) {
+    // A trial that shows a reopened window fails, but a short run may have none.
+    if (!assumedAway && guards.stream().anyMatch(Guard::isUnnamed)) {
+      hazards.untested(
+          GapKind.NO_TIMELINE.of(
+              "the watermark across deployments",
+              "WatermarkGuard guards only failovers until tidemark.guard.timeline has a name"));
+    }
     // Few seeds have a too-late event just after a deployment, but the guard's answer is certain.
     if (hasTooLateEvents || compared) {
       for (String unknown : unknownToGuards) {
