@@ -1,5 +1,7 @@
 # Verdicts belong to a content, and failures to a build
 
+This is the design of 0.8.0. [0.9.0 keeps its two digests, and drops its guesses](a-commit-is-what-a-trial-sees.md).
+
 **Problem.** One digest decided both which verdicts a label may reuse and which failures count against it. The first must be narrow, or another build's pass is taken. The second must be wide, or a deployment or a smaller size forgets a failure.
 
 **Choice.** Two digests. Content stays exactly what a trial sees. A submission also names its *build*: its own jars, and its spec without the previous release and without the events and keys that `--size` sets. `Kin` lists a build's commits, and a failure in one fails the runs of all.

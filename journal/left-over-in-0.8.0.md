@@ -32,7 +32,5 @@ Each needs reproducing, and then its own page.
 - All workers share one key. A flipped bit in the state's files is noticed only once it is read.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
 - A finder that left before its witness joined may be taken for that witness, and its finding then lapses after a minute, which could pass a wrong job.
-- A rebuild whose failing trial read a changed stamp can pass under a new label, at a size that does not show its bug. A chain of rebuilds ends at an expired commit.
-- A finding that comes when no run of its seed goes on is dropped. Two rebuilds first submitted at the same moment at two sizes share no failure until one is repeated.
-- A job that names `git.properties` in its code shares no failure with its rebuilds. With labels of 0.7.0, `deployed --commit app` can mark `app@1.0` for `app@1.1`.
+- A finding that comes when no run of its seed goes on is dropped.
 - Jetty's own 400 and 414 are HTML. `explain` often marks no operator.

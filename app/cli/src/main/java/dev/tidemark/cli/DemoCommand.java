@@ -12,6 +12,7 @@ import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.cli.trial.Replay;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
@@ -106,7 +107,8 @@ final class DemoCommand implements Callable<Integer> {
         new RunOptions(trials, 1L, loaded.spec().run().recheck(), true, false, null);
     String pipeline = loaded.spec().pipeline().name();
     RunStatus run =
-        Runs.follow(client, Runs.submit(client, pipeline, label, subject, null, options));
+        Runs.follow(
+            client, Runs.submit(client, pipeline, new Label(label, null), subject, null, options));
     new History(subject).save(client, run.run());
     // The cluster will be gone, so the command that is shown replays from the spec.
     BinaryOperator<String> command =

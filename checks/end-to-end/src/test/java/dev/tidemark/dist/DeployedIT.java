@@ -109,11 +109,12 @@ class DeployedIT {
   }
 
   @Test
-  void aBuildWithAnotherStampIsNotTheDeployedOne() throws Exception {
-    gate("stamped", stamped(41), "one", "--trials=1");
+  void aBuildWithAnotherStampThatItKeepsIsNotTheDeployedOne() throws Exception {
+    String keep = "--set=pipeline.keep=[build.properties]";
+    gate("stamped", stamped(41), "one", "--trials=1", keep);
     deploy("stamped", "one").expect(0);
 
-    assertThat(gate("stamped", stamped(42), "two", FLAG).expect(0).out())
+    assertThat(gate("stamped", stamped(42), "two", FLAG, keep).expect(0).out())
         .contains("with-upgrade-from-previous");
   }
 

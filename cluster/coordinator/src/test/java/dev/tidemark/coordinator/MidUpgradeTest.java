@@ -28,7 +28,7 @@ class MidUpgradeTest {
 
   @Test
   void olderHarnessesGoOnAndThisOnesRunsWaitForEveryMember() throws Exception {
-    ReleasedDataTest.unpack("0.7.0", folder);
+    ReleasedDataTest.unpack("0.8.0", folder);
     try (TestCluster cluster = new TestCluster(folder.resolve("new"), 3)) {
       // Each node can reach the next one's API, which is a majority for jars, but not the third's.
       List<Member> closed = ClusterSetup.loopbackMembers(3);

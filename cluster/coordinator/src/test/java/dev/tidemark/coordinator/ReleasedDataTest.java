@@ -53,10 +53,12 @@ import org.junit.jupiter.params.provider.ValueSource;
  * that release, and that every list of runs reads. That of 0.6.0, made in the same way, holds
  * rechecks, failures, an untested run, a label that a refused commit gave up, and a cancelled run.
  * That of 0.7.0 is the same folder after an upgrade, with a team, a revoked token, a deployed
- * commit, and two labels of one content, of which the second superseded the first.
+ * commit, and two labels of one content, of which the second superseded the first. That of 0.8.0 is
+ * that one's backup, and more pipelines with made-up verdicts: a failure that a chain of rebuilds
+ * hands on, two runs that a read stamp leaves in doubt, and a deployed revision with two sizes.
  */
 @ParameterizedClass
-@ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0"})
+@ValueSource(strings = {"0.4.0", "0.5.0", "0.6.0", "0.7.0", "0.8.0"})
 @Timeout(300)
 class ReleasedDataTest {
   private static final List<String> PHASES =
@@ -206,6 +208,7 @@ class ReleasedDataTest {
       List<Commit> failed =
           client.runs(null, null, 100).runs().stream()
               .filter(run -> run.outcome() == RunStatus.Result.FAIL)
+              .filter(run -> run.pipeline().equals("reference"))
               .map(run -> client.commit(client.status(run.run()).commitId()))
               .distinct()
               .toList();

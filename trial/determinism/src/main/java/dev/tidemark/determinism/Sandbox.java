@@ -10,6 +10,7 @@ import dev.tidemark.determinism.hooks.Submission;
 import dev.tidemark.determinism.hooks.TaskLocals;
 import dev.tidemark.determinism.hooks.TaskManagers;
 import dev.tidemark.determinism.load.CommitCode;
+import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.determinism.runtime.AskedHashes;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.DefaultCharset;
@@ -65,6 +66,7 @@ public final class Sandbox implements AutoCloseable {
   private @Nullable ProcessDefaults defaults;
   private @Nullable CommitCode previous;
   private List<String> parentFirst = CommitCode.EVERY_NAME;
+  private Stamps stamps = Stamps.NONE;
   private @Nullable Surroundings previousSurroundings;
 
   private Sandbox(
@@ -98,6 +100,7 @@ public final class Sandbox implements AutoCloseable {
   public void addPreviousRelease(List<Path> jars, ClassLoader parent, Surroundings its) {
     previous = new CommitCode(jars, parent);
     previous.askParentFirstFor(parentFirst);
+    previous.hide(stamps);
     previousSurroundings = its;
   }
 
@@ -108,6 +111,13 @@ public final class Sandbox implements AutoCloseable {
   public Sandbox askingParentFirstFor(List<String> prefixes) {
     parentFirst = prefixes;
     code.askParentFirstFor(prefixes);
+    return this;
+  }
+
+  /** Keeps these from the code of either release. Call it before all else. */
+  public Sandbox hiding(Stamps hidden) {
+    stamps = hidden;
+    code.hide(hidden);
     return this;
   }
 

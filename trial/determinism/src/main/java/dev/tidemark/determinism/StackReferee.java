@@ -121,11 +121,7 @@ final class StackReferee implements Referee {
       Pools.nextIsOwn();
       return false;
     }
-    Refusal refused =
-        new Refusal(
-            file == null ? action.phrase() : "use the file " + file,
-            describe(site.toStackTraceElement()),
-            stack);
+    Refusal refused = Refusal.of(action, file, describe(site.toStackTraceElement()), stack);
     if (refusal == null) {
       refusal = refused;
     }
@@ -199,7 +195,7 @@ final class StackReferee implements Referee {
             .map(StackReferee::describe)
             .toList();
     String site = stack.isEmpty() ? "an unknown place" : stack.get(0);
-    return Optional.of(new Refusal(Action.SURVIVE_EXHAUSTION.phrase(), site, stack));
+    return Optional.of(Refusal.of(Action.SURVIVE_EXHAUSTION, null, site, stack));
   }
 
   private static boolean isHousekeeping(StackFrame frame, Action action) {

@@ -1,7 +1,9 @@
 package dev.tidemark.determinism;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.tidemark.determinism.load.Stamps;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a job reads its own jar's manifest on a cluster. */
@@ -36,6 +39,43 @@ class OwnManifestTest {
     try (Sandbox sandbox = open(manifest + ".getMainAttributes().getValue(\"Git-Branch\")")) {
       assertThat(run(sandbox)).isEqualTo("release");
       assertThat(sandbox.takeOpenedResources()).contains(JarFile.MANIFEST_NAME);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        JAR + ".getManifest().getMainAttributes().getValue(\"Build-Time\")|META-INF/MANIFEST.MF",
+        "own.openStream()|com/example/Job.class"
+      })
+  void aJobThatAsksForWhatWasTakenOutIsRefusedWithTheLineThatKeepsIt(String asking, String entry)
+      throws Exception {
+    Stamps stamps =
+        new Stamps() {
+          @Override
+          public byte[] without(String name, byte[] content) {
+            return name.endsWith(".class") ? new byte[0] : content;
+          }
+
+          @Override
+          public boolean isRemoved(byte[] shown) {
+            return shown.length == 0;
+          }
+
+          @Override
+          public boolean hidesLine(String name) {
+            return name.equals("Build-Time");
+          }
+        };
+    try (Sandbox sandbox = open(asking).hiding(stamps)) {
+      var unused =
+          catchThrowable(
+              () ->
+                  sandbox.runTrial(
+                      7, () -> 0, loader -> Probes.call(loader, "com.example.Job.run")));
+      assertThat(sandbox.refusal().orElseThrow().message())
+          .contains("com.example.Job.run", "'keep: [" + entry + "]'");
     }
   }
 

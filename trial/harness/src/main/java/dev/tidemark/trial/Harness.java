@@ -19,7 +19,6 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.StampFiles;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
@@ -158,6 +157,7 @@ public final class Harness implements AutoCloseable {
             pipeline.entryPoint(),
             pipeline.environment(),
             files(pipeline))
+        .hiding(new HiddenStamps(pipeline.stamps()))
         .askingParentFirstFor(engines.parentFirst(pipeline));
   }
 
@@ -299,8 +299,8 @@ public final class Harness implements AutoCloseable {
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
-    List<String> stamps = StampFiles.cells(commit.sandbox().takeOpenedResources());
-    return stamps.isEmpty() ? verdict : verdict.withCells(stamps);
+    return new HiddenStamps(spec().pipeline().stamps())
+        .noting(commit.sandbox().takeOpenedResources(), verdict);
   }
 
   private Verdict judge(

@@ -117,6 +117,10 @@ final class Definition {
               integer(1, 1_000),
               "Which job is tested, if `main` submits several: 1 for the first. Those before it are taken to end at once."),
           optional(
+              "keep",
+              new ListOf(TEXT),
+              "The entries of the jars whose [build stamps](cli.md#rebuilds) the job reads, such as `git.properties`. Trials see them as they are, so a rebuild is another commit."),
+          optional(
               "from-savepoint",
               FLAG,
               "Whether a Flink job is only ever started from a savepoint, so that its Kafka sources' starting offsets never apply."),

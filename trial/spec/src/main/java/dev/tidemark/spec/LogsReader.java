@@ -22,7 +22,7 @@ final class LogsReader {
   private final Spec spec;
   private final SpecFolder folder;
   private final List<Path> trail;
-  private final boolean withFiles;
+  private final SpecFile.Purpose purpose;
   private final Map<String, Logs.Recorded> recorded = new LinkedHashMap<>();
   private final Map<String, Logs.Chained> chained = new LinkedHashMap<>();
   private final Map<Path, LoadedSpec> jobs = new LinkedHashMap<>();
@@ -31,14 +31,13 @@ final class LogsReader {
 
   /**
    * @param trail the files of the specs that are being read, from the chain's last job on
-   * @param withFiles whether jars are looked for and recordings packed
    */
-  LogsReader(Node root, Spec spec, SpecFolder folder, List<Path> trail, boolean withFiles) {
+  LogsReader(Node root, Spec spec, SpecFolder folder, List<Path> trail, SpecFile.Purpose purpose) {
     this.root = root;
     this.spec = spec;
     this.folder = folder;
     this.trail = trail;
-    this.withFiles = withFiles;
+    this.purpose = purpose;
   }
 
   /** The spec with its logs, and only their files. */
@@ -118,7 +117,7 @@ final class LogsReader {
       throw new Mistake(file + " is larger than the limit of 2 GiB");
     }
     guessedEvents += bytes / GUESSED_RECORD_BYTES + 1;
-    List<Path> archives = withFiles ? Archives.of(file) : List.of();
+    List<Path> archives = purpose.withFiles() ? Archives.of(file) : List.of();
     files.addAll(archives);
     return new Logs.Recorded(
         String.valueOf(file.getFileName()), archives.size(), partitions, routes, null);
@@ -142,7 +141,7 @@ final class LogsReader {
       throw new Mistake("a chain is at most " + MAX_JOBS + " jobs long");
     }
     Spec upstream =
-        jobs.computeIfAbsent(real, first -> SpecFile.upstream(file, trail, withFiles)).spec();
+        jobs.computeIfAbsent(real, first -> SpecFile.upstream(file, trail, purpose)).spec();
     String output = from.text().substring(hash + 1);
     ChainRules.checkTopic(upstream, output, input);
     ChainRules.checkTables(upstream.pipeline(), output, spec.pipeline(), name);

@@ -46,6 +46,7 @@ final class PipelineReader {
       throw node.at("consumers").error("a pipeline has at most " + MAX_CONSUMERS + " consumers");
     }
     List<String> bounded = node.at("bounded").list(Node::text);
+    List<String> keep = node.at("keep").list(Node::text).stream().distinct().sorted().toList();
     PipelineSpec pipeline =
         new PipelineSpec(
             node.at("name").text(),
@@ -72,7 +73,8 @@ final class PipelineReader {
             node.at("tables").entries().isEmpty() ? null : node.at("tables").map(Node::text),
             null,
             null,
-            node.at("job").given() ? node.at("job").asInt() : null);
+            node.at("job").given() ? node.at("job").asInt() : null,
+            keep.isEmpty() ? null : keep);
     Node previous = node.at("previous");
     if (!previous.given()) {
       return pipeline;

@@ -1,11 +1,13 @@
 package dev.tidemark.spec;
 
 import dev.tidemark.spec.sql.Script;
+import dev.tidemark.verdict.BuildStamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the release before this one, which is then the first consumer; null for none
  * @param whyNoPrevious why there is none though a run asked for one; otherwise null
  * @param job which of the jobs that its main method submits it is, from 1; null if there is one
+ * @param keep the entries of its jars that keep their build stamps; null if there are none
  */
 public record PipelineSpec(
     String name,
@@ -48,13 +51,18 @@ public record PipelineSpec(
     @Nullable Map<String, String> tables,
     @Nullable Release previous,
     @Nullable String whyNoPrevious,
-    @Nullable Integer job) {
+    @Nullable Integer job,
+    @Nullable List<String> keep) {
 
   /** The name of the consumer that runs the previous release. */
   public static final String PREVIOUS = "previous";
 
   public boolean startsFromSavepoint() {
     return Boolean.TRUE.equals(fromSavepoint);
+  }
+
+  public BuildStamps stamps() {
+    return new BuildStamps(keep == null ? Set.of() : Set.copyOf(keep));
   }
 
   public boolean isScript() {
@@ -233,7 +241,8 @@ public record PipelineSpec(
         wired.tables,
         before,
         why,
-        wired.job);
+        wired.job,
+        keep);
   }
 
   /**

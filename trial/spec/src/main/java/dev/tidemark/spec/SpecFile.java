@@ -19,6 +19,20 @@ import java.util.stream.Stream;
 
 /** Reads a spec's YAML. Whatever is wrong becomes one {@link BadInputException} with its place. */
 public final class SpecFile {
+  /**
+   * What a spec is read for.
+   *
+   * @param withFiles whether its jars are looked for and its recordings packed
+   * @param setsOfEveryJob come after all other overrides, also in the jobs upstream
+   */
+  record Purpose(boolean withFiles, List<String> setsOfEveryJob) {
+    static final Purpose TRIALS = new Purpose(true, List.of());
+    static final Purpose TERMS = new Purpose(false, List.of());
+  }
+
+  /** A key's column may have room for few, and a changelog needs one for each partition. */
+  private static final List<Integer> KEYS_TO_COMPARE_AT = List.of(50_000, 256, 16, 1);
+
   private record Document(Node root, Set<DraftMark> marks) {}
 
   private SpecFile() {}
@@ -30,23 +44,24 @@ public final class SpecFile {
 
   /** The same with this class path in the place of the pipeline's own jars, unless it is empty. */
   public static LoadedSpec load(Path yaml, List<String> sets, List<Path> classPath) {
-    return load(yaml, sets, classPath, List.of(), true);
+    return load(yaml, sets, classPath, List.of(), Purpose.TRIALS);
   }
 
   /** Reads a job that those in the trail are downstream of. */
-  static LoadedSpec upstream(Path yaml, List<Path> trail, boolean withJars) {
-    return load(yaml, List.of(), List.of(), trail, withJars);
+  static LoadedSpec upstream(Path yaml, List<Path> trail, Purpose purpose) {
+    return load(yaml, List.of(), List.of(), trail, purpose);
   }
 
   private static LoadedSpec load(
-      Path yaml, List<String> sets, List<Path> classPath, List<Path> downstream, boolean withJars) {
+      Path yaml, List<String> sets, List<Path> classPath, List<Path> downstream, Purpose purpose) {
     SpecFolder folder = folderOf(yaml);
-    Document document = document(text(yaml), yaml.toString(), sets, folder);
+    List<String> all = Stream.concat(sets.stream(), purpose.setsOfEveryJob.stream()).toList();
+    Document document = document(text(yaml), yaml.toString(), all, folder);
     Node root = document.root;
     List<Path> trail =
         Stream.concat(downstream.stream(), Stream.of(SpecFolder.real(yaml))).toList();
-    LoadedSpec logs = new LogsReader(root, read(document, folder), folder, trail, withJars).read();
-    if (!withJars) {
+    LoadedSpec logs = new LogsReader(root, read(document, folder), folder, trail, purpose).read();
+    if (!purpose.withFiles) {
       return logs;
     }
     Spec spec = logs.spec();
@@ -80,14 +95,30 @@ public final class SpecFile {
   public static Spec parse(String yaml, Path baseDir, List<String> sets) {
     SpecFolder folder = new SpecFolder(baseDir);
     Document document = document(yaml, "tidemark.yaml", sets, folder);
-    return new LogsReader(document.root, read(document, folder), folder, List.of(), false)
+    return new LogsReader(document.root, read(document, folder), folder, List.of(), Purpose.TERMS)
         .read()
         .spec();
   }
 
   /** As {@link #load}, but the jars need not exist. */
   public static Spec loadWithoutJars(Path yaml, List<String> sets) {
-    return load(yaml, sets, List.of(), List.of(), false).spec();
+    return load(yaml, sets, List.of(), List.of(), Purpose.TERMS).spec();
+  }
+
+  /**
+   * The spec at one fixed number of events and keys, in every job of its chain. Many defaults
+   * follow from those two, so this is what specs that differ only in them have in common.
+   */
+  public static Spec atOneSize(Path yaml, List<String> sets) {
+    for (int keys : KEYS_TO_COMPARE_AT) {
+      List<String> size = List.of("workload.events=2000000", "workload.keys=" + keys);
+      try {
+        return load(yaml, sets, List.of(), List.of(), new Purpose(false, size)).spec();
+      } catch (BadInputException tooManyOrTooFew) {
+        // Whether a spec takes this number does not depend on its own, so all its sizes agree.
+      }
+    }
+    return loadWithoutJars(yaml, sets);
   }
 
   /** The {@code path=value} of each setting under {@code run.sizes.NAME}. */

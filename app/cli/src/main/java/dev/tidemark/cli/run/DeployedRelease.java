@@ -5,12 +5,9 @@ import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.client.JarCache;
-import dev.tidemark.protocol.message.ApiError;
-import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
-import dev.tidemark.protocol.message.RunPage;
-import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
@@ -28,11 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Gives a spec its pipeline's deployed commit as the previous release.
  *
  * @param folder takes that commit's jars
- * @param spec the file that names the sizes
  */
-record DeployedRelease(ClusterClient client, Path folder, Path spec) {
-  private static final int RUNS_PER_PAGE = 100;
-
+record DeployedRelease(ClusterClient client, Path folder) {
   LoadedSpec before(LoadedSpec current, @Nullable String revision, SpecOptions changes)
       throws IOException {
     PipelineSpec pipeline = current.spec().pipeline();
@@ -48,7 +42,8 @@ record DeployedRelease(ClusterClient client, Path folder, Path spec) {
       return alone(current, "no commit of the pipeline was marked by 'tidemark deployed'");
     }
     Commit deployed = atTheSameSize(mark.get(), changes);
-    if (deployed.label().equals(changes.sized(revision))) {
+    Label own = changes.labelOf(revision);
+    if (own != null && deployed.label().equals(own.text())) {
       return asBefore(current, deployed);
     }
     requireOneFlink(deployed, pipeline);
@@ -59,44 +54,18 @@ record DeployedRelease(ClusterClient client, Path folder, Path spec) {
 
   /** A size may change any setting, and a step between sizes is no upgrade that anyone makes. */
   private Commit atTheSameSize(Deployment mark, SpecOptions changes) {
-    String wanted =
-        Objects.requireNonNull(
-            changes.sized(mark.withoutSize(name -> changes.hasSize(spec, name))));
-    Optional<RunPage.Summary> run =
-        wanted.equals(mark.commit()) ? Optional.empty() : newestRun(mark.pipeline(), wanted);
-    try {
-      if (run.isPresent()) {
-        return client.commit(client.status(run.get().run()).commitId()).under(wanted);
-      }
-    } catch (ApiException e) {
-      if (e.code() != ApiError.Code.EXPIRED) {
-        throw e;
-      }
-    }
-    return client.commit(mark.commitId()).under(mark.commit());
+    String wanted = Objects.requireNonNull(changes.labelOf(mark.revisionOrLabel())).text();
+    String commit = Objects.requireNonNull(mark.sizes()).get(wanted);
+    return commit == null
+        ? client.commit(mark.commitId()).under(mark.commit())
+        : client.commit(commit).under(wanted);
   }
 
-  private Optional<RunPage.Summary> newestRun(String pipeline, String label) {
-    String before = null;
-    do {
-      RunPage page = client.runs(pipeline, before, RUNS_PER_PAGE);
-      for (RunPage.Summary run : page.runs()) {
-        if (run.commit().equals(label) && run.state() != RunStatus.State.REFUSED) {
-          return Optional.of(run);
-        }
-      }
-      before = page.next();
-    } while (before != null);
-    return Optional.empty();
-  }
-
-  /** A job may read its build's stamps, so they count. */
   private boolean isItself(Commit deployed, LoadedSpec current) throws IOException {
     PipelineSpec old = SpecJson.read(deployed.spec()).pipeline();
     List<Path> jars = classPathOf(deployed);
     return Builds.submittedAlike(old, current.spec().pipeline())
-        && Builds.sameJars(jars, current.classPath())
-        && Builds.changedStamps(jars, current.classPath()).isEmpty();
+        && Builds.sameJars(jars, current.classPath(), current.spec().pipeline().stamps());
   }
 
   /** A trial runs one Flink, and another writes other state, and plans SQL otherwise. */

@@ -6,7 +6,6 @@ import dev.tidemark.cli.local.History;
 import dev.tidemark.cli.local.RunnerPlan;
 import dev.tidemark.cli.strength.ReachSurvey;
 import dev.tidemark.cli.support.Bounds;
-import dev.tidemark.cli.support.Builds;
 import dev.tidemark.cli.support.ClusterOptions;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
@@ -256,27 +255,22 @@ public final class RunCommand implements Callable<Integer> {
     LoadedSpec loaded =
         scratch == null
             ? own
-            : new DeployedRelease(
-                    client, Files.createTempDirectory(scratch.resolve(""), "jars"), spec)
+            : new DeployedRelease(client, Files.createTempDirectory(scratch.resolve(""), "jars"))
                 .before(own, label, changes);
     Subject subject = Subject.of(loaded);
     if (detach) {
       checkHere(subject);
     }
-    Submission.Build build = Builds.of(loaded, changes.atItsOwnSize(spec, own)).of(label);
+    Submission.Build build = changes.buildOf(spec, loaded);
     RunStatus accepted = announce(submit(client, loaded, subject, build));
     // The run may be an earlier submission's, which spelt the same spec with other flags.
     List<String> sets = options(loaded.spec()).sets();
     BinaryOperator<String> command = cluster.seedCommands(accepted.run());
     return () -> {
       if (detach) {
-        RunStatus run = label == null ? accepted : vouchedFor(client, accepted, loaded.jars());
-        return new RunReport(run.withSets(sets), Problems.unexplained(run), command);
+        return new RunReport(accepted.withSets(sets), Problems.unexplained(accepted), command);
       }
       RunStatus last = follow(client, accepted, own);
-      if (Rebuild.mayMatterTo(last)) {
-        Rebuild.of(client, last, loaded.jars()).requireSameTrials(last);
-      }
       return examine(client, last.withSets(sets), command);
     };
   }
@@ -288,21 +282,6 @@ public final class RunCommand implements Callable<Integer> {
             + " --wait");
     Console.OUT.println(json ? Json.MAPPER.writeValueAsString(run) : run.run());
     return ExitCode.PASS;
-  }
-
-  /** Whoever asks for the verdict later has no jars, so it must be known now to be theirs. */
-  private static RunStatus vouchedFor(ClusterClient client, RunStatus run, List<Path> jars)
-      throws IOException {
-    Rebuild rebuild = Rebuild.of(client, run, jars);
-    if (rebuild.changed().isEmpty()) {
-      return run;
-    }
-    if (!run.ended()) {
-      Console.note("It runs a build with other stamps. Waiting to see that no trial reads them.");
-    }
-    RunStatus last = Runs.follow(client, run);
-    rebuild.requireSameTrials(last);
-    return last;
   }
 
   /** Workers refuse a pipeline that does not load, but whoever detaches would not hear of it. */
@@ -334,7 +313,7 @@ public final class RunCommand implements Callable<Integer> {
       return Runs.submit(
           client,
           loaded.spec().pipeline().name(),
-          changes.sized(label),
+          changes.labelOf(label),
           subject,
           build,
           options(loaded.spec()));

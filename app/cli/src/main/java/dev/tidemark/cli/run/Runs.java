@@ -7,6 +7,7 @@ import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.support.RunnerOptions;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
@@ -36,7 +37,7 @@ public final class Runs {
   public static RunStatus submit(
       ClusterClient client,
       String pipeline,
-      @Nullable String label,
+      @Nullable Label label,
       Subject subject,
       Submission.@Nullable Build build,
       RunOptions options) {
@@ -44,16 +45,9 @@ public final class Runs {
     String id = UUID.randomUUID().toString();
     return client.submit(
         new Submission(
-            pipeline,
-            label,
-            Harness.version(),
-            subject.specJson(),
-            List.of(),
-            options,
-            0,
-            id,
-            build,
-            null),
+                pipeline, null, Harness.version(), subject.specJson(), List.of(), options, 0, id)
+            .withLabel(label)
+            .withBuild(build),
         subject.jars().stream().map(Path::of).toList());
   }
 

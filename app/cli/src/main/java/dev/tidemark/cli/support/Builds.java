@@ -1,26 +1,18 @@
 package dev.tidemark.cli.support;
 
 import dev.tidemark.protocol.jar.Digests;
-import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.jar.SplitJar;
-import dev.tidemark.protocol.jar.StampReaders;
-import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
-import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.BuildStamps;
 import dev.tidemark.verdict.Json;
-import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Tells whether two commits are one build of a job, whatever their labels. */
 public final class Builds {
@@ -29,17 +21,18 @@ public final class Builds {
   /**
    * What a commit has in common with the same job's other commits.
    *
-   * @param unsized its spec without the events and keys that {@code --size} sets
+   * @param atOneSize its spec at the numbers of events and keys that all builds are compared at
    */
-  public static Submission.Build of(LoadedSpec submitted, LoadedSpec unsized) {
+  public static Submission.Build of(LoadedSpec submitted, Spec atOneSize) {
     PipelineSpec.Release previous = submitted.spec().pipeline().previous();
-    Spec job = unsized.alone().spec();
+    Spec job = atOneSize.withPipeline(atOneSize.pipeline().alone());
     return new Submission.Build(
         Digests.of(List.of(SpecJson.write(job.withAssume(job.assume().unmarked())))),
         submitted.alone().jars().size(),
         previous == null
             ? null
-            : Digests.of(List.of(Json.MAPPER.valueToTree(previous).toString())));
+            // A deployed release's terms hold the size at which it ran.
+            : Digests.of(List.of(Json.MAPPER.valueToTree(previous.under(null)).toString())));
   }
 
   /** The same spec, which says so if its previous release is the very build under test. */
@@ -48,28 +41,24 @@ public final class Builds {
     List<Path> own = loaded.classPath();
     List<Path> previous =
         loaded.jars().subList(pipeline.ownJars(loaded.jars()).size(), loaded.jars().size());
-    try {
-      boolean itself =
-          pipeline.previous() != null
-              && versions(pipeline)
-                  .contains(
-                      pipeline
-                          .submittedAs(pipeline.consumers().get(0))
-                          .asRelease(pipeline.consumers().get(0)))
-              && own.stream().allMatch(Files::isRegularFile)
-              && sameJars(own, previous);
-      return itself
-          ? new LoadedSpec(
-              loaded
-                  .spec()
-                  .withPipeline(
-                      pipeline.afterNone(
-                          "pipeline.previous is this very build (if another is deployed, name that)")),
-              loaded.jars())
-          : loaded;
-    } catch (IOException e) {
-      throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
-    }
+    boolean itself =
+        pipeline.previous() != null
+            && versions(pipeline)
+                .contains(
+                    pipeline
+                        .submittedAs(pipeline.consumers().get(0))
+                        .asRelease(pipeline.consumers().get(0)))
+            && own.stream().allMatch(Files::isRegularFile)
+            && sameJars(own, previous, pipeline.stamps());
+    return itself
+        ? new LoadedSpec(
+            loaded
+                .spec()
+                .withPipeline(
+                    pipeline.afterNone(
+                        "pipeline.previous is this very build (if another is deployed, name that)")),
+            loaded.jars())
+        : loaded;
   }
 
   public static boolean submittedAlike(PipelineSpec one, PipelineSpec other) {
@@ -80,35 +69,16 @@ public final class Builds {
     return pipeline.alone().consumers().stream().map(pipeline::asRelease).toList();
   }
 
-  /** Whether they differ in build stamps at most. */
-  public static boolean sameJars(List<Path> these, List<Path> those) throws IOException {
-    boolean same = these.size() == those.size();
-    for (int i = 0; same && i < these.size(); i++) {
-      try (SplitJar one = SplitJar.open(these.get(i));
-          SplitJar other = SplitJar.open(those.get(i))) {
-        same = new JarComparison(chunksOf(one, other)).difference(one.jar(), other.jar()).isEmpty();
-      }
-    }
-    return same;
+  /** Whether trials see the same in both. */
+  public static boolean sameJars(List<Path> these, List<Path> those, BuildStamps stamps) {
+    return these.size() == those.size()
+        && IntStream.range(0, these.size())
+            .allMatch(i -> digestOf(these.get(i), stamps).equals(digestOf(those.get(i), stamps)));
   }
 
-  /** By entry, a stamp in which two builds of one class path differ. */
-  public static Map<String, String> changedStamps(List<Path> these, List<Path> those)
-      throws IOException {
-    Map<String, String> changed = new HashMap<>();
-    for (int i = 0; i < these.size(); i++) {
-      try (SplitJar one = SplitJar.open(these.get(i));
-          SplitJar other = SplitJar.open(those.get(i))) {
-        changed.putAll(
-            new StampReaders(chunksOf(one, other))
-                .changedKeys(List.of(one.jar()), List.of(other.jar())));
-      }
+  private static String digestOf(Path jar, BuildStamps stamps) {
+    try (SplitJar split = SplitJar.open(jar, stamps)) {
+      return split.jar().contentSha256();
     }
-    return changed;
-  }
-
-  private static Function<String, byte[]> chunksOf(SplitJar one, SplitJar other) {
-    Set<String> ofOne = new HashSet<>(Jar.digests(List.of(one.jar())));
-    return chunk -> (ofOne.contains(chunk) ? one : other).chunk(chunk);
   }
 }

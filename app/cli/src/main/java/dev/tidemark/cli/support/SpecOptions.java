@@ -1,6 +1,7 @@
 package dev.tidemark.cli.support;
 
-import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Label;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.BadInputException;
@@ -29,27 +30,14 @@ public final class SpecOptions {
       description = "Applies the settings of the spec's run.sizes.NAME, before any --set.")
   @Nullable String size;
 
-  /** A label is bound to one spec, so a commit has a label for each size. */
-  public @Nullable String sized(@Nullable String label) {
-    return label == null || size == null ? label : label + Commit.BEFORE_SIZE + size;
-  }
-
-  /** For a spec that has been loaded. */
-  public boolean hasSize(Path spec, String name) {
-    try {
-      SpecFile.size(spec, sets, name);
-      return true;
-    } catch (BadInputException none) {
-      return false;
-    }
+  /** Null if the revision is. */
+  public @Nullable Label labelOf(@Nullable String revision) {
+    return revision == null ? null : new Label(revision, size);
   }
 
   public LoadedSpec load(Path spec) {
     try {
-      List<String> all =
-          new ArrayList<>(size == null ? List.of() : SpecFile.size(spec, sets, size));
-      all.addAll(sets);
-      return Builds.notingIfItFollowsItself(SpecFile.load(spec, all));
+      return Builds.notingIfItFollowsItself(SpecFile.load(spec, allSets(spec)));
     } catch (BadInputException refusal) {
       boolean unfinished = String.valueOf(refusal.getMessage()).contains(FILL_IN);
       String blanks = unfinished ? blanks(spec) : "";
@@ -60,19 +48,17 @@ public final class SpecOptions {
     }
   }
 
-  /** The loaded spec as it would be if its size left the numbers of events and keys alone. */
-  public LoadedSpec atItsOwnSize(Path spec, LoadedSpec sized) {
+  /**
+   * The build of a spec that was loaded with these changes, and perhaps given a previous release.
+   */
+  public Submission.Build buildOf(Path spec, LoadedSpec submitted) {
+    return Builds.of(submitted, SpecFile.atOneSize(spec, allSets(spec)));
+  }
+
+  private List<String> allSets(Path spec) {
     List<String> all = new ArrayList<>(size == null ? List.of() : SpecFile.size(spec, sets, size));
-    if (!all.removeIf(
-        set -> set.startsWith("workload.events=") || set.startsWith("workload.keys="))) {
-      return sized;
-    }
     all.addAll(sets);
-    try {
-      return SpecFile.load(spec, all);
-    } catch (BadInputException validOnlyAtASize) {
-      return sized;
-    }
+    return all;
   }
 
   private static String blanks(Path spec) {

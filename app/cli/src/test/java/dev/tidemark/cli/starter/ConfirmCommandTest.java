@@ -28,7 +28,7 @@ class ConfirmCommandTest {
 
   private static Submission.Build buildOf(Path spec) {
     LoadedSpec loaded = new LoadedSpec(SpecFile.loadWithoutJars(spec, List.of()), List.of());
-    return Builds.of(loaded, loaded);
+    return Builds.of(loaded, loaded.spec());
   }
 
   @ParameterizedTest

@@ -4,11 +4,13 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.protocol.message.Submission;
-import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.SpecJson;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
@@ -28,12 +30,16 @@ class BuildsTest {
   @TempDir Path folder;
 
   private Submission.Build build(@Nullable String size, String... sets) throws IOException {
-    Path spec = Files.writeString(folder.resolve("tidemark.yaml"), SPEC);
+    return buildOf(SPEC, size, sets);
+  }
+
+  private Submission.Build buildOf(String yaml, @Nullable String size, String... sets)
+      throws IOException {
+    Path spec = Files.writeString(folder.resolve("tidemark.yaml"), yaml);
     new ZipOutputStream(Files.newOutputStream(folder.resolve("a.jar"))).close();
     SpecOptions options = new SpecOptions().and(List.of(sets));
     options.size = size;
-    LoadedSpec loaded = options.load(spec);
-    return Builds.of(loaded, options.atItsOwnSize(spec, loaded));
+    return options.buildOf(spec, options.load(spec));
   }
 
   @Test
@@ -42,9 +48,28 @@ class BuildsTest {
     Submission.Build upgraded = build("pr", "pipeline.previous={jars: a.jar, options: {v: 1}}");
 
     assertThat(build("pr")).isEqualTo(plain);
+    assertThat(build(null, "workload.events=700", "workload.keys=2")).isEqualTo(plain);
+    assertThat(build("pr", "workload={events: 9, keys: 3}")).isEqualTo(plain);
+    assertThat(buildOf(SPEC + "workload: {events: 9, keys: 3}", null)).isEqualTo(plain);
     assertThat(build("wide").specSha256()).isNotEqualTo(plain.specSha256());
     assertThat(upgraded)
         .isEqualTo(
             new Submission.Build(plain.specSha256(), 1, requireNonNull(upgraded.previousSha256())));
+  }
+
+  /** Many of their defaults follow from the events and keys. */
+  @Test
+  void everyExampleIsOneBuildAtAnySize() throws IOException {
+    List<Path> specs;
+    try (Stream<Path> files = Files.walk(Path.of("../../examples"))) {
+      specs = files.filter(file -> file.endsWith("tidemark.yaml")).toList();
+    }
+    assertThat(specs).hasSizeGreaterThan(5);
+    for (Path spec : specs) {
+      assertThat(SpecFile.atOneSize(spec, List.of("workload.events=300", "workload.keys=8")))
+          .as("%s", spec)
+          .extracting(SpecJson::write)
+          .isEqualTo(SpecJson.write(SpecFile.atOneSize(spec, List.of())));
+    }
   }
 }

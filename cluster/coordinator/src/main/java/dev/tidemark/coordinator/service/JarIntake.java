@@ -7,24 +7,21 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.PipelinePast;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.jar.JarComparison;
-import dev.tidemark.protocol.jar.StampReaders;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.CommitIndex;
 import dev.tidemark.protocol.message.Jar;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a submission that reads and copies jars, and so blocks. */
@@ -63,8 +60,9 @@ public final class JarIntake {
     // No run of a newer harness exists before the upgrade, and so none of its verdicts.
     versions.require(
         Collections.max(List.of(ClusterVersion.PREVIOUS, ClusterVersion.of(given.harness()))));
-    if (given.build() != null) {
-      versions.require(Submission.BUILDS_SINCE);
+    if (given.size() != null) {
+      // An older replica would drop it.
+      versions.require(ClusterVersion.V0_9);
     }
     long startMillis = Leadership.monotonicMillis();
     long epoch = queries.counters().epoch();
@@ -72,8 +70,7 @@ public final class JarIntake {
     replicator.secure(Jar.digests(given.jars()), epoch, () -> checked.addAll(checked(given)));
     Submission tested;
     try {
-      tested =
-          withRebuilds(asFirstBuilt(given.withJars(checked, 0).withRestamped(Map.of())), checked);
+      tested = onTheLabelsJars(given.withoutRebuilds().withJars(checked, 0));
     } catch (IOException e) {
       throw new BadInputException("The jars cannot be read: " + e.getMessage(), e);
     }
@@ -112,11 +109,12 @@ public final class JarIntake {
   }
 
   /**
-   * A rebuild of a label's jars stands for the first build, on which all its trials go on running.
-   * To a job that reads a stamp, a build with another is no rebuild.
+   * Names the entries in which a label's jars would change, which the log cannot read. If there are
+   * none, the label keeps its first digests, though an earlier release may have made them
+   * otherwise.
    */
-  private Submission asFirstBuilt(Submission given) throws IOException {
-    String label = given.label();
+  private Submission onTheLabelsJars(Submission given) throws IOException {
+    String label = given.name().map(Label::text).orElse(null);
     Commit first =
         label == null ? null : queries.commitBoundTo(given.pipeline(), label).orElse(null);
     if (first == null
@@ -128,7 +126,6 @@ public final class JarIntake {
     for (int i = 0; i < first.jars().size(); i++) {
       Jar was = first.jars().get(i);
       Jar now = given.jars().get(i);
-      // Not by the digests: an earlier release took the first one on trust.
       Optional<String> difference =
           was.chunks().equals(now.chunks()) ? Optional.empty() : comparison.difference(was, now);
       if (difference.isPresent()) {
@@ -139,61 +136,6 @@ public final class JarIntake {
                 .formatted(label, given.pipeline(), now.name(), difference.get()));
       }
     }
-    StampReaders stamps = new StampReaders(chunks::readSomewhere);
-    Optional<String> read = stamps.find(first.jars(), given.jars());
-    if (read.isPresent()) {
-      throw new ApiException(
-          ApiError.Code.CONFLICT,
-          ("Commit '%s' of pipeline '%s' was first submitted with another build: %s."
-                  + " Give this one a new label with --commit, or leave that out.")
-              .formatted(label, given.pipeline(), read.get()));
-    }
-    Submission rebuilt = given.withJars(first.jars(), 0);
-    return proposer.allows(Submission.BUILDS_SINCE)
-        ? rebuilt.withRestamped(stamps.changedKeys(first.jars(), given.jars()))
-        : rebuilt;
-  }
-
-  /**
-   * A failure at one size counts at the others, though CI has built the revision anew for each.
-   *
-   * @param sent the jars as they came, before any first build took their place
-   */
-  private Submission withRebuilds(Submission given, List<Jar> sent) throws IOException {
-    Submission.Build build = given.build();
-    if (build == null) {
-      return given;
-    }
-    List<Jar> ownAsSent = sent.stream().limit(build.jars()).toList();
-    Set<List<Jar>> others = new LinkedHashSet<>(List.of(ownAsSent));
-    if (build.revision() != null) {
-      for (Commit size : queries.commitsOf(given.pipeline(), build.revision())) {
-        others.add(size.jars().stream().limit(build.jars()).toList());
-      }
-    }
-    List<Jar> own = given.jars().stream().limit(build.jars()).toList();
-    others.remove(own);
-    StampReaders stamps = new StampReaders(chunks::readSomewhere);
-    List<Submission.Rebuild> rebuilds = new ArrayList<>();
-    for (List<Jar> other : others) {
-      if (other.equals(ownAsSent) || isRebuild(other, own)) {
-        rebuilds.add(
-            new Submission.Rebuild(
-                other.stream().map(Jar::contentSha256).toList(),
-                List.copyOf(stamps.changedKeys(other, own).keySet())));
-      }
-    }
-    return given.withBuild(build.withRebuilds(rebuilds));
-  }
-
-  private boolean isRebuild(List<Jar> first, List<Jar> second) throws IOException {
-    JarComparison comparison = new JarComparison(chunks::readSomewhere);
-    boolean same = first.size() == second.size();
-    for (int i = 0; same && i < first.size(); i++) {
-      same =
-          first.get(i).chunks().equals(second.get(i).chunks())
-              || comparison.difference(first.get(i), second.get(i)).isEmpty();
-    }
-    return same && new StampReaders(chunks::readSomewhere).find(first, second).isEmpty();
+    return given.withJars(first.jars(), 0);
   }
 }

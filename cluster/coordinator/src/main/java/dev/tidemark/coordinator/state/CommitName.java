@@ -1,6 +1,7 @@
 package dev.tidemark.coordinator.state;
 
 import dev.tidemark.protocol.jar.Digests;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Submission;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,9 +21,17 @@ record CommitName(String id, String label, String content) {
     submission.jars().forEach(jar -> parts.add(jar.contentSha256()));
     String content = Digests.of(parts);
     String label =
-        submission.label() != null ? submission.label() : digestOf(content, submission.harness());
-    String id = Digests.of(List.of(submission.pipeline(), label, content));
-    return new CommitName(id.substring(0, ID_CHARACTERS), label, content);
+        submission.name().map(Label::text).orElseGet(() -> digestOf(content, submission.harness()));
+    return new CommitName(idOf(submission.pipeline(), label, content), label, content);
+  }
+
+  private static String idOf(String pipeline, String label, String content) {
+    return Digests.of(List.of(pipeline, label, content)).substring(0, ID_CHARACTERS);
+  }
+
+  /** The id that this content has if it is submitted with no label. */
+  static String unlabelledId(String pipeline, String content, String harness) {
+    return idOf(pipeline, digestOf(content, harness), content);
   }
 
   /** The label of a submission that has none. */

@@ -11,7 +11,9 @@ import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Deployment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +38,19 @@ final class Deployments {
     return all;
   }
 
-  /** The deployed commit, its {@link Kin}, and the kept ones of its revision's other sizes. */
+  /** With the sizes at which its revision has run, as the API shows it. */
+  static Deployment withSizes(Rows rows, Deployment stored) {
+    String pipeline = stored.pipeline();
+    Map<String, String> sizes = new TreeMap<>();
+    for (String label : Revisions.of(rows, pipeline).labelsOf(stored.revisionOrLabel())) {
+      if (Labels.hasRun(rows, pipeline, label)) {
+        sizes.put(label, requireNonNull(Labels.holder(rows, pipeline, label)));
+      }
+    }
+    return stored.withSizes(sizes);
+  }
+
+  /** The deployed commit, the others of its build, and the kept ones of its revision's sizes. */
   static Set<String> commitsOf(Rows rows, String pipeline) {
     Deployment deployment = of(rows, pipeline);
     if (deployment == null) {
@@ -44,17 +58,22 @@ final class Deployments {
     }
     Set<String> commits = new TreeSet<>(Set.of(deployment.commitId()));
     if (RetentionRule.followsUse(rows)) {
-      commits.addAll(Kin.of(rows, deployment.commitId()));
-      List<String> sizes =
-          Labels.ofRevision(rows, pipeline, Labels.revisionOf(rows, pipeline, deployment.commit()));
-      sizes.addAll(PossibleSizes.of(rows, pipeline, deployment.commit()));
-      for (String label : sizes) {
+      commits.addAll(Builds.othersOf(rows, deployment.commitId()));
+      for (String label : Revisions.of(rows, pipeline).keptWith(deployment.commit())) {
         if (Labels.book(rows, pipeline, label).isPresent()) {
           commits.add(requireNonNull(Labels.holder(rows, pipeline, label)));
         }
       }
     }
     return commits;
+  }
+
+  /**
+   * Begins the retention of all that a mark keeps anew. A commit that was spared has lost its place
+   * in the order of expiry, and without this would never expire once no mark keeps it.
+   */
+  static void renew(Change change, String pipeline) {
+    commitsOf(change, pipeline).forEach(each -> RetentionRule.renew(change, each));
   }
 
   /** Not so for the other labels that share the deployed one's verdicts. */
@@ -67,7 +86,12 @@ final class Deployments {
 
   static void mark(Change change, Command.Deploy command) {
     Deployment.Request request = command.request();
-    String label = Labels.atAnySize(change, request.pipeline(), request.commit());
+    Revisions revisions = Revisions.of(change, request.pipeline());
+    String label =
+        revisions.toMark(request.commit()).stream()
+            .filter(each -> Labels.hasRun(change, request.pipeline(), each))
+            .findFirst()
+            .orElse(request.commit());
     String commit = Labels.holder(change, request.pipeline(), label);
     if (commit == null || Labels.wasOnlyRefused(change, commit, label)) {
       throw refusal(ApiError.Code.NOT_FOUND, request, "has not run on this cluster. Run it first");
@@ -88,7 +112,7 @@ final class Deployments {
       if (former.commitId().equals(commit) && former.commit().equals(label)) {
         return;
       }
-      commitsOf(change, request.pipeline()).forEach(each -> RetentionRule.renew(change, each));
+      renew(change, request.pipeline());
     }
     change.putJson(
         Key.deployment(request.pipeline()),
@@ -97,7 +121,8 @@ final class Deployments {
             label,
             commit,
             command.nowMillis(),
-            Labels.statedRevision(change, request.pipeline(), label).orElse(null)));
+            revisions.stated(label).orElse(null),
+            null));
   }
 
   /** Its label may since have come to stand for another size, or for mended content. */
@@ -106,7 +131,7 @@ final class Deployments {
     String pipeline = request.pipeline();
     Stream<Book> answerers =
         Labels.haveRevisions(rows)
-            ? PossibleSizes.everOf(rows, pipeline, request.commit()).stream()
+            ? Revisions.of(rows, pipeline).everMarkedAs(request.commit()).stream()
                 .flatMap(label -> Labels.booksEver(rows, pipeline, label))
             : Stream.of(now);
     return id != null

@@ -10,7 +10,7 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Finds the failures and alarms that any run of a commit's content, or of its {@link Kin}, has
+ * Finds the failures and alarms that any run of a commit's content, or of its {@link Builds}, has
  * counted. Other seeds cannot make such a commit right, so none of its runs passes. An instance
  * serves one answer, and reads each commit's runs once.
  */
@@ -24,7 +24,8 @@ final class KnownFailures {
   /**
    * One of each for every run that has any.
    *
-   * @param onOtherStamps runs whose failure or alarm may be due to a stamp that differs here
+   * @param onOtherStamps runs of {@link Rebuilds} whose failure or alarm may be due to a stamp that
+   *     differs here
    */
   record Known(List<Failure> failures, List<Alarm> alarms, List<Plan> onOtherStamps) {
     static final Known NOTHING = new Known(List.of(), List.of(), List.of());
@@ -47,8 +48,8 @@ final class KnownFailures {
 
   /** Other revisions may share the run's commit, and a new label is the cure for such a doubt. */
   private boolean isOfRevision(Plan other, Plan plan) {
-    String revision = Labels.revisionOf(rows, plan.pipeline(), plan.label());
-    return Labels.ofRevision(rows, plan.pipeline(), revision).stream()
+    Revisions revisions = Revisions.of(rows, plan.pipeline());
+    return revisions.labelsOf(revisions.revisionOf(plan.label())).stream()
         .anyMatch(label -> other.commit().equals(Labels.holder(rows, plan.pipeline(), label)));
   }
 
@@ -60,24 +61,24 @@ final class KnownFailures {
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }
-    for (String commit : Kin.of(rows, plan.commit())) {
+    for (String commit : Builds.othersOf(rows, plan.commit())) {
       if (!ofContent.contains(commit)) {
-        Sharing.runsOf(rows, commit).forEach(run -> addOfKin(run, plan, known));
+        Sharing.runsOf(rows, commit).forEach(run -> addOfBuild(run, plan, known));
       }
     }
     return known;
   }
 
   /** An alarm of an upgrade that this run does not test may be the other release's doing. */
-  private void addOfKin(Run run, Plan plan, Known known) {
-    boolean upgraded = Kin.isAfterAnotherRelease(rows, run.plan.commit(), plan.commit());
+  private void addOfBuild(Run run, Plan plan, Known known) {
+    boolean upgraded = Builds.isAfterAnotherRelease(rows, run.plan.commit(), plan.commit());
     boolean fails = upgraded ? run.failedWithoutPrevious : run.hasFailure();
     boolean alarms = !upgraded && run.tally.alarms.trials > 0;
     if (!(fails || alarms)) {
       return;
     }
     // After the run is read, so that the cells of its trials are there.
-    if (!Kin.speaksFor(rows, run.plan.commit(), plan.commit())) {
+    if (Rebuilds.partedByAStamp(rows, run.plan.commit(), plan.commit())) {
       known.onOtherStamps.add(run.plan);
       return;
     }

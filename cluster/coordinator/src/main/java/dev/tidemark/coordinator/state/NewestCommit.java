@@ -8,8 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the run that stands for a pipeline in the list of all pipelines. */
@@ -21,26 +19,18 @@ record NewestCommit(Store rows, Queries queries, String pipeline) {
           RunStatus.Result.RUNNING,
           RunStatus.Result.PASS);
 
-  /** A label that may be a size or a name is read each way, so that none hides a failure. */
-  Optional<RunPage.Summary> worstRun() {
-    return worstOf(
-        Stream.<Function<Plan, Stream<String>>>of(
-                this::guessedSizes, this::statedSizes, this::possibleSizes)
-            .flatMap(reading -> newestCommitsRun(reading).stream()));
-  }
-
   /**
    * The worst of the last runs of its sizes. Running an old commit again, at any size, does not
    * make it the newest. Empty if all have expired.
    */
-  private List<RunPage.Summary> newestCommitsRun(Function<Plan, Stream<String>> reading) {
+  Optional<RunPage.Summary> worstRun() {
     List<RunPage.Summary> found = new ArrayList<>();
     rows.scanBack(
         Key.runsOf(pipeline),
         Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
-          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan, reading);
+          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan);
           if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= Key.lastNumber(key))) {
             worstOf(
                     sizes.stream()
@@ -50,33 +40,15 @@ record NewestCommit(Store rows, Queries queries, String pipeline) {
           }
           return found.isEmpty();
         });
-    return found;
+    return found.stream().findFirst();
   }
 
   private static Optional<RunPage.Summary> worstOf(Stream<RunPage.Summary> runs) {
     return runs.min(Comparator.comparingInt(run -> WORST_FIRST.indexOf(run.outcome())));
   }
 
-  private Stream<String> guessedSizes(Plan plan) {
-    return Labels.ofSizes(rows, plan).stream();
-  }
-
-  private Stream<String> statedSizes(Plan plan) {
-    Predicate<String> joins = label -> !Labels.isGuessed(rows, plan.pipeline(), label);
-    return guessedSizes(plan)
-        .filter(
-            label -> label.equals(plan.label()) || (joins.test(label) && joins.test(plan.label())));
-  }
-
-  private Stream<String> possibleSizes(Plan plan) {
-    return Stream.concat(
-            guessedSizes(plan), PossibleSizes.of(rows, plan.pipeline(), plan.label()).stream())
-        .distinct();
-  }
-
-  private List<List<Run>> runsBySize(Plan plan, Function<Plan, Stream<String>> reading) {
-    return reading
-        .apply(plan)
+  private List<List<Run>> runsBySize(Plan plan) {
+    return Revisions.of(rows, pipeline).sizesOf(plan).stream()
         .flatMap(
             label ->
                 Labels.book(rows, plan.pipeline(), label)

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RecentCommits;
 import dev.tidemark.protocol.message.RunPage;
@@ -59,13 +60,6 @@ public final class Queries {
         .map(CommitReader.Stored::commit);
   }
 
-  /** Those that hold a revision's labels, at any size. */
-  public List<Commit> commitsOf(String pipeline, String revision) {
-    return Labels.ofRevision(rows, pipeline, revision).stream()
-        .flatMap(label -> commitBoundTo(pipeline, label).stream())
-        .toList();
-  }
-
   /** An expired label never runs again, so content with no label of its own takes the next one. */
   public Submission pastExpiredLabels(Submission given) {
     if (given.label() != null) {
@@ -79,7 +73,7 @@ public final class Queries {
         life++) {
       label = first + "." + life;
     }
-    return label.equals(first) ? given : given.withLabel(label);
+    return label.equals(first) ? given : given.withLabel(new Label(label, null));
   }
 
   public PipelinePast pastOf(String pipeline) {
@@ -253,11 +247,15 @@ public final class Queries {
           new NewestCommit(rows, this, Key.textOf(key)).worstRun().ifPresent(latest::add);
           return true;
         });
-    return new Pipelines(latest, Deployments.all(rows));
+    return new Pipelines(
+        latest,
+        Deployments.all(rows).stream().map(mark -> Deployments.withSizes(rows, mark)).toList());
   }
 
   public Deployment deployment(String pipeline) {
-    return present(Deployments.of(rows, pipeline), "No commit of '" + pipeline + "' is deployed");
+    return Deployments.withSizes(
+        rows,
+        present(Deployments.of(rows, pipeline), "No commit of '" + pipeline + "' is deployed"));
   }
 
   public RecentCommits recentCommits() {

@@ -73,9 +73,9 @@ final class RetentionRule {
     commits.forEach(commit -> renew(change, commit));
   }
 
-  /** With those of its {@link Kin} whose failures or alarms count against it. */
+  /** With the other commits of its {@link Builds} whose failures or alarms count against it. */
   static void renew(Change change, String id) {
-    for (String each : Stream.concat(Stream.of(id), Kin.spoilt(change, id)).toList()) {
+    for (String each : Stream.concat(Stream.of(id), Builds.spoilt(change, id)).toList()) {
       renew(change, each, requireNonNull(change.get(Key.book(each), Book.class)));
     }
   }

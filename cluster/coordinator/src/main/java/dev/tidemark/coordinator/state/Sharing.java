@@ -133,7 +133,7 @@ final class Sharing {
     } else {
       change.putJson(key, new Commits(others));
     }
-    Kin.leave(change, commit.id());
+    Builds.leave(change, commit.id());
     change.deleteRange(Key.echoesOf(book.number()), Key.echoesOf(book.number() + 1));
     return echoes(change, Key.echoesOf(book.number()));
   }

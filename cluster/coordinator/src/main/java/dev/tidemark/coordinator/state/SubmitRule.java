@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
@@ -85,7 +86,7 @@ final class SubmitRule {
         return answered;
       }
     }
-    Labels.noteRevision(change, submission);
+    Revisions.of(change, submission.pipeline()).note(change, submission);
     Plan plan = findOrBegin(mayRebind).plan;
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
@@ -112,7 +113,8 @@ final class SubmitRule {
     }
     String commit = holder == null ? name.id() : holder;
     Book book = holder == null ? create(commit) : bookOf(commit);
-    Kin.join(change, commit, submission);
+    // A commit stays on its harness, so its failures say nothing of the build under a newer one.
+    Builds.join(change, commit, isExact() ? book.harness() : submission.harness(), submission);
     Rebuilds.requireUnread(change, submission, label, commit);
     Long chosen = submission.options().firstSeed();
     long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
@@ -133,10 +135,15 @@ final class SubmitRule {
     return begin(commit, book, firstSeed);
   }
 
+  /** Older entries of the log are applied as they were before cluster version 0.9. */
+  private boolean isExact() {
+    return Versions.load(change).isAtLeast(ClusterVersion.V0_9);
+  }
+
   /**
-   * A hash of the commit, lowered to a seed without shortcuts so that the shortest run has one. A
-   * commit keeps what it had. In the log, a submit before the members' first agreement is not
-   * lowered.
+   * A hash of the content, so that it does not matter which label came first. It is lowered to a
+   * seed without shortcuts, so that the shortest run has one. A commit keeps what it had. In older
+   * logs the hash covers the first label, and before the members' first agreement is not lowered.
    */
   private long defaultFirstSeed(String commit, Book book) {
     List<Plan> plans = new ArrayList<>();
@@ -154,7 +161,11 @@ final class SubmitRule {
       }
     }
     boolean agreed = Versions.hasAgreed(change, "agree-1");
-    long hash = CommitName.hashOf(commit);
+    long hash =
+        CommitName.hashOf(
+            isExact()
+                ? CommitName.unlabelledId(submission.pipeline(), content, book.harness())
+                : commit);
     return agreed ? hash - hash % settings.seedPeriod() : hash;
   }
 
@@ -166,9 +177,9 @@ final class SubmitRule {
     if (!book.content().equals(content)) {
       Commit first = requireNonNull(change.get(Key.commit(commit), Commit.class));
       String what = first.spec().equals(submission.spec()) ? "other jars" : "another spec";
-      if (!first.spec().equals(submission.spec()) && !book.harness().equals(submission.harness())) {
+      if (!book.harness().equals(submission.harness())) {
         what =
-            "harness %s, which may write the same spec otherwise; only that release's command can add to it"
+            "harness %s, which may write the same spec and jars otherwise; only that release's command can add to it"
                 .formatted(book.harness());
       }
       throw refusal(ApiError.Code.CONFLICT, "was first submitted with " + what);

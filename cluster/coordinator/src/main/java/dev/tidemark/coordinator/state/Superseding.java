@@ -46,18 +46,22 @@ record Superseding(Change change, Plan newer, String branch) {
 
   /** Returns the test of whether a run is of a commit before it. */
   private Predicate<Plan> takePlace() {
-    List<String> sizes = Labels.ofSizes(change, newer);
+    List<String> sizes = revisions().sizesOf(newer);
     // A submit that begins no run ties with the commit before it, so a retry spares its equals.
     boolean retry = notedPlaceOf(sizes).isPresent();
     long own = placeOf(sizes).orElse(Counters.load(change).runs());
     change.putJson(placeKey(newer.commitNumber(), newer.label()), own);
     return other ->
         !sizes.contains(other.label())
-            && placeOf(Labels.ofSizes(change, other)).orElse(0L) <= (retry ? own - 1 : own);
+            && placeOf(revisions().sizesOf(other)).orElse(0L) <= (retry ? own - 1 : own);
+  }
+
+  private Revisions revisions() {
+    return Revisions.of(change, newer.pipeline());
   }
 
   private byte[] placeKey(long commitNumber, String label) {
-    return Key.push(commitNumber, Labels.revisionOf(change, newer.pipeline(), label), branch);
+    return Key.push(commitNumber, revisions().revisionOf(label), branch);
   }
 
   private Optional<Long> placeOf(List<String> sizes) {

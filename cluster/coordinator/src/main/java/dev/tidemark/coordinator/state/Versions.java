@@ -33,6 +33,10 @@ final class Versions {
   static void raise(Change change, ClusterVersion version) throws IOException {
     if (!load(change).isAtLeast(version)) {
       boolean hadRevisions = Labels.haveRevisions(change);
+      if (version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9)) {
+        // Until here a mark also kept the labels that were guessed to be its sizes.
+        Deployments.all(change).forEach(mark -> Deployments.renew(change, mark.pipeline()));
+      }
       change.putJson(Key.version(), version);
       change.put(Key.format(), Database.VERSIONED_FORMAT.getBytes(UTF_8));
       requireSupported(change);

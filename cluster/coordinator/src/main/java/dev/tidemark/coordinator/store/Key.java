@@ -144,7 +144,7 @@ public final class Key {
     return text('J', commit);
   }
 
-  /** To a label that has an "@", without its size, if its submitter said. Never deleted. */
+  /** To the revision of a label that was given with a size. Never deleted. */
   public static byte[] revision(String pipeline, String label) {
     return text('@', pipeline + '\0' + label);
   }

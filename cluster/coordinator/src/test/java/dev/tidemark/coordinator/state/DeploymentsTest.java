@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
@@ -100,7 +101,11 @@ class DeploymentsTest {
 
   @Test
   void everySizeOfADeployedRevisionIsKeptAndThenOutlastsItsSuccessorsMark() {
-    List.of("v1@pr", "v1@weekly", "v10@pr").forEach(this::passing);
+    for (Label label :
+        List.of(new Label("v1", "pr"), new Label("v1", "weekly"), new Label("v10", "pr"))) {
+      Submission sized = LedgerFixture.submission("any", label.text(), ONE).withLabel(label);
+      state.save(state.submit(sized), Stubs.pass(0), 1);
+    }
     deploy("v1", "1");
     assertThat(keptAfter(5 * KEPT_MILLIS)).containsExactly("v1@weekly", "v1@pr");
 

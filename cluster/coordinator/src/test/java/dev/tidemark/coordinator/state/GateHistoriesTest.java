@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Jar;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
@@ -16,14 +19,19 @@ import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -96,27 +104,101 @@ class GateHistoriesTest {
     }
   }
 
+  /**
+   * The revisions have names that look like sizes, and the sizes names that look like versions.
+   * Whether a trial fails depends on its content and its seed, and no seed is chosen.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
+  void anyOrderOfTheSameSubmitsGivesTheSameAnswers(long seed, @TempDir Path folder)
+      throws IOException {
+    Random random = new Random(seed);
+    List<String> revisions = List.of("app@1.0", "app@1.1", "c1", "c2", "main@x", "main@y", "tag");
+    List<Submission> submits = new ArrayList<>();
+    for (String revision : revisions) {
+      int build = random.nextInt(4);
+      String previous = random.nextInt(3) == 0 ? "v0" : null;
+      for (String size : Arrays.asList(null, "pr", "1000")) {
+        for (int repeat = random.nextInt(3); repeat > 0; repeat--) {
+          RunOptions options = RunOptions.of(1 + random.nextInt(3), null, 0);
+          submits.add(
+              submission(build, String.valueOf(size), previous, options, null)
+                  .withLabel(random.nextInt(6) == 0 ? null : new Label(revision, size)));
+        }
+      }
+    }
+    List<String> names = Stream.concat(revisions.stream(), Stream.of("app", "main")).toList();
+
+    Set<Map<Object, Object>> answers = new HashSet<>();
+    for (int order = 0; order < 8; order++) {
+      Collections.shuffle(submits, random);
+      try (LedgerFixture cluster = new LedgerFixture(folder.resolve("order-" + order))) {
+        cluster.apply(new Command.Raise(ClusterVersion.CURRENT));
+        Map<Object, Object> answered = new HashMap<>(gateAll(cluster, submits, random));
+        names.forEach(name -> answered.put(name, mark(cluster, name)));
+        assertThat(List.of(answered.get("app"), answered.get("main"))).containsOnly("refused");
+        answers.add(answered);
+      }
+    }
+    assertThat(answers).hasSize(1);
+  }
+
+  /** Some runs end at once, and the others only after all were submitted. */
+  private static Map<Submission, String> gateAll(
+      LedgerFixture cluster, List<Submission> submits, Random random) {
+    Map<Submission, RunStatus> runs = new LinkedHashMap<>();
+    for (Submission each : submits) {
+      runs.put(each, cluster.share(each));
+      if (random.nextBoolean()) {
+        execute(cluster, each, requireNonNull(runs.get(each)));
+      }
+    }
+    runs.forEach((each, run) -> execute(cluster, each, run));
+    Set<List<Jar>> failedAlone = new HashSet<>();
+    runs.forEach(
+        (each, run) -> {
+          if (cluster.status(run.run()).failed() > 0 && each.spec().endsWith("after null")) {
+            failedAlone.add(each.jars());
+          }
+        });
+    Map<Submission, String> answers = new HashMap<>();
+    runs.forEach(
+        (each, accepted) -> {
+          RunStatus run = cluster.status(accepted.run());
+          if (failedAlone.contains(each.jars())) {
+            assertThat(run.outcome()).as("%s", each).isEqualTo(RunStatus.Result.FAIL);
+          }
+          answers.put(each, run.outcome() + " " + run.firstSeed() + " " + run.failed());
+        });
+    return answers;
+  }
+
+  private static void execute(LedgerFixture cluster, Submission submitted, RunStatus run) {
+    for (long seed = run.firstSeed(); seed < run.firstSeed() + run.trials(); seed++) {
+      boolean fails = Stubs.digest(submitted.spec() + submitted.jars(), seed).startsWith("0");
+      Verdict verdict = fails ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
+      cluster.save(run, verdict, 1);
+      cluster.save(run, verdict, 2);
+    }
+  }
+
+  private static String mark(LedgerFixture cluster, String name) {
+    try {
+      cluster.apply(new Command.Deploy(new Deployment.Request("risk", name, null), 0));
+      Deployment mark = cluster.queries.deployment("risk");
+      return mark.commit() + " of " + requireNonNull(mark.sizes()).keySet();
+    } catch (ApiException hasNotRun) {
+      return "refused";
+    }
+  }
+
   private void submit(int revision, String size) {
     String previous =
         previousOf.computeIfAbsent(revision, first -> Optional.ofNullable(deployed)).orElse(null);
-    String label = "c" + revision + "@" + size;
+    Label label = new Label("c" + revision, size);
     RunOptions options = new RunOptions(1, ++seeds, 0, false, false, "main");
-    Submission plain = LedgerFixture.submission(label, "build-" + revision / 2, options);
-    var build =
-        new Submission.Build(
-            Stubs.digest("spec", 0), 1, previous == null ? null : Stubs.digest(previous, 0));
-    var submission =
-        new Submission(
-            "risk",
-            label,
-            plain.harness(),
-            size + " after " + previous,
-            plain.jars(),
-            options,
-            0,
-            "id-" + seeds,
-            build,
-            null);
+    Submission submission =
+        submission(revision / 2, size, previous, options, "id-" + seeds).withLabel(label);
     var submit = new Command.Submit(submission, state.queries.counters().epoch(), 0);
     List<Gated> open = gated.stream().filter(each -> !state.status(each.run).ended()).toList();
 
@@ -128,6 +210,22 @@ class GateHistoriesTest {
           .as("%s after %s", each, label)
           .isEqualTo(each.revision < revision);
     }
+  }
+
+  private static Submission submission(
+      int build, String size, @Nullable String previous, RunOptions options, @Nullable String id) {
+    return new Submission(
+            "risk",
+            null,
+            ClusterVersion.CURRENT + ".0+1",
+            size + " after " + previous,
+            LedgerFixture.submission("any", "build-" + build, options).jars(),
+            options,
+            0,
+            id)
+        .withBuild(
+            new Submission.Build(
+                Stubs.digest("spec", 0), 1, previous == null ? null : Stubs.digest(previous, 0)));
   }
 
   private Command.Reply send(Command request) {

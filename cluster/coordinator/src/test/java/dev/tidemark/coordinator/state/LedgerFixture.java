@@ -47,6 +47,12 @@ public final class LedgerFixture implements AutoCloseable {
     }
   }
 
+  /** As a client of this release sends it. */
+  RunStatus share(Submission submission) {
+    var submit = new Command.Submit(submission, queries.counters().epoch(), 1_000);
+    return status(apply(new Command.Share(new Command.Accept(submit, Command.SLICE_BYTES))).run());
+  }
+
   static Submission submission(String label, String content, RunOptions options) {
     Jar jar =
         new Jar(

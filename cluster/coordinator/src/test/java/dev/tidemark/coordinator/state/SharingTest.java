@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
+import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Receipt.Fate;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunPage;
@@ -16,12 +17,10 @@ import dev.tidemark.protocol.message.RunStatus.State;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
-import dev.tidemark.verdict.StampFiles;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -47,9 +46,7 @@ class SharingTest {
   }
 
   private RunStatus submit(Submission submission) {
-    var submit = new Command.Submit(submission, state.queries.counters().epoch(), 1_000);
-    return state.status(
-        state.apply(new Command.Share(new Command.Accept(submit, Command.SLICE_BYTES))).run());
+    return state.share(submission);
   }
 
   private RunStatus submit(String label, RunOptions options) {
@@ -220,7 +217,7 @@ class SharingTest {
 
   @Test
   void aCommitThatRanOnlyAtSomeSizeCanBeDeployed() {
-    passed("abc1@pr");
+    submit(LedgerFixture.submission("abc1", "same", ONE).withLabel(new Label("abc1", "pr")));
     assertThatThrownBy(
             () -> state.apply(new Command.Deploy(new Deployment.Request("risk", "abc", null), 0)))
         .hasMessageContaining("has not run");
@@ -277,25 +274,6 @@ class SharingTest {
       state.save(run, Stubs.pass(seed), 1);
       assertThat(now(run).outcome()).isEqualTo(Result.FAIL);
     }
-  }
-
-  @Test
-  void aRebuildHasNoPassOfTrialsThatReadAChangedStampWheneverItComes() {
-    Submission first = LedgerFixture.submission("c1", "same", ONE);
-    Submission rebuild = first.withRestamped(Map.of("git.properties", "git.branch"));
-    submit(first);
-    RunStatus early = submit(rebuild);
-    state.save(
-        early,
-        Stubs.pass(early.firstSeed()).withCells(StampFiles.cells(List.of("git.properties"))),
-        1);
-
-    assertThat(now(early).outcome()).isEqualTo(Result.INCONCLUSIVE);
-    assertThatThrownBy(() -> submit(rebuild))
-        .hasMessageContaining("git.branch in git.properties differs");
-    assertThat(submit(first).outcome()).isEqualTo(Result.PASS);
-    assertThat(submit(first.withRestamped(Map.of("build.properties", "build.time"))).outcome())
-        .isEqualTo(Result.PASS);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.tidemark.protocol.client;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.tidemark.protocol.http.Answer;
 import dev.tidemark.protocol.http.Call;
 import dev.tidemark.protocol.http.Failover;
@@ -15,6 +17,7 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.verdict.BuildStamps;
 import dev.tidemark.verdict.Json;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -24,6 +27,8 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,15 +57,25 @@ final class Upload {
                 "/v1/runs",
                 draft.withJars(
                     jars, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
-    return send(paths, entryPointIn(draft.spec()), true, request).as(RunStatus.class);
+    JsonNode spec = treeOf(draft.spec());
+    BuildStamps stamps = new BuildStamps(keptBy(spec).collect(Collectors.toSet()));
+    return send(paths, spec.at("/pipeline/entryPoint").textValue(), stamps, request)
+        .as(RunStatus.class);
   }
 
-  private static @Nullable String entryPointIn(String spec) {
+  private static JsonNode treeOf(String spec) {
     try {
-      return Json.MAPPER.readTree(spec).at("/pipeline/entryPoint").textValue();
+      return Json.MAPPER.readTree(spec);
     } catch (JsonProcessingException e) {
-      return null;
+      return MissingNode.getInstance();
     }
+  }
+
+  /** By any job of a chain. Each job's trials take out what only the others keep. */
+  private static Stream<String> keptBy(JsonNode spec) {
+    return Stream.concat(
+        spec.at("/pipeline/keep").valueStream().map(JsonNode::asText),
+        spec.at("/logs/jobs").valueStream().flatMap(job -> keptBy(job.path("stored"))));
   }
 
   /**
@@ -69,25 +84,28 @@ final class Upload {
    * @param entryPoint the class that workers will load first, if any will
    */
   Answer send(List<Path> paths, @Nullable String entryPoint, Function<List<Jar>, Call> request) {
-    return send(paths, entryPoint, false, request);
+    return send(paths, entryPoint, null, request);
   }
 
-  /** The leader digests a run's jars itself, so those that it has are not unpacked here. */
+  /**
+   * @param stamps null unless the jars are a run's. The leader digests those itself, so the ones
+   *     that it has are not unpacked here
+   */
   private Answer send(
       List<Path> paths,
       @Nullable String entryPoint,
-      boolean leaderDigests,
+      @Nullable BuildStamps stamps,
       Function<List<Jar>, Call> request) {
     Threads.named("find-leader").newThread(this::findLeader).start();
     List<SplitJar> jars = new ArrayList<>();
     try {
-      paths.forEach(path -> jars.add(SplitJar.open(path)));
+      paths.forEach(path -> jars.add(SplitJar.open(path, stamps)));
       List<Jar> outlines = jars.stream().map(SplitJar::outline).toList();
       SubmissionRules.checkJars(outlines);
       for (int attempt = 1; ; attempt++) {
         boolean isNew = sendMissing(jars, outlines, entryPoint);
         List<Jar> described =
-            isNew || !leaderDigests ? jars.stream().map(SplitJar::jar).toList() : outlines;
+            isNew || stamps == null ? jars.stream().map(SplitJar::jar).toList() : outlines;
         try {
           return failover.call(request.apply(described).within(SUBMIT_MILLIS));
         } catch (ApiException e) {

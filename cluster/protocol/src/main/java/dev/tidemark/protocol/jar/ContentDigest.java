@@ -63,7 +63,7 @@ final class ContentDigest implements AutoCloseable {
   private static String ofGroup(Path path, ByteBuffer file, List<SplitJar.Entry> group) {
     try (ContentDigest content = new ContentDigest(path.toString())) {
       for (SplitJar.Entry entry : group) {
-        ByteBuffer packed = file.slice((int) entry.offset(), (int) entry.header().packedBytes());
+        ByteBuffer packed = entry.packedIn(file);
         content.add(entry.header(), entry.encoded(), () -> packed);
       }
       return Digests.hex(content.digest);

@@ -22,7 +22,7 @@ import java.util.zip.InflaterInputStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipException;
 
-/** Finds how two jars differ, other than in {@link BuildStamps} and in how they were packed. */
+/** Finds how two jars differ, other than in how they were packed. */
 public final class JarComparison {
   private static final int NAMED = 3;
 
@@ -32,10 +32,7 @@ public final class JarComparison {
     this.chunks = chunks;
   }
 
-  /**
-   * Empty if the second is a rebuild of the first. Otherwise it names the first few entries that
-   * differ.
-   */
+  /** Empty if they hold the same. Otherwise it names the first few entries that differ. */
   public Optional<String> difference(Jar first, Jar second) throws IOException {
     // Nearly all entries are packed alike, and need no unpacking.
     Set<String> suspects =
@@ -107,10 +104,6 @@ public final class JarComparison {
     try {
       InputStream content =
           header.method() == ZipEntry.STORED ? packed : new InflaterInputStream(packed, inflater);
-      if (BuildStamps.mayBeIn(header.name()) && header.unpackedBytes() <= BuildStamps.MOST_BYTES) {
-        byte[] bytes = content.readNBytes(BuildStamps.MOST_BYTES + 1);
-        return Digests.of(BuildStamps.without(header.name(), bytes));
-      }
       return of(content, header.unpackedBytes() + 1);
     } catch (ZipException | EOFException e) {
       throw new BadInputException(

@@ -7,6 +7,7 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.verdict.BadInputException;
+import dev.tidemark.verdict.BuildStamps;
 import dev.tidemark.verdict.UnreadableJar;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A jar on disk, seen as chunks. Entries are sorted by name and copied as they were packed.
@@ -38,11 +40,18 @@ public final class SplitJar implements AutoCloseable {
    *
    * @param encoded its header, encoded once. Threads that share a new JVM's unoptimised code also
    *     share its profile's counters, and took longer over these than over all the hashing
+   * @param stored takes the place of the bytes in the file, if stamps were taken out of them
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Entry(EntryHeader header, long offset, byte[] encoded) {
+  record Entry(EntryHeader header, long offset, byte[] encoded, byte @Nullable [] stored) {
     Entry(EntryHeader header, long offset) {
-      this(header, offset, header.encode());
+      this(header, offset, header.encode(), null);
+    }
+
+    ByteBuffer packedIn(ByteBuffer file) {
+      return stored != null
+          ? ByteBuffer.wrap(stored)
+          : file.slice((int) offset, (int) header.packedBytes());
     }
   }
 
@@ -56,7 +65,7 @@ public final class SplitJar implements AutoCloseable {
   private final Jar outline;
   private final FutureTask<String> content;
 
-  private SplitJar(Path path) throws IOException {
+  private SplitJar(Path path, @Nullable BuildStamps stamps) throws IOException {
     this.path = path;
     String name = String.valueOf(path.getFileName());
     SubmissionRules.limit(path.toString(), Files.size(path), Limits.JAR_BYTES, "bytes");
@@ -64,6 +73,9 @@ public final class SplitJar implements AutoCloseable {
       file = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
     }
     List<Entry> entries = entries(file);
+    if (stamps != null) {
+      entries.replaceAll(entry -> UnstampedEntries.of(entry, file, stamps));
+    }
     index = new FutureTask<>(() -> JarIndex.of(entries));
     long unpackedBytes = 0;
     for (Entry entry : entries) {
@@ -79,8 +91,13 @@ public final class SplitJar implements AutoCloseable {
 
   /** Cuts the jar up. Its entries are unpacked and checked only for {@link #jar}. */
   public static SplitJar open(Path path) {
+    return open(path, null);
+  }
+
+  /** The same for the jar as trials see it, unless the stamps are null. */
+  public static SplitJar open(Path path, @Nullable BuildStamps stamps) {
     try {
-      return new SplitJar(path);
+      return new SplitJar(path, stamps);
     } catch (NoSuchFileException e) {
       throw new BadInputException("The jar " + path + " does not exist", e);
     } catch (IOException | IndexOutOfBoundsException e) {
@@ -162,7 +179,7 @@ public final class SplitJar implements AutoCloseable {
         System.arraycopy(slice.entry.encoded, 0, chunk, at, slice.entry.encoded.length);
         at += slice.entry.encoded.length;
       }
-      file.get((int) (slice.entry.offset + slice.from), chunk, at, slice.bytes);
+      slice.entry.packedIn(file).get((int) slice.from, chunk, at, slice.bytes);
       at += slice.bytes;
     }
     return chunk;

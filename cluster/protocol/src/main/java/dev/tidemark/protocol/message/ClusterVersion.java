@@ -15,7 +15,7 @@ public record ClusterVersion(int major, int minor) implements Comparable<Cluster
   public static final ClusterVersion NONE = new ClusterVersion(0, 0);
 
   /** The oldest whose nodes run beside this release's. Nothing is written under an older one. */
-  public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 7);
+  public static final ClusterVersion PREVIOUS = new ClusterVersion(0, 8);
 
   /** Brings builds, labels of two fields, machines and their testimony. */
   public static final ClusterVersion V0_9 = new ClusterVersion(0, 9);

@@ -3,22 +3,25 @@ package dev.tidemark.protocol.message;
 import com.fasterxml.jackson.annotation.JsonCreator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Asks for a run. The chunks of its jars are uploaded first.
  *
- * @param label the commit's label; null for a digest of the content and the harness version
+ * @param label the commit's revision; null for a digest of the content and the harness version
+ * @param size the other field of its {@link Label}, if it has one
  * @param uploadMillis how long the client took to read and upload the jars
  * @param id drawn at random for each submit. A repeat that has it gets the same run, whatever has
  *     become of that, and changes nothing
  * @param build null if its failures are to count only for its very content
- * @param restamped set by the leader for a rebuild: by entry, a stamp in which it differs from the
- *     build whose jars take its place
+ * @param restamped only in logs of 0.8: by entry, a stamp in which a rebuild differed from the
+ *     build whose jars took its place
  */
 public record Submission(
     String pipeline,
     @Nullable String label,
+    @Nullable String size,
     String harness,
     String spec,
     List<Jar> jars,
@@ -28,17 +31,14 @@ public record Submission(
     @Nullable Build build,
     @Nullable Map<String, String> restamped) {
 
-  /** An older replica would drop {@link #build} and {@link #restamped}. */
-  public static final ClusterVersion BUILDS_SINCE = new ClusterVersion(0, 8);
-
   /**
-   * The job under test, apart from the size of its trials and the release that it follows.
+   * The job under test, apart from its numbers of events and keys and the release that it follows.
    *
-   * @param specSha256 of its spec without those two
+   * @param specSha256 of its spec without those
    * @param jars how many of the submission's jars are its own. The previous release's come last
    * @param previousSha256 of the previous release's settings; null if it has none
-   * @param revision the label without its size. If null, {@link Commit#revisionOf} guesses
-   * @param rebuilds set by the leader: the revision's other builds that differ only in stamps
+   * @param revision only from clients of 0.8, whose label ends in its size: the label without that
+   * @param rebuilds only in logs of 0.8: the revision's other builds that differed only in stamps
    */
   public record Build(
       String specSha256,
@@ -52,21 +52,13 @@ public record Submission(
     public Build(String specSha256, int jars, @Nullable String previousSha256) {
       this(specSha256, jars, previousSha256, null, null);
     }
-
-    public Build of(@Nullable String commit) {
-      return new Build(specSha256, jars, previousSha256, commit, rebuilds);
-    }
-
-    public Build withRebuilds(List<Rebuild> found) {
-      return new Build(specSha256, jars, previousSha256, revision, found.isEmpty() ? null : found);
-    }
   }
 
   /**
-   * A build that is not run, and for which the submission's jars stand.
+   * Only in logs of 0.8: a build that was not run, and for which the submission's jars stood.
    *
    * @param jars the digests of its own jars
-   * @param restamped the entries in which its stamps differ
+   * @param restamped the entries in which its stamps differed
    */
   public record Rebuild(List<String> jars, List<String> restamped) {}
 
@@ -82,7 +74,7 @@ public record Submission(
       RunOptions options,
       long uploadMillis,
       @Nullable String id) {
-    this(pipeline, label, harness, spec, jars, options, uploadMillis, id, null, null);
+    this(pipeline, label, null, harness, spec, jars, options, uploadMillis, id, null, null);
   }
 
   public Submission(
@@ -96,30 +88,38 @@ public record Submission(
     this(pipeline, label, harness, spec, jars, options, uploadMillis, null);
   }
 
+  /** Empty if the submitter gave it no name. */
+  public Optional<Label> name() {
+    if (label == null) {
+      return Optional.empty();
+    }
+    String revision = build == null ? null : build.revision;
+    return Optional.of(
+        size == null && revision != null && label.startsWith(revision + Label.BEFORE_SIZE)
+            ? new Label(revision, label.substring(revision.length() + 1))
+            : new Label(label, size));
+  }
+
+  /** The same without the fields that only an earlier release's leader may set. */
+  public Submission withoutRebuilds() {
+    Build own =
+        build == null
+            ? null
+            : new Build(build.specSha256, build.jars, build.previousSha256, build.revision, null);
+    return new Submission(
+        pipeline, label, size, harness, spec, jars, options, uploadMillis, id, own, null);
+  }
+
   public Submission withJars(List<Jar> uploaded, long tookMillis) {
     return new Submission(
-        pipeline, label, harness, spec, uploaded, options, tookMillis, id, build, restamped);
+        pipeline, label, size, harness, spec, uploaded, options, tookMillis, id, build, restamped);
   }
 
-  public Submission withLabel(String other) {
-    return new Submission(
-        pipeline, other, harness, spec, jars, options, uploadMillis, id, build, restamped);
-  }
-
-  public Submission withBuild(Build other) {
-    return new Submission(
-        pipeline, label, harness, spec, jars, options, uploadMillis, id, other, restamped);
-  }
-
-  public Submission withOptions(RunOptions other) {
-    return new Submission(
-        pipeline, label, harness, spec, jars, other, uploadMillis, id, build, restamped);
-  }
-
-  public Submission withRestamped(Map<String, String> stamps) {
+  public Submission withLabel(@Nullable Label name) {
     return new Submission(
         pipeline,
-        label,
+        name == null ? null : name.revision(),
+        name == null ? null : name.size(),
         harness,
         spec,
         jars,
@@ -127,6 +127,16 @@ public record Submission(
         uploadMillis,
         id,
         build,
-        stamps.isEmpty() ? null : stamps);
+        restamped);
+  }
+
+  public Submission withBuild(@Nullable Build other) {
+    return new Submission(
+        pipeline, label, size, harness, spec, jars, options, uploadMillis, id, other, restamped);
+  }
+
+  public Submission withOptions(RunOptions other) {
+    return new Submission(
+        pipeline, label, size, harness, spec, jars, other, uploadMillis, id, build, restamped);
   }
 }

@@ -25,6 +25,12 @@ public final class SubmissionRules {
     if (submission.label() != null) {
       checkName("The commit's label", submission.label());
     }
+    if (submission.size() != null) {
+      require(submission.label() != null, "A size needs a label");
+      checkName("The size's name", submission.size());
+      require(!submission.size().contains(Label.BEFORE_SIZE), "A size's name cannot have an @");
+      checkName("The commit's label with its size", submission.name().orElseThrow().text());
+    }
     if (submission.id() != null) {
       checkName("The submission's id", submission.id());
     }

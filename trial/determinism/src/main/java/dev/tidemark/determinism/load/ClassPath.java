@@ -37,6 +37,11 @@ public final class ClassPath implements AutoCloseable {
 
   /** One file, found in {@code root}. */
   record Item(Root root, String name, @Nullable JarEntry entry) {
+    /** In a multi-release jar, it may lie in a version's folder. */
+    String realName() {
+      return entry == null ? name : entry.getRealName();
+    }
+
     byte[] read() {
       JarFile jar = root.jar();
       try {
@@ -72,6 +77,7 @@ public final class ClassPath implements AutoCloseable {
   private final Map<String, byte[]> resources = new HashMap<>();
   private final Set<String> opened = new HashSet<>();
   private int resourceBytes;
+  private volatile Stamps stamps = Stamps.NONE;
 
   public ClassPath(List<Path> paths) {
     for (Path path : paths) {
@@ -108,6 +114,15 @@ public final class ClassPath implements AutoCloseable {
     return failure;
   }
 
+  /** Call it before any resource is read. */
+  void hide(Stamps hidden) {
+    stamps = hidden;
+  }
+
+  Stamps stamps() {
+    return stamps;
+  }
+
   List<Root> roots() {
     return roots;
   }
@@ -136,10 +151,10 @@ public final class ClassPath implements AutoCloseable {
   /** Every restart reads its resources again, so the first few are inflated only once. */
   synchronized byte[] readResource(Item item) {
     String path = item.root().place() + "/" + item.name();
-    opened.add(item.entry() == null ? item.name() : item.entry().getRealName());
+    opened.add(item.realName());
     byte[] bytes = resources.get(path);
     if (bytes == null) {
-      bytes = item.read();
+      bytes = stamps.without(item.realName(), item.read());
       if (item.entry() == null || bytes.length > MOST_RESOURCE_BYTES - resourceBytes) {
         return bytes;
       }

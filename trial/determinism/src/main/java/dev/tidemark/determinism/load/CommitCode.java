@@ -33,6 +33,10 @@ public final class CommitCode implements AutoCloseable {
     parentFirst = prefixes;
   }
 
+  public void hide(Stamps stamps) {
+    classPath.hide(stamps);
+  }
+
   /** The loader for the trial that is about to start. */
   public ClassLoader loaderForTrial() {
     return loaderApartFrom(null);

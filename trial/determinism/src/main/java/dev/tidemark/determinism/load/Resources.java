@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.runtime.Control;
+import dev.tidemark.determinism.runtime.Gate;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
@@ -8,7 +9,6 @@ import java.net.URL;
 import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,11 +21,17 @@ final class Resources {
         () -> classPath.findAll(name).stream().map(item -> JarUrls.of(classPath, item)).toList());
   }
 
-  /** Null if the root has no such file. */
+  /** Null if the root has no such file. A file of build stamps is refused. */
   static byte @Nullable [] read(ClassPath classPath, ClassPath.Root root, String name) {
-    return unobserved(
-            () -> Optional.ofNullable(ClassPath.find(root, name)).map(classPath::readResource))
-        .orElse(null);
+    ClassPath.Item item = unobserved(() -> ClassPath.find(root, name));
+    if (item == null) {
+      return null;
+    }
+    byte[] content = unobserved(() -> classPath.readResource(item));
+    if (unobserved(() -> classPath.stamps().isRemoved(content))) {
+      Gate.readsStampsIn(item.realName());
+    }
+    return content;
   }
 
   /** Where all of a pipeline's classes say that they come from. It has no content. */

@@ -169,6 +169,7 @@ final class Redirects {
         "java/net/URL",
         "openStream openConnection()Ljava/net/URLConnection;",
         "dev/tidemark/determinism/load/JarUrls");
+    replace("java/util/jar/Attributes", "getValue", "dev/tidemark/determinism/load/ManifestLines");
     for (String type : List.of("ThreadLocal", "InheritableThreadLocal")) {
       replace("java/lang/" + type, "get set remove", HOOKS + "TaskLocals");
     }

@@ -7,6 +7,7 @@ public enum Action {
   ACT_FROM_POOL("emit, write or change state from a pool's thread"),
   WAIT_IN_POOL("keep a pool's thread waiting"),
   USE_FILE("use a file"),
+  READ_STAMPS("read the build stamps"),
   USE_NETWORK("use the network"),
   START_PROCESS("start a process"),
   LOAD_NATIVE_CODE("load native code"),

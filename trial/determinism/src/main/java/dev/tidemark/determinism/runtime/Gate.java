@@ -17,6 +17,11 @@ public final class Gate {
     ask(Action.USE_FILE, file);
   }
 
+  /** Throws, since a trial was not given the build stamps of this entry of its jars. */
+  public static void readsStampsIn(String entry) {
+    ask(Action.READ_STAMPS, entry);
+  }
+
   /** Whether the caller would be kept from the machine's files. */
   static boolean guardsFiles() {
     World world = Control.world();

@@ -5,7 +5,6 @@ import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
-import dev.tidemark.verdict.StampFiles;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +80,6 @@ public final class ChainVerdicts {
     for (JobRun job : upstream) {
       job.verdict().coverage().stream().filter(Scope::isPartOfOne).forEach(cells::add);
       cells.removeAll(sizeOf(job.verdict()));
-      cells.addAll(StampFiles.cells(StampFiles.readIn(job.verdict().coverage())));
     }
     cells.addAll(sizeOf(upstream.get(0).verdict()));
     return own.withCoverage(List.of()).withCells(cells);

@@ -1,0 +1,32 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.store.Database;
+import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.protocol.jar.Digests;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+
+/** What a replica shows after an entry of the log, in terms that every release has. */
+final class Answers {
+  private Answers() {}
+
+  /** The reply, and a digest of the state's keys, the runs' outcomes and the deployed labels. */
+  static String after(byte[] replied, Database database) {
+    Queries queries = new Queries(database);
+    List<String> seen = new ArrayList<>();
+    database.scan(new byte[0], new byte[0], (key, row) -> seen.add(HexFormat.of().formatHex(key)));
+    queries
+        .runs(null, null, 1_000)
+        .runs()
+        .forEach(run -> seen.add(run.run() + " " + run.state() + " " + run.outcome()));
+    Deployments.all(database).forEach(mark -> seen.add(mark.commit() + " " + mark.revision()));
+    Command.Reply reply = Documents.read(replied, Command.Reply.class);
+    return "%s %s %s %.8s"
+        .formatted(
+            reply.run(),
+            reply.fates(),
+            reply.refusal() == null ? null : reply.refusal().code(),
+            Digests.of(seen));
+  }
+}
