@@ -229,6 +229,18 @@
                   <outputDirectory>${project.build.directory}/kafka-2</outputDirectory>
                 </artifactItem>
                 <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-kafka</artifactId>
+                  <version>3.2.0-1.19</version>
+                  <outputDirectory>${project.build.directory}/older-kafka</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-kafka</artifactId>
+                  <version>4.0.1-2.0</version>
+                  <outputDirectory>${project.build.directory}/older-kafka</outputDirectory>
+                </artifactItem>
+                <artifactItem>
                   <groupId>org.apache.kafka</groupId>
                   <artifactId>kafka-clients</artifactId>
                   <version>4.2.0</version>

@@ -14,8 +14,8 @@ spec: |
     outputs:
       results: {fields: {time: ignored, count: ignored, end: ignored, rate: ignored}}
 jobs:
-  model/backoff-p1d-never-idle: {seeds: [1, 2], set: [pipeline.options.then=backoff/P1D, pipeline.options.marks=never-idle, contract.inputs.events.watermarks.idleness=0, workload.events=600]}
-  model/backoff-p36500d-never-idle: {seeds: [0, 1], set: [pipeline.options.then=backoff/P36500D, pipeline.options.marks=never-idle, contract.inputs.events.watermarks.idleness=0, workload.events=600]}
+  model/backoff-p1d-never-idle: {seeds: [1, 2], set: [pipeline.options.then=backoff/P1D, pipeline.options.marks=never-idle, assume.no-spare-readers=true, contract.inputs.events.watermarks.idleness=0, workload.events=600]}
+  model/backoff-p36500d-never-idle: {seeds: [0, 1], set: [pipeline.options.then=backoff/P36500D, pipeline.options.marks=never-idle, assume.no-spare-readers=true, contract.inputs.events.watermarks.idleness=0, workload.events=600]}
   model/pt1m-pt30m-heartbeat-p1d-never-idle: {seeds: [0, 1], set: [pipeline.options.fires-after=PT1M, pipeline.options.lives=PT30M, pipeline.options.then=heartbeat/P1D, 'assume.harmless-expiry=[sums after 30m]', faults.search=none, workload.edges=never, pipeline.options.marks=never-idle, contract.inputs.events.watermarks.idleness=0, workload.events=600]}
   model/pt30m: {seeds: [0, 1], set: [pipeline.options.holds=PT30M, 'contract.model.class=dev.tidemark.dist.flink.jobs.Holds$HalfAnHour', workload.events=600, contract.outputs.results.guarantee=upsert, 'contract.outputs.results.key=[key, start]']}
   model/pt31m: {seeds: [0, 1], set: [pipeline.options.fires-after=PT31M, workload.events=600, faults.search=none, workload.edges=never]}

@@ -31,7 +31,7 @@ spec: |
     compare: fault-free
     outputs:
       results: {fields: {time: ignored, count: ignored, end: ignored, rate: ignored}, query: "SELECT `key`, UNIX_MILLIS(window_start) AS `start`, SUM(amount) AS amount FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(`time`), INTERVAL '1' MINUTE)) GROUP BY `key`, window_start"}
-set: ['contract.outputs.results.query=SELECT `key`, UNIX_MILLIS(window_start) AS `start`, SUM(amount) AS amount FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(`time`), INTERVAL ''1'' DAY)) GROUP BY `key`, window_start', pipeline.options.marks=never-idle, contract.inputs.events.watermarks.idleness=0, workload.edges=never]
+set: ['contract.outputs.results.query=SELECT `key`, UNIX_MILLIS(window_start) AS `start`, SUM(amount) AS amount FROM TABLE(TUMBLE(TABLE events, DESCRIPTOR(`time`), INTERVAL ''1'' DAY)) GROUP BY `key`, window_start', pipeline.options.marks=never-idle, assume.no-spare-readers=true, contract.inputs.events.watermarks.idleness=0, workload.edges=never]
 jobs:
   query/wakes-pt3h: {seeds: [0, 1], set: [pipeline.options.dormant=wakes, pipeline.options.stale-after=PT3H, workload.events=6000]}
   query/sleeps: {seeds: [0, 1], set: [pipeline.options.dormant=sleeps, workload.keys=200, faults.search=none]}

@@ -9,9 +9,11 @@ import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Role;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.verdict.BadInputException;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -77,9 +79,22 @@ final class Definition implements Topology {
     for (int stage = 0; stage < names.size(); stage++) {
       String name = names.get(stage);
       int parallelism = spec.pipeline().stages().getOrDefault(name, spec.pipeline().parallelism());
-      stages.add(new Dataflow.Stage(name, roles.get(stage), parallelism, true));
+      Set<Role> own = roles.get(stage);
+      Dataflow.Readers readers = own.contains(Role.SOURCE) ? readers(spec) : Dataflow.Readers.NONE;
+      stages.add(
+          new Dataflow.Stage(name, own, parallelism, true, Integer.MAX_VALUE, false, readers));
     }
     return new Dataflow(stages, edges);
+  }
+
+  /** A source opens its partitions only as it runs, so it may be the one of any input. */
+  private static Dataflow.Readers readers(Spec spec) {
+    IntSummaryStatistics partitions =
+        spec.workload().inputs().values().stream()
+            .mapToInt(WorkloadSpec.Feed::partitions)
+            .summaryStatistics();
+    return new Dataflow.Readers(
+        partitions.getMax(), partitions.getMin(), Dataflow.Spare.UNSUSPECTED, false);
   }
 
   private int tapped(String setting, @Nullable String name, String otherwise) {

@@ -33,7 +33,8 @@ public final class SpendJob {
             .build();
     WatermarkStrategy<Payment> watermarks =
         WatermarkStrategy.<Payment>forBoundedOutOfOrderness(Duration.ofSeconds(5))
-            .withTimestampAssigner((payment, logTime) -> payment.time());
+            .withTimestampAssigner((payment, logTime) -> payment.time())
+            .withIdleness(Duration.ofMinutes(2));
     KafkaSink<Spend> spend =
         KafkaSink.<Spend>builder()
             .setBootstrapServers(BROKERS)

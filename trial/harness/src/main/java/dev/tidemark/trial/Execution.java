@@ -276,11 +276,11 @@ final class Execution {
     boolean ranToEnd = ending.kind().ranToEnd();
     if (ranToEnd) {
       if (engine.timers().isEndless()
-          && !simulation.rescaled()
+          && !setup.plan.has(Plan.Twist.WIDER)
           && spec.contract().withoutWatermarks().isEmpty()) {
         standstills =
             new Standstills(spec, scenario, simulation.timeline(), engine.timers().eventTimes());
-        standstills.report(findings);
+        standstills.report(findings, simulation.hasSpareReaders());
       }
       oracle.finish();
       tables.finish();

@@ -57,7 +57,7 @@ record Parts(
   }
 
   /**
-   * @param standstills null unless endless input came to its end without a rescale
+   * @param standstills null unless endless input came to its end
    */
   Verdict verdict(
       List<Finding> findings, boolean ranToEnd, Ending judged, @Nullable Standstills standstills) {
@@ -86,7 +86,8 @@ record Parts(
     rare.add(oracle.targets());
     rare.add(scenario.formulas().targets());
     coverage.addAll(new Scope(List.of(), scenario.formulas().gaps(), null).cells());
-    if (standstills != null) {
+    // Time may move at another parallelism, and still stand still at the spec's.
+    if (standstills != null && !simulation.rescaled()) {
       rare.rowsBeforeTheEnd(outputs, standstills);
       rare.eventTime(standstills);
     }

@@ -1,10 +1,12 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.sim.random.Draws;
+import dev.tidemark.sim.search.Rescale;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Dataflow.Edge;
 import dev.tidemark.sim.spi.Dataflow.Stage;
 import dev.tidemark.sim.spi.Engine;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
@@ -14,12 +16,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** What an operator can change between restarts: parallelism, consumer versions and the job id. */
 final class Deployment {
   private final Engine engine;
-  private final int consumerCount;
+  private final Widths widths;
 
   /** The versions that this trial can move between, oldest first. */
   private final List<Integer> ladder;
@@ -30,7 +31,6 @@ final class Deployment {
   /** By task, how many restarts under this coordinator have left it running. */
   private final Map<Integer, Integer> restartsOutlived = new HashMap<>();
 
-  private int extraTasks;
   private boolean rescaled;
   private int jobNumber = 1;
   private int attempt = -1;
@@ -38,15 +38,20 @@ final class Deployment {
 
   Deployment(Engine engine, Spec spec, long seed) {
     this.engine = engine;
-    consumerCount = spec.pipeline().consumers().size();
+    int consumerCount = spec.pipeline().consumers().size();
+    widths =
+        new Widths(
+            () -> IntStream.range(0, consumerCount).mapToObj(engine::dataflow),
+            spec.assume().has(Assumption.NO_SPARE_READERS));
     consumers = new int[engine.mixesConsumers() ? widest(engine.dataflow()) : 1];
     int first = Simulation.firstConsumer(spec, seed);
     ladder = ladder(spec.pipeline(), first);
     Arrays.setAll(consumers, process -> (first + process) % consumerCount);
   }
 
+  /** With the widths that the next attempt has. */
   Dataflow dataflow() {
-    return engine.dataflow(consumers[0]);
+    return widths.applyTo(engine.dataflow(consumers[0]));
   }
 
   /**
@@ -62,8 +67,7 @@ final class Deployment {
     List<TaskRun> all = new ArrayList<>();
     List<List<TaskRun>> stages = new ArrayList<>();
     for (Stage stage : dataflow.stages()) {
-      int width =
-          stage.rescalable() ? Math.max(1, stage.parallelism() + extraTasks) : stage.parallelism();
+      int width = stage.parallelism();
       List<TaskRun> tasks = new ArrayList<>();
       for (int subtask = 0; subtask < width; subtask++) {
         int consumer = consumers[subtask % consumers.length];
@@ -116,46 +120,19 @@ final class Deployment {
         : receivers.subList((from + senders - 1) / senders, (to + senders - 1) / senders);
   }
 
-  /**
-   * Picks another width, from one task up to half as many again as at the start, if the maximum
-   * parallelism leaves one. Half of the time the struck process is one that never comes back, as
-   * when a cluster loses a machine for good.
-   */
-  Optional<String> rescale(int struckSubtask, Draws draws) {
-    int widest = rescalable(dataflow()).mapToInt(Stage::parallelism).max().orElse(0);
-    int most = widest + Math.min(room(), Math.max(1, widest / 2));
-    if (most < 2) {
-      return Optional.empty();
+  /** Says what has changed. Empty if the job has room for no other parallelism. */
+  Optional<String> rescale(Rescale how, int struckSubtask, Draws draws) {
+    Optional<String> change =
+        widths.rescale(engine.dataflow(consumers[0]), how, struckSubtask, draws);
+    if (change.isPresent()) {
+      rescaled = true;
+      restartCoordinator();
     }
-    int before = Math.max(1, widest + extraTasks);
-    int drawn = 1 + draws.below(most - 1);
-    int after = drawn >= before ? drawn + 1 : drawn;
-    if (struckSubtask > 0 && struckSubtask < before && draws.chance(0.5)) {
-      after = 1 + draws.below(struckSubtask);
-    }
-    extraTasks = after - widest;
-    rescaled = true;
-    restartCoordinator();
-    return Optional.of("from " + before + " tasks to " + after);
-  }
-
-  /** How many tasks every version can add to each stage, since an upgrade keeps a rescale. */
-  private int room() {
-    return IntStream.range(0, consumerCount)
-        .mapToObj(engine::dataflow)
-        .flatMap(Deployment::rescalable)
-        .mapToInt(stage -> stage.maxParallelism() - stage.parallelism())
-        .min()
-        .orElse(0);
-  }
-
-  private static Stream<Stage> rescalable(Dataflow dataflow) {
-    return dataflow.stages().stream().filter(Stage::rescalable);
+    return change;
   }
 
   void addTask() {
-    rescaled = room() > 0;
-    extraTasks = rescaled ? 1 : 0;
+    widths.addTask();
   }
 
   boolean rescaled() {

@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.search.FaultSearch;
+import dev.tidemark.sim.search.Rescale;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.ServiceTrouble;
 import dev.tidemark.spec.Contract;
@@ -72,7 +73,8 @@ final class FaultEffects {
 
   /** False if the job has room for no other parallelism. */
   private boolean rescale() {
-    Optional<String> change = world.job.deployment().rescale(task.placement.subtask(), draws);
+    Rescale how = isUnsaltedPin() ? Rescale.WHOLE_JOB : Rescale.of(fault.salt());
+    Optional<String> change = world.job.deployment().rescale(how, task.placement.subtask(), draws);
     change.ifPresent(detail -> world.faults.hit(fault, FaultKind.RESCALE, task, detail));
     return change.isPresent();
   }

@@ -101,11 +101,6 @@ record Host(
   }
 
   @Override
-  public boolean rescaled() {
-    return world.job.deployment().rescaled();
-  }
-
-  @Override
   public InputReach reach() {
     Workload workload = world.scenario.workload();
     return new InputReach(workload.endBeginsAtMillis(), workload.horizon());
@@ -236,6 +231,11 @@ record Host(
   @Override
   public boolean reaches(OutsideSystem system, long patienceMillis) {
     return run.reach.reaches(system, patienceMillis);
+  }
+
+  @Override
+  public boolean failureComesBetweenRecords() {
+    return world.systemOutages.failureComesBetweenRecords();
   }
 
   @Override

@@ -108,7 +108,7 @@ final class Recoveries {
       hazards.untested(GapKind.UNDRAWN_WORLD.of(RESCALE, "the job's parallelism never changed"));
     }
     for (Dataflow.Stage stage : world.job.engine().dataflow().stages()) {
-      if (!stage.rescalable() && stage.parallelism() > 1) {
+      if (!stage.rescalable() && !stage.autoscaled() && stage.parallelism() > 1) {
         hazards.untested(
             GapKind.UNDRAWN_WORLD.of(
                 RESCALE + " of " + stage.name(), "it has a parallelism of its own"));

@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.search.FaultSearch;
+import dev.tidemark.sim.search.Suspects;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.Hazards;
@@ -63,6 +64,8 @@ public final class Simulation {
                 spec.contract().upserts());
     List<Fault> plan =
         FaultSearch.withRescale(plans, spec.faults(), seed, workload.durationMillis());
+    List<Fault> aimed = Suspects.faultsFor(dataflow, spec, seed, workload.durationMillis());
+    plan = Stream.concat(plan.stream(), aimed.stream()).toList();
     plan = FaultSearch.withOutage(plan, spec.faults(), seed, workload.durationMillis());
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();
     PipelineSpec.Consumer first = versions.get(firstConsumer(spec, seed));
@@ -143,10 +146,8 @@ public final class Simulation {
   public Ending run(Engine engine, List<Fault> plan, IntConsumer onRestart, AtomicLong steps) {
     long durationMillis = world.scenario.workload().durationMillis();
     long tasks = engine.dataflow().stages().stream().mapToLong(Dataflow.Stage::parallelism).sum();
-    long stepLimit =
-        BASE_STEPS
-            + STEPS_PER_EVENT * world.spec.workload().events()
-            + tasks * durationMillis / MILLIS_PER_TICK;
+    long stepsOfEvents = BASE_STEPS + STEPS_PER_EVENT * world.spec.workload().events();
+    long ticksOfATask = durationMillis / MILLIS_PER_TICK;
     long timeLimitMillis =
         durationMillis + SPARE_MILLIS + plan.size() * world.pace.longestHoldMillis();
     world.recorder.trace(Trace.Kind.BEGIN, null, 0, world.seed);
@@ -159,6 +160,8 @@ public final class Simulation {
       world.scheduler.runNext();
       afterStep.run();
       steps.lazySet(steps.getPlain() + 1);
+      tasks = Math.max(tasks, world.job.tasks().size());
+      long stepLimit = stepsOfEvents + tasks * ticksOfATask;
       if (step > stepLimit) {
         cutShort("its budget of " + stepLimit + " steps");
       } else if (world.scheduler.nowMillis() - world.outages.totalMillis() > timeLimitMillis) {
@@ -178,6 +181,14 @@ public final class Simulation {
   /** Whether the job has run at another parallelism than the spec's. */
   public boolean rescaled() {
     return world.job.deployment().rescaled();
+  }
+
+  /** Whether a rescale has left a source with no idleness timeout wider than its partitions. */
+  public boolean hasSpareReaders() {
+    return rescaled()
+        && world.job.deployment().dataflow().stages().stream()
+            .filter(stage -> stage.readers().spare() == Dataflow.Spare.HOLDS_TIME_BACK)
+            .anyMatch(stage -> stage.parallelism() > stage.readers().partitions());
   }
 
   /** Simulated time since the start. */

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Times in which an outside system refuses every call. A job may call a system seldom, so after the
@@ -24,6 +25,11 @@ import java.util.function.LongSupplier;
  *
  * <p>A task's action takes no simulated time, however long it retries. So an outage is also used up
  * by the job's sleeps, by the patience of its clients, and a little by each refused call.
+ *
+ * <p>A client's own thread may report a failed send just before the task's next record, or between
+ * two records. A job that heeds one of those restarts, which mends what it has swallowed of the
+ * other. So each outage has only one order, and the other comes in a second outage, once a
+ * checkpoint has put the first one's losses beyond repair.
  */
 final class SystemOutages {
   /** A loop that never sleeps outlasts ten minutes in some thousands of calls. */
@@ -44,6 +50,16 @@ final class SystemOutages {
   private final Map<OutsideSystem, Outage> due = new EnumMap<>(OutsideSystem.class);
   private final Set<OutsideSystem> brief = EnumSet.noneOf(OutsideSystem.class);
   private LongSupplier sleptMillis = () -> 0;
+
+  /** The store's newest outage, and whether it repeats the one before. */
+  private @Nullable Outage newest;
+
+  private boolean repeating;
+
+  /** The store's outage that is to come again, once so many checkpoints are complete. */
+  private @Nullable Outage toRepeat;
+
+  private int repeatsAtCheckpoints;
 
   SystemOutages(World world) {
     this.world = world;
@@ -74,6 +90,32 @@ final class SystemOutages {
 
   void strike(Outage outage, OutsideSystem ofRegistry) {
     List.of(STORE, DISK, ofRegistry).forEach(system -> due.put(system, outage));
+  }
+
+  /** The first answer in an outage is no, and brings a second outage in which it is yes. */
+  boolean failureComesBetweenRecords() {
+    if (!repeating && toRepeat == null) {
+      toRepeat = newest;
+      // A checkpoint that is under way may not cover this failure.
+      repeatsAtCheckpoints = world.checkpoints.completed() + 2;
+    }
+    return repeating;
+  }
+
+  private @Nullable Outage takeDue(OutsideSystem system) {
+    Outage outage = due.remove(system);
+    if (system != STORE) {
+      return outage;
+    }
+    if (outage != null) {
+      newest = outage;
+      repeating = false;
+    } else if (toRepeat != null && world.checkpoints.completed() >= repeatsAtCheckpoints) {
+      outage = toRepeat;
+      toRepeat = null;
+      repeating = true;
+    }
+    return outage;
   }
 
   Reach of(TaskRun task) {
@@ -116,8 +158,8 @@ final class SystemOutages {
     }
 
     private void beginIfDue(OutsideSystem system) {
-      if (due.containsKey(system) && task.live() && !world.job.failing()) {
-        Outage outage = due.remove(system);
+      Outage outage = task.live() && !world.job.failing() ? takeDue(system) : null;
+      if (outage != null) {
         outage.onMet.run();
         world.recoveries.callMeetsAnOutage();
         long untilMillis = nowMillis() + outage.millis;

@@ -102,7 +102,14 @@ final class ScriptedWorld implements Engine {
   public Dataflow dataflow() {
     return new Dataflow(
         List.of(
-            new Dataflow.Stage("only", Set.of(Role.SOURCE, Role.SINK), 2, true, maxParallelism)),
+            new Dataflow.Stage(
+                "only",
+                Set.of(Role.SOURCE, Role.SINK),
+                2,
+                true,
+                maxParallelism,
+                false,
+                Dataflow.Readers.NONE)),
         List.of());
   }
 

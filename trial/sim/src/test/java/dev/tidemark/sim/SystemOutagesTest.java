@@ -33,6 +33,28 @@ class SystemOutagesTest {
   }
 
   @Test
+  void theOtherOrderOfAFailuresReportHasItsOwnOutage_onceACheckpointCoversTheFirst() {
+    strike(1_000);
+    assertThat(reaches(0, STORE, 0)).isFalse();
+    assertThat(outages.failureComesBetweenRecords()).isFalse();
+
+    checkpoint();
+    assertThat(reaches(0, STORE, 0)).isTrue();
+    checkpoint();
+    assertThat(reaches(0, STORE, 0)).isFalse();
+    assertThat(outages.failureComesBetweenRecords()).isTrue();
+
+    checkpoint();
+    checkpoint();
+    assertThat(reaches(0, STORE, 0)).isTrue();
+  }
+
+  private void checkpoint() {
+    job.world.checkpoints.trigger();
+    job.runFor(120_000);
+  }
+
+  @Test
   void patienceAndSleepsUseItUp() {
     long[] sleptMillis = {0};
     outages.countSleeps(() -> sleptMillis[0]);

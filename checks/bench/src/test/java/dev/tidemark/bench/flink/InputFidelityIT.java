@@ -52,6 +52,7 @@ class InputFidelityIT {
             watermarks: {disorder: 5s, filtered-advance: false}
         outputs:
           paid: {}
+      assume: {no-spare-readers: true}
       faults: {checkpoints: 6}
       """;
   private static final int TRIALS = 40;

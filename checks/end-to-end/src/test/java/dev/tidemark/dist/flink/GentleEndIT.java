@@ -94,6 +94,7 @@ class GentleEndIT {
         "commits=" + sink,
         "start=bounded",
         "pipeline.bounded=[events]",
+        "assume.bounded-sources-end=true",
         SMALL,
         CALM,
         REFUSAL,

@@ -116,7 +116,15 @@ class LongTimersIT {
 
   private TimeRun backoff(String limit) throws Exception {
     String job = "then=backoff/" + limit;
-    return TimeRun.of(folder, Basis.MODEL, 2, job, "marks=never-idle", NO_IDLENESS, SMALL);
+    return TimeRun.of(
+        folder,
+        Basis.MODEL,
+        2,
+        job,
+        "marks=never-idle",
+        NO_IDLENESS,
+        "assume.no-spare-readers=true",
+        SMALL);
   }
 
   @Test

@@ -71,6 +71,7 @@ class LongerSpansIT {
             DAILY,
             "marks=never-idle",
             "contract.inputs.events.watermarks.idleness=0",
+            "assume.no-spare-readers=true",
             "workload.edges=never");
     return TimeRun.of(
         folder,

@@ -67,6 +67,7 @@ class NeverWritesIT {
             "marks=never-idle",
             NO_IDLENESS,
             AFTER_SOURCE,
+            "assume.no-spare-readers=true",
             "workload.events=400");
     run.assertEachTrialPasses();
     assertThat(run.shortfall()).contains("event time at", "it stood still");
@@ -259,7 +260,14 @@ class NeverWritesIT {
 
   @Test
   void aJobWhoseInputEndsMayWriteOnlyThen() throws Exception {
-    TimeRun.of(folder, Basis.QUERY, 2, "marks=frozen", "start=bounded", "pipeline.bounded=[events]")
+    TimeRun.of(
+            folder,
+            Basis.QUERY,
+            2,
+            "marks=frozen",
+            "start=bounded",
+            "pipeline.bounded=[events]",
+            "assume.bounded-sources-end=true")
         .assertPasses();
   }
 }

@@ -33,6 +33,7 @@ class NoWindowIT {
   private static final String LATER = "time=none" + PER_TASK + " pipeline.options.later=";
   private static final String NO_INTERVAL =
       " pipeline.configuration.pipeline.auto-watermark-interval=0";
+  private static final String ENDS = " assume.bounded-sources-end=true";
   private static final String PRELOADED =
       " contract.inputs.rules={\"watermarks\":\"5s\"} workload.inputs={\"rules\":{\"preloaded\":true}}";
   private static final String SPEC =
@@ -116,9 +117,9 @@ class NoWindowIT {
     "two-windows, " + LATER + "by-field",
     "two-windows, time=by-field pipeline.options.later=by-record" + PER_TASK,
     "two-windows, time=by-record contract.inputs.events.timestamp=event-time",
-    "two-windows, time=none pipeline.options.start=bounded pipeline.bounded=[events]",
+    "two-windows, time=none pipeline.options.start=bounded pipeline.bounded=[events]" + ENDS,
     "two-windows, rules=only-idle" + PRELOADED,
-    "two-windows, rules=none pipeline.options.rules-start=stopping" + PRELOADED
+    "two-windows, rules=none pipeline.options.rules-start=stopping" + PRELOADED + ENDS
   })
   void whenAJobNeedsNoAssignerOrNoWatermarks_itsComparisonPasses(String shape, String sets)
       throws Exception {

@@ -162,9 +162,11 @@ class StartingOffsetsIT {
   }
 
   @Test
-  void theDefaultSearchFindsTheLossWithinSixteenSeeds() throws Exception {
+  void theDefaultSearchFindsTheLossInOneSeedOfFour() throws Exception {
     try (Harness harness = job().open(TUMBLING, "", START + "latest")) {
-      assertThat(Examples.verdicts(harness, 16)).anyMatch(StartingOffsetsIT::lostToASkip);
+      assertThat(Examples.verdicts(harness, 16))
+          .filteredOn(StartingOffsetsIT::lostToASkip)
+          .hasSizeGreaterThanOrEqualTo(4);
     }
   }
 

@@ -3,6 +3,8 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
@@ -17,6 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoppingOffsetsIT {
   private static final String START = "pipeline.options.start=";
   private static final String BOUNDED = "pipeline.bounded=[events]";
+  private static final String ENDS = "assume.bounded-sources-end=true";
   private static final String AUTOMATIC = "pipeline.configuration.execution.runtime-mode=AUTOMATIC";
   private static final String TUMBLING = "tumbling: 1m";
 
@@ -38,9 +41,20 @@ class StoppingOffsetsIT {
   })
   void whenTheSpecAndTheSourceAgree_theJobPasses(String start, String one, String other)
       throws Exception {
-    assertThat(new HostedJob(folder, "2.3").run(TUMBLING, "", START + start, one, other))
+    assertThat(new HostedJob(folder, "2.3").run(TUMBLING, "", START + start, one, other, ENDS))
         .map(Verdict::outcome)
         .containsOnly(Outcome.PASS);
+  }
+
+  @Test
+  void aBackfillCannotPassUntilItsEndAfterARestoreIsAssumed() throws Exception {
+    try (Harness harness =
+        new HostedJob(folder, "2.3").open(TUMBLING, "", START + "bounded", BOUNDED)) {
+      Verdict verdict = harness.run(1, new Progress());
+
+      assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
+      assertThat(verdict.reason()).contains("FLINK-31006", "bounded-sources-end: true");
+    }
   }
 
   @ParameterizedTest

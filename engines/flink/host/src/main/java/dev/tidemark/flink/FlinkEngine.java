@@ -143,6 +143,11 @@ final class FlinkEngine implements Engine {
         .flatMap(version -> version.names().missedByMain.stream())
         .forEach(
             what -> hazards.leftOut("what main does with " + what + ", which it did not find"));
+    dataflow().stages().stream()
+        .filter(stage -> stage.readers().spare() == Dataflow.Spare.HOLDS_TIME_BACK)
+        .map(
+            stage -> "Source \"%s\" does not use Flink's idleness timeout.".formatted(stage.name()))
+        .forEach(detail -> hazards.exercised(Assumption.NO_SPARE_READERS, detail));
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(guards(), versions.own().own().unknownToGuards(), hazards);
     for (int newer = 1; newer < versions().size(); newer++) {

@@ -103,13 +103,7 @@ record Versions(List<JobPlan> plans, JobPlan own) {
     List<Dataflow.Stage> stages = new ArrayList<>();
     for (Dataflow.Stage stage : plan.dataflow().stages()) {
       String name = counterpartsName(stage, plan.stages().get(stages.size()));
-      stages.add(
-          new Dataflow.Stage(
-              taken.add(name) ? name : name + "#" + stages.size(),
-              stage.roles(),
-              stage.parallelism(),
-              stage.rescalable(),
-              stage.maxParallelism()));
+      stages.add(stage.named(taken.add(name) ? name : name + "#" + stages.size()));
     }
     return new Dataflow(stages, plan.dataflow().edges());
   }
@@ -143,16 +137,7 @@ record Versions(List<JobPlan> plans, JobPlan own) {
 
   private static Dataflow shape(JobPlan plan) {
     return new Dataflow(
-        plan.dataflow().stages().stream()
-            .map(
-                each ->
-                    new Dataflow.Stage(
-                        "",
-                        each.roles(),
-                        each.parallelism(),
-                        each.rescalable(),
-                        each.maxParallelism()))
-            .toList(),
+        plan.dataflow().stages().stream().map(each -> each.named("")).toList(),
         plan.dataflow().edges());
   }
 

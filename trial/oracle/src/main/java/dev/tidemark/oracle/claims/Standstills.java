@@ -4,6 +4,7 @@ import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.oracle.model.Inputs;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.OperatorTime;
@@ -38,6 +39,13 @@ public final class Standstills {
 
   /** How many checkpoints a watermark may take from the log to the operator. */
   private static final int CHECKPOINTS_ON_THE_WAY = 2;
+
+  private static final String NO_RECORDS =
+      "Some subtask before it that makes watermarks has no records and no idleness, or sends no watermark.";
+
+  private static final String SPARE_READERS =
+      "A rescale has left a source's reader with no partition and no idleness. Use withIdleness, or rule such rescales out with assume: {%s: true}."
+          .formatted(Assumption.NO_SPARE_READERS);
 
   private final Workload workload;
   private final Inputs inputs;
@@ -151,22 +159,30 @@ public final class Standstills {
     return allowed;
   }
 
-  /** Reports the standstills that many records saw. */
-  public void report(Findings findings) {
+  /**
+   * Reports the standstills that many records saw.
+   *
+   * @param spareReaders whether a source has more readers than partitions, so that no standstill is
+   *     by chance
+   */
+  public void report(Findings findings, boolean spareReaders) {
     owed.forEach(
         (operator, due) -> {
-          if ((stoodStill(operator) ? operator.recordsSince() : operator.records())
-              >= MANY_RECORDS) {
-            findings.add(FindingKind.BAD_WATERMARK, () -> evidence(operator, due));
+          long records = stoodStill(operator) ? operator.recordsSince() : operator.records();
+          if (records >= MANY_RECORDS || (spareReaders && stoodStill(operator))) {
+            findings.add(FindingKind.BAD_WATERMARK, () -> evidence(operator, due, spareReaders));
           }
         });
   }
 
-  private Evidence evidence(OperatorTime operator, long due) {
+  private Evidence evidence(OperatorTime operator, long due, boolean spareReaders) {
     String message =
         stoodStill(operator)
-            ? "Event time stood still at \"%s\" from %s on, so its timers fired only because a trial's input ends. Some subtask before it that makes watermarks has no records and no idleness, or sends no watermark."
-                .formatted(operator.operator(), Happening.clock(operator.roseAtMillis()))
+            ? "Event time stood still at \"%s\" from %s on, so its timers fired only because a trial's input ends. %s"
+                .formatted(
+                    operator.operator(),
+                    Happening.clock(operator.roseAtMillis()),
+                    spareReaders ? SPARE_READERS : NO_RECORDS)
             : "Event time at \"%s\" was over half a trial behind what the input's 'watermarks' allow, so its timers fired only because a trial's input ends. Check the job's bound on disorder, and that its timestamps are in milliseconds."
                 .formatted(operator.operator());
     return new Evidence(message)

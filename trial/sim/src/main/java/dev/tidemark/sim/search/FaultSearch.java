@@ -12,6 +12,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
@@ -22,11 +23,11 @@ import java.util.stream.LongStream;
  * strike one task within a checkpoint of each other. With n cells, any n consecutive seeds have
  * each cell first, and any n² have each pair. Many plans also crash a sink in the <em>commit
  * gap</em>, the one moment at which checkpoint and store disagree. The rest is a <em>swarm</em>:
- * scattered faults from a random subset of the kinds. One seed in 16 also restarts the job before
- * its first checkpoint, when it has only its own settings to tell it where to start. Where a cell
- * needs a restart before it, that is mostly a <em>race</em>: a sink dies inside a commit, which
- * then lands among the calls of its successor. If the job upserts, every other seed has one more
- * such death, whose write may land on a newer row.
+ * scattered faults from a random subset of the kinds. One seed in 16 also takes the job down before
+ * its first checkpoint, for the longest outage. It then has only its own settings to tell it where
+ * to start. Where a cell needs a restart before it, that is mostly a <em>race</em>: a sink dies
+ * inside a commit, which then lands among the calls of its successor. If the job upserts, every
+ * other seed has one more such death, whose write may land on a newer row.
  *
  * <p>A random plan has the same number and kinds of faults, at uniformly random times and tasks.
  */
@@ -133,11 +134,7 @@ public final class FaultSearch {
     Draws draws = new Draws(seed, "system-outage");
     long atMillis = draws.between(0, durationMillis * 2 / 3);
     boolean inCommit = spec.search() == FaultSpec.Search.TARGETED && draws.chance(IN_COMMIT_SHARE);
-    long salt =
-        LongStream.generate(() -> draws.nextLong() | 1)
-            .filter(FaultSearch::lasts)
-            .findFirst()
-            .orElseThrow();
+    long salt = saltThat(FaultSearch::lasts, draws);
     List<Fault> faults = new ArrayList<>(plan);
     faults.add(
         new Fault(
@@ -187,6 +184,11 @@ public final class FaultSearch {
     return new Fault(kind, Point.ANY_TIME, Role.SOURCE, 0, 0, atMillis, draws.nextLong() | 1);
   }
 
+  /** A fault's details come from its salt alone, so that a case which pins it has them too. */
+  static long saltThat(LongPredicate wanted, Draws draws) {
+    return LongStream.generate(() -> draws.nextLong() | 1).filter(wanted).findFirst().orElseThrow();
+  }
+
   /** Whether the refusal with this salt lasts for a time, and not just for a call or two. */
   public static boolean lasts(long salt) {
     return new Draws(salt, "lasts").chance(LASTING_SHARE);
@@ -218,9 +220,22 @@ public final class FaultSearch {
     List<FaultKind> swarm = kinds(spec).stream().filter(kind -> draws.chance(0.5)).toList();
     addSwarm(swarm, true, draws.countAround(Math.max(0, spec.crashes() - AIMED_RESTARTS)));
     addSwarm(swarm, false, draws.countAround(Math.max(0, spec.lesser() - 1)));
-    if (Math.floorMod(seed, SEEDS_PER_FALSE_START) == FALSE_START_SEED) {
+    if (hasFalseStart(seed)) {
       addFalseStart(new Draws(seed, "false-start"));
     }
+  }
+
+  private static boolean hasFalseStart(long seed) {
+    return Math.floorMod(seed, SEEDS_PER_FALSE_START) == FALSE_START_SEED;
+  }
+
+  /** Empty if the seed's plan has one already. */
+  static List<Fault> extraFalseStart(FaultSpec spec, long seed) {
+    FaultSearch search = new FaultSearch(spec, Set.of(Role.SOURCE), seed);
+    if (!hasFalseStart(seed)) {
+      search.addFalseStart(new Draws(seed, "false-start"));
+    }
+    return search.plan;
   }
 
   /** Some fall in the last checkpoint's time, since a running total mends an earlier one. */
@@ -242,7 +257,10 @@ public final class FaultSearch {
     }
   }
 
-  /** If it may, it takes the coordinator too, which would remember where the sources began. */
+  /**
+   * If it may, it takes the coordinator too, which would remember where the sources began. The job
+   * stays down for as long as it can, so that events arrive which no attempt has read.
+   */
   private void addFalseStart(Draws choices) {
     List<Cell> early =
         matching(
@@ -253,7 +271,8 @@ public final class FaultSearch {
     List<Cell> whole = early.stream().filter(cell -> FORGETFUL.contains(cell.kind())).toList();
     if (!early.isEmpty() && choices.chance(spec.crashes() / AIMED_RESTARTS)) {
       Cell cell = choices.oneOf(whole.isEmpty() ? early : whole);
-      plan.add(new Fault(cell.kind(), cell.point(), cell.role(), 0, 0, 0, choices.nextLong() | 1));
+      long salt = saltThat(Downtime::isAlwaysLongest, choices);
+      plan.add(new Fault(cell.kind(), cell.point(), cell.role(), 0, 0, 0, salt));
     }
   }
 

@@ -17,12 +17,45 @@ public record Dataflow(List<Stage> stages, List<Edge> edges) {
    * @param rescalable whether a rescale may change that. Stages that start with equal parallelism
    *     and may be rescaled keep equal parallelism.
    * @param maxParallelism the most tasks that its state can be divided among
+   * @param autoscaled whether an autoscaler gives it a parallelism apart from the other stages'
    */
   public record Stage(
-      String name, Set<Role> roles, int parallelism, boolean rescalable, int maxParallelism) {
-    public Stage(String name, Set<Role> roles, int parallelism, boolean rescalable) {
-      this(name, roles, parallelism, rescalable, Integer.MAX_VALUE);
+      String name,
+      Set<Role> roles,
+      int parallelism,
+      boolean rescalable,
+      int maxParallelism,
+      boolean autoscaled,
+      Readers readers) {
+    public Stage named(String other) {
+      return new Stage(other, roles, parallelism, rescalable, maxParallelism, autoscaled, readers);
     }
+
+    public Stage at(int tasks) {
+      return new Stage(name, roles, tasks, rescalable, maxParallelism, autoscaled, readers);
+    }
+  }
+
+  /**
+   * How a stage's tasks share the partitions that it reads.
+   *
+   * @param partitions of all its inputs together, so that one more task is sure to have none
+   * @param surelyBusy up to this many tasks, each has a partition
+   * @param spare what becomes of a task that has none
+   * @param startMoves whether a start with no checkpoint may begin later than the first record
+   */
+  public record Readers(int partitions, int surelyBusy, Spare spare, boolean startMoves) {
+    /** Of a stage that is no source. */
+    public static final Readers NONE = new Readers(0, Integer.MAX_VALUE, Spare.UNSUSPECTED, false);
+  }
+
+  /** What is known, before a trial, of a source's task that has no partition. */
+  public enum Spare {
+    UNSUSPECTED,
+    /** The source makes watermarks, and has no timeout of Flink's by which the task goes idle. */
+    HOLDS_TIME_BACK,
+    /** The source sets its own parallelism, so no rescale of the job adds such a task. */
+    RULED_OUT
   }
 
   /** Whether a stage's records were dealt to its tasks, or to those that forward them to it. */

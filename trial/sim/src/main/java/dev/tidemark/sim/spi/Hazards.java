@@ -65,7 +65,8 @@ public final class Hazards {
 
   /**
    * The job needs this of its surroundings, and trials grant it. It is listed as assumed, and bars
-   * no pass, so it is only for that whose absence stops a job before any wrong row.
+   * no pass, so it is only for that whose absence stops a job before any wrong row, or for what
+   * every job needs and no code of its own can bring about.
    */
   public void trusted(String key, String value) {
     trusted.add(new Assumed(key, value));

@@ -45,9 +45,6 @@ public interface TaskHost extends TaskView {
   /** Those of them that the job's coordinator did not outlive, as it does a task's failure. */
   int coordinatorRestarts();
 
-  /** Whether the job has run at another parallelism than the spec's. */
-  boolean rescaled();
-
   InputReach reach();
 
   @Nullable StoredState restored();
@@ -139,6 +136,12 @@ public interface TaskHost extends TaskView {
    * uses up the outage, and takes no simulated time.
    */
   boolean reaches(OutsideSystem system, long patienceMillis);
+
+  /**
+   * Whether a client's thread reports a send that has just failed at once, so that the task can
+   * read its mail before its next record. Otherwise the report comes just before that record.
+   */
+  boolean failureComesBetweenRecords();
 
   /**
    * Fails the trial: this task's thread would wait for ever, for what only it could bring about.

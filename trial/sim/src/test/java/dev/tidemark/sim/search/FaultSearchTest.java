@@ -128,10 +128,11 @@ class FaultSearchTest {
   }
 
   @Property(tries = 50, seed = "3")
-  void anySixteenSeedsRestartTheWholeJobBeforeItsFirstCheckpoint(@ForAll int first) {
+  void anySixteenSeedsKeepTheWholeJobDownBeforeItsFirstCheckpoint(@ForAll int first) {
     assertThat(LongStream.range(first, first + 16L))
         .flatMap(seed -> plan(spec(Search.TARGETED, 2), seed))
         .filteredOn(fault -> fault.point() == Point.BEFORE_SNAPSHOT && fault.checkpoint() == 0)
+        .filteredOn(fault -> Downtime.millis(fault.salt(), false, 600_000) == 600_000)
         .map(Fault::kind)
         .containsAnyOf(FaultKind.COORDINATOR_LOSS, FaultKind.NEW_JOB_ID, FaultKind.RESCALE);
   }

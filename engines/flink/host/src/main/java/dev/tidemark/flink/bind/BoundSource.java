@@ -36,6 +36,9 @@ public interface BoundSource<T, S extends SourceSplit> extends Source<T, S, Void
   /** Whether the real source ends, by its own settings or by the spec's word. */
   boolean endsInProduction();
 
+  /** Whether a start with no checkpoint may begin later than the first record. */
+  boolean startMoves();
+
   /** Called as the task, after its reader has started. */
   List<S> initialSplits();
 

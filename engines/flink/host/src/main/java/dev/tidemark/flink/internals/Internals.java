@@ -322,4 +322,9 @@ public final class Internals {
       }
     }
   }
+
+  /** False for an operator that takes the job's default. */
+  public static boolean setsItsParallelism(StreamNode operator) {
+    return Reflection.<Boolean>get(operator, "parallelismConfigured");
+  }
 }

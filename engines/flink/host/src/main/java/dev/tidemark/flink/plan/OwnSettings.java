@@ -31,6 +31,7 @@ import org.apache.flink.configuration.JobManagerOptions;
 import org.apache.flink.configuration.RestartStrategyOptions.RestartStrategyType;
 import org.apache.flink.configuration.StateBackendOptions;
 import org.apache.flink.configuration.StateRecoveryOptions;
+import org.apache.flink.runtime.jobgraph.JobVertexID;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
@@ -173,6 +174,19 @@ public record OwnSettings(
     return !job.get(JobManagerOptions.EXECUTION_FAILOVER_STRATEGY).equalsIgnoreCase("full")
         && !"adaptive".equalsIgnoreCase(options.get(JobManagerOptions.SCHEDULER.key()))
         && !"reactive".equalsIgnoreCase(options.get(JobManagerOptions.SCHEDULER_MODE.key()));
+  }
+
+  /** Whether Flink's autoscaler is on, makes changes, and is not told to leave this chain alone. */
+  boolean autoscales(JobVertexID chain) {
+    return Boolean.parseBoolean(autoscalerOption("enabled", "false"))
+        && Boolean.parseBoolean(autoscalerOption("scaling.enabled", "true"))
+        && !autoscalerOption("vertex.exclude.ids", "").contains(chain.toHexString());
+  }
+
+  /** The Kubernetes operator also takes each option under its older prefix. */
+  private String autoscalerOption(String name, String otherwise) {
+    String key = "job.autoscaler." + name;
+    return options.getOrDefault(key, options.getOrDefault("kubernetes.operator." + key, otherwise));
   }
 
   public boolean leavesBackendOpen() {

@@ -26,6 +26,7 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.commons.lang3.exception.ExceptionUtils;
 import org.apache.flink.runtime.jobgraph.DistributionPattern;
 import org.apache.flink.runtime.jobgraph.IntermediateDataSet;
@@ -149,9 +150,9 @@ public final class Planner {
     return new JobPlan(
         userCode,
         graph,
-        planner.dataflow(operators.getExecutionConfig().getParallelism(), spec),
+        planner.dataflow(operators.getExecutionConfig().getParallelism(), spec, spare, own),
         planner.chains.stream()
-            .map(chain -> planner.stagePlan(chain, timeDoubts, punctual, timestamps, spare))
+            .map(chain -> planner.stagePlan(chain, timeDoubts, punctual, timestamps, spare, spec))
             .toList(),
         operators.getCheckpointConfig().getCheckpointingConsistencyMode()
             == org.apache.flink.core.execution.CheckpointingMode.EXACTLY_ONCE,
@@ -213,7 +214,7 @@ public final class Planner {
 
   private void checkReaders(SpareReaders spare) {
     for (Chain chain : chains) {
-      if (landmarks.watermarks().dutyOf(chain.operators) != WatermarkDuty.NONE) {
+      if (timeIsUsed(chain)) {
         spare
             .refusal(chain.operators, chain.vertex.getParallelism())
             .ifPresent(why -> blockers.add(name(chain), why));
@@ -221,7 +222,11 @@ public final class Planner {
     }
   }
 
-  private Dataflow dataflow(int jobParallelism, Spec spec) {
+  private boolean timeIsUsed(Chain chain) {
+    return landmarks.watermarks().dutyOf(chain.operators) != WatermarkDuty.NONE;
+  }
+
+  private Dataflow dataflow(int jobParallelism, Spec spec, SpareReaders spare, OwnSettings own) {
     // Its rows may count on the order that one task keeps, and no run without faults can be wider.
     boolean single =
         jobParallelism == 1
@@ -242,7 +247,9 @@ public final class Planner {
               roles(chain),
               parallelism,
               !single && (parallelism == jobParallelism || !isPinned(parallelism)),
-              chain.keyGroups()));
+              chain.keyGroups(),
+              own.autoscales(chain.vertex.getID()),
+              spare.readersOf(chain.operators, timeIsUsed(chain))));
       for (int gate = 0; gate < chain.inputs.size(); gate++) {
         JobEdge edge = chain.vertex.getInputs().get(gate);
         links.add(
@@ -338,7 +345,8 @@ public final class Planner {
       Map<Integer, TimeDoubt> timeDoubts,
       Set<Integer> punctual,
       Map<Integer, ToLongFunction<StreamRecord<?>>> timestamps,
-      SpareReaders spare) {
+      SpareReaders spare,
+      Spec spec) {
     List<StagePlan.Input> inputs = new ArrayList<>();
     for (int gate = 0; gate < chain.inputs.size(); gate++) {
       inputs.add(
@@ -375,6 +383,20 @@ public final class Planner {
             .filter(neverEnds)
             .map(StreamNode::getId)
             .collect(Collectors.toSet()),
-        spare.goIdle(chain.operators));
+        spare.goIdle(chain.operators),
+        Finishing.of(sourcesOf(chain).toList(), sources.values(), spec));
+  }
+
+  private Stream<BoundSource<?, ?>> sourcesOf(Chain chain) {
+    if (chain.inputs.isEmpty()) {
+      return Stream.ofNullable(sources.get(chain.operators.get(0).getId()));
+    }
+    return chains.stream()
+        .filter(
+            other ->
+                chain.vertex.getInputs().stream()
+                    .anyMatch(edge -> edge.getSource().getProducer().equals(other.vertex)))
+        .flatMap(this::sourcesOf)
+        .distinct();
   }
 }

@@ -1,9 +1,13 @@
 package dev.tidemark.flink.plan;
 
 import dev.tidemark.flink.bind.BoundSource;
+import dev.tidemark.flink.internals.Internals;
+import dev.tidemark.sim.spi.Dataflow;
+import dev.tidemark.sim.spi.Dataflow.Spare;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Optional;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -32,6 +36,54 @@ final class SpareReaders {
   }
 
   /**
+   * Says how a chain's tasks share its partitions.
+   *
+   * @param timeIsUsed whether anything depends on the chain's watermarks
+   */
+  Dataflow.Readers readersOf(List<StreamNode> chain, boolean timeIsUsed) {
+    BoundSource<?, ?> source = connectors.sources().get(chain.get(0).getId());
+    if (source == null) {
+      return Dataflow.Readers.NONE;
+    }
+    IntSummaryStatistics partitions =
+        source.topics().stream().mapToInt(this::partitionsOf).summaryStatistics();
+    return new Dataflow.Readers(
+        (int) partitions.getSum(),
+        partitions.getMax(),
+        spareOf(chain, source, timeIsUsed && partitions.getSum() > 0),
+        source.startMoves());
+  }
+
+  /**
+   * A source that sets its own parallelism keeps it when the job's default changes. Trials widen it
+   * along with the others only if its spare readers go idle.
+   */
+  private Spare spareOf(List<StreamNode> chain, BoundSource<?, ?> source, boolean timeIsUsed) {
+    if (timesOut(chain)) {
+      return Spare.UNSUSPECTED;
+    }
+    if (Internals.setsItsParallelism(chain.get(0))) {
+      return Spare.RULED_OUT;
+    }
+    return timeIsUsed
+            && !source.endsInProduction()
+            && !spec.contract().withoutWatermarks().containsAll(source.topics())
+            && !traitsOf(lastAssigner(chain).orElse(chain.get(0))).silent()
+        ? Spare.HOLDS_TIME_BACK
+        : Spare.UNSUSPECTED;
+  }
+
+  /** Whether a reader with no partition is known to go idle, by the chain's last watermarks. */
+  private boolean timesOut(List<StreamNode> chain) {
+    return lastAssigner(chain).map(last -> traitsOf(last).goesIdle()).orElse(goIdle(chain));
+  }
+
+  /** An assigner does not pass on the idleness of its input. */
+  private static Optional<StreamNode> lastAssigner(List<StreamNode> chain) {
+    return chain.stream().filter(Operators::isAssigner).reduce((first, last) -> last);
+  }
+
+  /**
    * Why a chain that begins with a source, and whose watermarks are used, would never move time. A
    * missing timeout that is short beside the span is left to the trials.
    */
@@ -47,9 +99,7 @@ final class SpareReaders {
     }
     int partitions = source.topics().stream().mapToInt(this::partitionsOf).sum();
     int spare = source.spareReaders(readers, this::partitionsOf);
-    // An assigner does not pass on the idleness of its input.
-    Optional<StreamNode> assigner =
-        chain.stream().filter(Operators::isAssigner).reduce((first, last) -> last);
+    Optional<StreamNode> assigner = lastAssigner(chain);
     long promisedMillis =
         source.topics().stream()
             .map(spec.contract().inputs()::get)

@@ -47,7 +47,8 @@ public record StagePlan(
     @Nullable Tapped tapped,
     boolean neverEnds,
     Set<Integer> endless,
-    boolean idlesWithoutPartitions) {
+    boolean idlesWithoutPartitions,
+    Finishing finishing) {
 
   /**
    * @param node its id in the stream graph

@@ -93,7 +93,7 @@ public final class HostedTask implements SimTask {
     LastTimers last = new LastTimers(host, timers, environment.clockTimers(), this::call);
     network.deferEnd(
         job.isEndless() ? end -> last.waitThen(flushes.before(end)) : this::endAsInProduction);
-    running.letSpareReadersIdle(stage.idlesWithoutPartitions() || host.rescaled());
+    running.letSpareReadersIdle(stage.idlesWithoutPartitions());
     running.lingerFor(
         List.of(
             () -> {
@@ -286,6 +286,7 @@ public final class HostedTask implements SimTask {
                           snapshot,
                           host.name(),
                           job.own().backend(),
+                          stage.finishing(),
                           watermarks,
                           inFlight,
                           RestoredOperators.Author.of(host)));

@@ -1,7 +1,9 @@
 package dev.tidemark.flink.task;
 
+import dev.tidemark.flink.internals.FinishedTasks;
 import dev.tidemark.flink.network.InFlight;
 import dev.tidemark.flink.plan.BackendChanges;
+import dev.tidemark.flink.plan.Finishing;
 import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.KeyGroups;
 import dev.tidemark.flink.plan.OwnSettings.Backend;
@@ -41,6 +43,7 @@ public final class RestoredOperators {
       String name, Backend backend, List<OperatorSubtaskState> bySubtask, List<Long> watermarks) {}
 
   private final Map<OperatorID, Saved> operators = new TreeMap<>();
+  private final Map<OperatorID, Finishing> finished = new TreeMap<>();
   private final List<List<List<InFlight>>> inFlightByStage = new ArrayList<>();
 
   /** With no state at all. */
@@ -55,6 +58,10 @@ public final class RestoredOperators {
       List<TaskSnapshot> tasks = stage.stream().map(TaskSnapshot.class::cast).toList();
       inFlightByStage.add(tasks.stream().map(TaskSnapshot::inFlight).toList());
       add(names, tasks);
+      TaskSnapshot first = tasks.get(0);
+      if (first.finishing() != Finishing.WITH_THE_JOB) {
+        first.operators().keySet().forEach(id -> finished.put(id, first.finishing()));
+      }
     }
   }
 
@@ -113,6 +120,13 @@ public final class RestoredOperators {
     }
   }
 
+  /** Flink refuses a task that mixes finished and other operators, or gives those a new input. */
+  void requireFinishedTasksFit(JobPlan job) {
+    if (!finished.isEmpty()) {
+      FinishedTasks.requireFit(job.graph(), finished.keySet());
+    }
+  }
+
   /** Operator state is written alike under every backend. */
   void requireFit(OperatorIDPair operator, Backend restoring, BackendChanges backends)
       throws StateMigrationException {
@@ -129,6 +143,7 @@ public final class RestoredOperators {
     job.stages().stream()
         .flatMap(stage -> KeyGroups.operatorsOf(stage.vertex()))
         .forEach(left::remove);
+    left.keySet().removeIf(id -> finished.get(id) == Finishing.AT_ONCE);
     return left.values().stream()
         .filter(saved -> saved.bySubtask.stream().anyMatch(OperatorSubtaskState::hasState))
         .map(Saved::name)

@@ -57,6 +57,7 @@ final class RestoredState implements TaskStateManager {
   /** Call it as the task starts, when the checkpoint is whole. */
   void claim(JobPlan job, BackendChanges backends) throws StateMigrationException {
     checkpoint.requireAllClaimedBy(job);
+    checkpoint.requireFinishedTasksFit(job);
     for (OperatorIDPair operator : stage.vertex().getOperatorIDs()) {
       checkpoint.requireFit(operator, job.own().backend(), backends);
     }

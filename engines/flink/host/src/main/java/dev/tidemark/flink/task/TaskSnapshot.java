@@ -2,6 +2,7 @@ package dev.tidemark.flink.task;
 
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.network.InFlight;
+import dev.tidemark.flink.plan.Finishing;
 import dev.tidemark.flink.plan.OwnSettings.Backend;
 import dev.tidemark.flink.storage.SlotSnapshot;
 import java.util.Collection;
@@ -28,6 +29,7 @@ import org.apache.flink.util.concurrent.FutureUtils;
  */
 record TaskSnapshot(
     Backend backend,
+    Finishing finishing,
     Map<OperatorID, OperatorSubtaskState> operators,
     Map<OperatorID, Long> watermarks,
     List<InFlight> inFlight,
@@ -38,6 +40,7 @@ record TaskSnapshot(
       Internals.BegunSnapshot begun,
       String task,
       Backend backend,
+      Finishing finishing,
       Map<OperatorID, Long> watermarks,
       List<InFlight> inFlight,
       RestoredOperators.Author author)
@@ -51,7 +54,7 @@ record TaskSnapshot(
         throw Failures.unwrapped(e);
       }
     }
-    return new TaskSnapshot(backend, operators, watermarks, inFlight, author);
+    return new TaskSnapshot(backend, finishing, operators, watermarks, inFlight, author);
   }
 
   /**

@@ -43,6 +43,7 @@ public final class KafkaBinding
   private final Seeker.Memory offsets = new Seeker.Memory();
   private final Set<String> descriptions = new LinkedHashSet<>();
   private final List<SourceHazards> sources = new ArrayList<>();
+  private final ConnectorChanges connectors;
   private final CallsOfMain callsOfMain;
   private @Nullable RegistryApi registry;
 
@@ -51,6 +52,7 @@ public final class KafkaBinding
     this.userCode = userCode;
     this.topics = Topics.of(spec);
     this.sinks = new SinkBinding(spec, userCode, seed, uses, descriptions::add);
+    connectors = new ConnectorChanges(spec.pipeline().previous() != null);
     callsOfMain =
         new CallsOfMain(
             () -> Scenarios.of(spec).only(List.of()).create(seed, userCode), this::newRegistry);
@@ -72,12 +74,14 @@ public final class KafkaBinding
             .orElseGet(() -> KafkaSources.bind(source, topics.inputs(), spec, site));
     site.job().subscribes(KafkaSources.subscription(source).asMatchPredicate());
     ConsumerSettings settings = new ConsumerSettings(source);
-    sources.add(new SourceHazards(site.name(), bound, settings.heeded()));
+    boolean stops = KafkaSources.hasStoppingOffsets(source);
+    sources.add(new SourceHazards(site.name(), bound, settings.heeded(), stops));
+    connectors.add(source);
     TopicUses.Place place = TopicUses.Place.of(settings.get(TopicMoves.SETTING, ""));
     bound.topics().forEach(input -> uses.moves.add(input, site.job(), place));
     uses.read(site.name(), place, KafkaSources.subscription(source).asMatchPredicate())
         .ifPresent(site::refuse);
-    if (KafkaSources.hasStoppingOffsets(source)) {
+    if (stops) {
       bound.topics().forEach(input -> allowStop(input, site));
     }
     descriptions.add(
@@ -177,6 +181,7 @@ public final class KafkaBinding
     sources.forEach(source -> source.report(spec, hazards));
     sinks.report(hazards);
     uses.moves.report(hazards);
+    connectors.report(hazards);
     if (registry != null) {
       registry.report(spec.pipeline().consumers().size() - 1, hazards);
     }

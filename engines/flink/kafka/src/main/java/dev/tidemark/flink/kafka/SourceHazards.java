@@ -11,7 +11,8 @@ import java.util.Map;
 import java.util.Objects;
 
 /** What production may do to one Kafka source, and which of that a trial does too. */
-record SourceHazards(String name, LogSource<?> source, Map<String, String> settings) {
+record SourceHazards(
+    String name, LogSource<?> source, Map<String, String> settings, boolean hasStoppingOffsets) {
   private static final String RESET = "auto.offset.reset";
 
   void report(Spec spec, Hazards hazards) {
@@ -20,6 +21,10 @@ record SourceHazards(String name, LogSource<?> source, Map<String, String> setti
     if (!fetching.committedOnly()) {
       hazards.exercised(
           Assumption.NO_UPSTREAM_TRANSACTIONS, subject + " reads uncommitted records.");
+    }
+    hazards.trusted("retention and compaction", "remove no input record before it is read");
+    if (hasStoppingOffsets) {
+      hazards.notModelled(Assumption.BOUNDED_SOURCES_END, subject + " has stopping offsets.");
     }
     Discovery discovery = fetching.discovery();
     for (String input : source.topics()) {

@@ -116,7 +116,7 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
       connection.asksForNoAcknowledgement();
     }
     this.origin =
-        new SentRecord.Origin(task, path, connection, this::await, ofTheJob, expired::add);
+        new SentRecord.Origin(task, path, connection, this::await, ofTheJob, this::reportExpiry);
     this.transactionManager =
         id == null
             ? null
@@ -164,17 +164,25 @@ public class KafkaProducer<K, V> implements Producer<K, V> {
     return sent;
   }
 
-  /**
-   * A connector's sink leaves mail about a failure, and also throws it from its next write. The
-   * report of an expired record comes from another thread, so either may be first. Only the write's
-   * can be swallowed, so the report waits for the task's next record.
-   */
   private void fail(SentRecord sent, ApiException error) {
     if (ofTheJob || !(error instanceof TimeoutException)) {
       sent.complete(error);
     } else {
-      expired.add(() -> sent.complete(error));
+      reportExpiry(() -> sent.complete(error));
       tellBeforeNextRecord();
+    }
+  }
+
+  /**
+   * A connector's sink leaves mail about a failure, and also throws it from its next write. The
+   * report of an expired record comes from another thread, so either may be first. A job can
+   * swallow what the write throws, and a connector what its mail says.
+   */
+  private void reportExpiry(Runnable report) {
+    if (task.host().failureComesBetweenRecords()) {
+      report.run();
+    } else {
+      expired.add(report);
     }
   }
 

@@ -87,6 +87,11 @@ public final class LogSource<T> implements BoundSource<T, LogSplit> {
   }
 
   @Override
+  public boolean startMoves() {
+    return inputsByTopic.keySet().stream().anyMatch(fetching.start()::moves);
+  }
+
+  @Override
   public List<LogSplit> initialSplits() {
     return assignments(RunningTask.current()).initial();
   }

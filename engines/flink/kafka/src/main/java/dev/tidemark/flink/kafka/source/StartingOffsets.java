@@ -1,6 +1,7 @@
 package dev.tidemark.flink.kafka.source;
 
 import java.io.Serializable;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -38,4 +39,39 @@ public record StartingOffsets(
           false,
           false,
           Pattern.compile(".*"));
+
+  /** Whether it may skip records of a topic for which no checkpoint has committed an offset. */
+  boolean moves(String topic) {
+    if (fromSavepoint) {
+      return false;
+    }
+    try {
+      long choice = chooser.choose(topic, 0, new LongLog());
+      return choice == OffsetChooser.COMMITTED
+          ? resetsToLatest || autoCommitMillis > 0
+          : choice == OffsetChooser.LATEST || choice >= LongLog.MIDDLE;
+    } catch (RuntimeException failsInTheTrialToo) {
+      return false;
+    }
+  }
+
+  /** Its answers lie beyond any offset that a job would name by itself. */
+  private static final class LongLog implements OffsetChooser.Offsets {
+    static final long MIDDLE = Long.MAX_VALUE / 4;
+
+    @Override
+    public long end(String topic, int partition) {
+      return 2 * MIDDLE;
+    }
+
+    @Override
+    public OptionalLong committed(String topic, int partition) {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public OptionalLong firstSince(String topic, int partition, long epochMillis) {
+      return OptionalLong.of(MIDDLE);
+    }
+  }
 }
