@@ -9,7 +9,6 @@ Each needs reproducing, and then its own page.
 - An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
 - Sources, lookups and custom partitioners with their own parallelism are never rescaled.
 - Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
-- A static table that each task's `close` clears passes.
 - A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
 - A short recording can miss a join's wrong bound. A chain compares topics only between two scripts.
@@ -22,7 +21,7 @@ Each needs reproducing, and then its own page.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
 - A run of two trials on a short recording can be inconclusive, with the wrong advice.
-- A static cache whose helpers are called only from another file is taken for racy, and so is a warn-once flag that is not private. A known library's shared id generator can see the clock go back.
+- A known library's shared id generator can see the clock go back.
 - A total over several keys that reaches its limit only after 100,000 of over 200,000 events is inconclusive. A partner's age of 30 days makes a trial take minutes.
 - A join on a recorded -0.0 can fail, and so can a job's own draft if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided. A saved case respells recorded JSON numbers.
 - `flink-changelog` at the standard size did not end in 8 minutes.

@@ -21,10 +21,6 @@
       <artifactId>asm-commons</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.ow2.asm</groupId>
-      <artifactId>asm-analysis</artifactId>
-    </dependency>
-    <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>
       <artifactId>jackson-core</artifactId>
     </dependency>
@@ -40,7 +36,7 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- As in a runner, which reads the collections' counts of changes. -->
+          <!-- As in a runner, which reads what the JDK's comparators capture. -->
           <argLine>--add-opens=java.base/java.util=ALL-UNNAMED</argLine>
         </configuration>
       </plugin>

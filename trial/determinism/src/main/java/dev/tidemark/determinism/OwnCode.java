@@ -19,7 +19,6 @@ public record OwnCode(String prefix) {
   private static final Pattern ORGANISATION =
       Pattern.compile(
           "(\\w+\\.(github|gitlab|apache|co|ac|com)\\.(?=\\w+\\.)|\\w+\\.(?=\\w+\\.))?\\w+\\.");
-  private static final Pattern RELOCATED = Pattern.compile("\\.(shaded?|shadow|relocated)\\.");
 
   /** These only carry their caller's work to a pool. */
   private static final List<String> CONCURRENCY =
@@ -39,12 +38,9 @@ public record OwnCode(String prefix) {
         && !isOwn(name);
   }
 
-  /** Whether the job's team wrote the class. A connector's package may start like an example's. */
+  /** Whether the job's team wrote the class. */
   public boolean isOwn(String className) {
-    return (className.startsWith(prefix) || !KnownLibraries.has(className))
-        && !className.startsWith("org.apache.flink.connector.")
-        && !className.startsWith("org.apache.flink.streaming.connectors.")
-        && !RELOCATED.matcher(className).find();
+    return KnownLibraries.isJobsOwn(className, prefix);
   }
 
   boolean isOwn(Class<?> type) {

@@ -1,10 +1,10 @@
 package dev.tidemark.determinism;
 
 import dev.tidemark.determinism.files.FileSinkCode;
-import dev.tidemark.determinism.hooks.FieldWrites;
 import dev.tidemark.determinism.hooks.Globals;
 import dev.tidemark.determinism.hooks.Management;
 import dev.tidemark.determinism.hooks.Settings;
+import dev.tidemark.determinism.hooks.StaticUses;
 import dev.tidemark.determinism.hooks.Statics;
 import dev.tidemark.determinism.hooks.Submission;
 import dev.tidemark.determinism.hooks.TaskLocals;
@@ -20,6 +20,7 @@ import dev.tidemark.determinism.runtime.References;
 import dev.tidemark.determinism.runtime.StackDepth;
 import dev.tidemark.determinism.runtime.World;
 import dev.tidemark.determinism.runtime.WrittenFiles;
+import dev.tidemark.determinism.statics.TouchedStatics;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -50,7 +52,7 @@ public final class Sandbox implements AutoCloseable {
 
   private static volatile TamedCalls tamed = new TamedCalls(OwnCode.ALL);
   private static volatile StackReferee latestReferee = new StackReferee(OwnCode.ALL);
-  private static volatile SharedStatics statics = new SharedStatics(OwnCode.ALL);
+  private static volatile TouchedStatics statics = new TouchedStatics(OwnCode.ALL::isOwn);
 
   private static volatile @Nullable ClassLoader previousLoader;
   private static volatile Consumer<Boolean> releaseSwitch = ofPrevious -> {};
@@ -70,8 +72,12 @@ public final class Sandbox implements AutoCloseable {
   private @Nullable Surroundings previousSurroundings;
 
   private Sandbox(
-      CommitCode code, OwnCode own, Map<String, String> environment, Map<String, byte[]> files) {
-    this.code = code;
+      List<Path> jars,
+      ClassLoader parent,
+      OwnCode own,
+      Map<String, String> environment,
+      Map<String, byte[]> files) {
+    this.code = new CommitCode(jars, parent, own.prefix());
     this.own = own;
     this.environment = environment;
     this.files = files;
@@ -79,7 +85,7 @@ public final class Sandbox implements AutoCloseable {
 
   /** Opens jars or class folders under a parent made by {@link Loaders}. */
   public static Sandbox open(List<Path> jars, ClassLoader parent) {
-    return new Sandbox(new CommitCode(jars, parent), OwnCode.ALL, Map.of(), Map.of());
+    return new Sandbox(jars, parent, OwnCode.ALL, Map.of(), Map.of());
   }
 
   /**
@@ -93,12 +99,12 @@ public final class Sandbox implements AutoCloseable {
       String entryPoint,
       Map<String, String> environment,
       Map<String, byte[]> files) {
-    return new Sandbox(new CommitCode(jars, parent), OwnCode.of(entryPoint), environment, files);
+    return new Sandbox(jars, parent, OwnCode.of(entryPoint), environment, files);
   }
 
   /** Gives each trial the jars of another build too, in a loader of their own. */
   public void addPreviousRelease(List<Path> jars, ClassLoader parent, Surroundings its) {
-    previous = new CommitCode(jars, parent);
+    previous = new CommitCode(jars, parent, own.prefix());
     previous.askParentFirstFor(parentFirst);
     previous.hide(stamps);
     previousSurroundings = its;
@@ -163,7 +169,7 @@ public final class Sandbox implements AutoCloseable {
   public static void enterTask(int stage, int subtask, int attempt) {
     TaskLocals.enter((long) attempt << Integer.SIZE | stage << 16 | subtask);
     TaskManagers.enter(stage << 16 | subtask, subtask);
-    statics.taskRuns(stage << 16 | subtask, attempt);
+    statics.taskRuns(attempt);
   }
 
   /** Says that no task's code runs from now on. */
@@ -173,8 +179,13 @@ public final class Sandbox implements AutoCloseable {
     statics.taskPauses();
   }
 
+  /** Says how to tell, in this trial, that a task has called the spec's generator or model. */
+  public static void overlookStaticsWhile(BooleanSupplier runsSpecsCode) {
+    statics.overlookWhile(runsSpecsCode);
+  }
+
   /**
-   * The job's own static fields that its tasks may affect each other through, as {@code
+   * The job's own static fields that its tasks have touched and that are not inert, as {@code
    * Class.field}, each with the reason. Call it on the trial's thread.
    */
   public static Map<String, String> sharedStatics() {
@@ -245,10 +256,8 @@ public final class Sandbox implements AutoCloseable {
   }
 
   private static void watchStatics(OwnCode own) {
-    statics = new SharedStatics(own);
-    Statics.onInitialised(statics::initialised);
-    FieldWrites.onObject(null);
-    FieldWrites.onStatic(statics::beforeWrite, statics::beforeRead);
+    statics = new TouchedStatics(own::isOwn);
+    StaticUses.tell(statics);
   }
 
   private <T> T controlled(World trial, Supplier<T> work) {

@@ -15,6 +15,11 @@ final class Compiled {
 
   /** Takes class names, each followed by the body of that class. */
   static Path jar(Path parent, String... namesAndBodies) throws IOException {
+    return jarWith("", parent, namesAndBodies);
+  }
+
+  /** The same, with these imports in each file. */
+  static Path jarWith(String imports, Path parent, String... namesAndBodies) throws IOException {
     Path folder = Files.createTempDirectory(parent, "commit");
     Path classes = folder.resolve("classes");
     List<String> arguments = new ArrayList<>(List.of("-proc:none", "-d", classes.toString()));
@@ -22,8 +27,9 @@ final class Compiled {
       String name = namesAndBodies[i];
       String simple = name.substring(name.lastIndexOf('.') + 1);
       String source =
-          "package %s; public class %s implements java.io.Serializable { %s }"
-              .formatted(name.substring(0, name.lastIndexOf('.')), simple, namesAndBodies[i + 1]);
+          "package %s; %s public class %s implements java.io.Serializable { %s }"
+              .formatted(
+                  name.substring(0, name.lastIndexOf('.')), imports, simple, namesAndBodies[i + 1]);
       arguments.add(Files.writeString(folder.resolve(simple + ".java"), source).toString());
     }
     run("javac", arguments.toArray(String[]::new));

@@ -33,6 +33,7 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Reach;
 import dev.tidemark.workload.Scenario;
+import dev.tidemark.workload.SpecCalls;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -245,6 +246,7 @@ final class Execution {
       simulation.startWider();
     }
     Sandbox.afterMain();
+    Sandbox.overlookStaticsWhile(SpecCalls.ofThisThread()::isInside);
     simulation.countSleeps(Clocks::sleptMillis);
     simulation.afterEachStep(
         () -> {

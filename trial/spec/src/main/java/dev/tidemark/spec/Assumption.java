@@ -119,7 +119,7 @@ public enum Assumption {
       "field",
       "the results are the same whether tasks share the field, race on it, or have one each",
       "Tasks in one task manager race on a static field, and those in another have their own. A trial has one thread and one of each field.",
-      "Keep it in an instance field of the function, and set it in `open`."),
+      "Make it final and immutable, as with `List.of`. Or keep it in an instance field of the function, and set it in `open`."),
   UNCONFIRMED_DRAFT(
       "what the job does is what it should do, wherever the spec is still marked CONFIRM",
       "`init` copies windows and watermarks from the job, and a job that is wrong there passes its own copy.",

@@ -65,6 +65,7 @@ public enum GapKind {
   UNREADABLE_ROW(Effect.LIMIT, "a record that cannot be read has no true values"),
   NO_RESTART(Effect.LIMIT, "the result then claims neither duplicates nor loss"),
   UNDRAWN_WORLD(Effect.LIMIT, "only some seeds draw it"),
+  THREADS(Effect.LIMIT, "a trial has one thread, and no trial looks into a library"),
   ROWS_ACROSS_UPGRADE(Effect.LIMIT, "no contract holds for both releases"),
   OLD_CASE(Effect.LIMIT, "only the release that saved a case has its timing");
 

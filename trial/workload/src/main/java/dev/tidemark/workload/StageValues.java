@@ -51,7 +51,7 @@ public final class StageValues {
   /** A new instance of the user's class. */
   SequentialModel model(String type, boolean ofSurvivingHistory) {
     SequentialModel model = models.apply(type);
-    return ofSurvivingHistory ? watched.apply(model) : model;
+    return SpecCalls.ofThisThread().around(ofSurvivingHistory ? watched.apply(model) : model);
   }
 
   public @Nullable Object box(long value, Type type) {

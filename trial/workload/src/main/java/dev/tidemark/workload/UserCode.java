@@ -46,6 +46,7 @@ final class UserCode {
 
   private final Spec spec;
   final ClassLoader loader;
+  private final SpecCalls calls = SpecCalls.ofThisThread();
   private int restarts;
 
   UserCode(Spec spec, ClassLoader loader) {
@@ -66,12 +67,12 @@ final class UserCode {
     return new BusinessLogic() {
       @Override
       public void event(String input, Values event) {
-        logic.get().event(input, event);
+        calls.run(() -> logic.get().event(input, event));
       }
 
       @Override
       public void row(String output, Values row) {
-        logic.get().row(output, row);
+        calls.run(() -> logic.get().row(output, row));
       }
     };
   }
@@ -82,7 +83,7 @@ final class UserCode {
       return null;
     }
     Current<EventGenerator> generator = new Current<>(name, EventGenerator.class);
-    return (input, event) -> generator.get().generate(input, event);
+    return (input, event) -> calls.run(() -> generator.get().generate(input, event));
   }
 
   Codec codec(String name) {
@@ -91,12 +92,12 @@ final class UserCode {
       @Override
       public byte @Nullable [] encode(
           String input, String version, Map<String, @Nullable Object> fields) {
-        return codec.get().encode(input, version, fields);
+        return calls.<byte @Nullable []>get(() -> codec.get().encode(input, version, fields));
       }
 
       @Override
       public Map<String, @Nullable Object> decode(String output, byte[] row) {
-        return codec.get().decode(output, row);
+        return calls.get(() -> codec.get().decode(output, row));
       }
     };
   }
@@ -134,6 +135,10 @@ final class UserCode {
   }
 
   private <T> T create(String name, Class<T> type) {
+    return calls.get(() -> construct(name, type));
+  }
+
+  private <T> T construct(String name, Class<T> type) {
     String start = "the spec names the class " + name + ", but ";
     try {
       Class<?> found = Class.forName(name, true, loader);

@@ -100,7 +100,8 @@ public final class UserModel {
     private final SequentialModel instance = instances.get();
 
     /** Later passes try orders that the job may not have had. */
-    private final SequentialModel model = ofFirstRun == null ? watched.apply(instance) : instance;
+    private final SequentialModel model =
+        SpecCalls.ofThisThread().around(ofFirstRun == null ? watched.apply(instance) : instance);
 
     private final ObjIntConsumer<Map<String, Object>> rows;
 

@@ -82,7 +82,7 @@ class ClusterMistakesIT {
     "static-format, ClusterJob$Unlocked.YEAR",
     "static-assigned, ClusterJob$Spell.factor",
     "static-map, ClusterJob$Spell.LATEST",
-    "static-object, ClusterJob$Spell.SCRATCH.amount",
+    "static-object, ClusterJob$Spell.SCRATCH",
     "cached-format, ClusterJob$Spell.FORMATS"
   })
   void whatIsNotSimulatedIsNamed(String mistake, String words) throws Exception {
@@ -90,6 +90,18 @@ class ClusterMistakesIT {
 
     assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
     assertThat(verdict.reason()).contains(words);
+  }
+
+  @Test
+  void aPassSaysWhatOneThreadHides() throws Exception {
+    try (Harness harness = open("none", null)) {
+      Verdict verdict = harness.run(0, new Progress());
+
+      assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
+      assertThat(verdict.scope().notChecked())
+          .map(gap -> gap.what())
+          .contains("races between threads", "static fields of libraries");
+    }
   }
 
   /** These need the patched JDK, which this JVM is not. */

@@ -161,6 +161,9 @@ final class FlinkEngine implements Engine {
             pipeline.files(), pipeline.environment(), versions.own().names().sinkColumns)
         .forEach(hazards::untested);
     trial.renamedState().report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
+    hazards.untested(GapKind.THREADS.of("races between threads", "a trial has one thread"));
+    hazards.untested(
+        GapKind.THREADS.of("static fields of libraries", "only the job's own are watched"));
     Sandbox.sharedStatics()
         .forEach(
             (field, why) ->

@@ -2,6 +2,7 @@ package dev.tidemark.determinism.hooks;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
+import java.util.LinkedHashMap;
 import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,18 @@ public final class JdkFields {
     Object base = locate(STATIC_BASE, field);
     Object offset = locate(STATIC_OFFSET, field);
     return () -> call(GET, base, offset);
+  }
+
+  /** Reads an instance field that holds a reference. */
+  public static @Nullable Object read(Field field, Object owner) {
+    return call(GET, owner, locate(OFFSET, field));
+  }
+
+  /** Whether each look-up moves an entry of the map. */
+  @SuppressWarnings("NonApiType")
+  public static boolean ordersByAccess(LinkedHashMap<?, ?> map) {
+    Object offset = locate(OFFSET, field(LinkedHashMap.class, "accessOrder"));
+    return Boolean.TRUE.equals(call(method("getBoolean", Object.class, long.class), map, offset));
   }
 
   static @Nullable Object read(Class<?> owner, String staticField) {

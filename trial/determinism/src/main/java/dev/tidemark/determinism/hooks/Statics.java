@@ -15,8 +15,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -75,15 +75,21 @@ public final class Statics {
 
   private static volatile String latestSpoiler = "";
 
-  private static volatile Consumer<Class<?>> listener = type -> {};
+  /** The names of the pipeline's classes whose initialisers have begun and not ended. */
+  private static final List<String> initialising = new CopyOnWriteArrayList<>();
 
   private Statics() {}
 
   /** Called by a class's guard when the class is used and is not initialised. */
   public static void initialise(Class<?> type) {
     if (type.getClassLoader() instanceof PipelineLoader) {
-      run(enrol(type, initialised));
-      listener.accept(type);
+      String name = type.getName().replace(COMPANION_SUFFIX, "");
+      initialising.add(name);
+      try {
+        run(enrol(type, initialised));
+      } finally {
+        initialising.remove(name);
+      }
       return;
     }
 
@@ -104,9 +110,8 @@ public final class Statics {
     }
   }
 
-  /** Sets who is told of each class whose initialiser has run. */
-  public static void onInitialised(Consumer<Class<?>> next) {
-    listener = next;
+  static boolean isInitialising(String className) {
+    return initialising.contains(className);
   }
 
   private static synchronized Initialiser enrol(Class<?> type, List<Initialiser> among) {
@@ -131,6 +136,7 @@ public final class Statics {
   /** Leaves every class as a new JVM would have it. */
   public static synchronized void reset() {
     resetTo(0);
+    initialising.clear();
     undo(ofEngine, 0);
   }
 
@@ -214,6 +220,7 @@ public final class Statics {
     if (fieldOrClass instanceof Field field) {
       if (Modifier.isStatic(field.getModifiers())) {
         beforeAccess(field.getDeclaringClass());
+        StaticUses.reflected(field);
       }
     } else if (fieldOrClass instanceof Class<?> type
         && type.getClassLoader() instanceof ResettingLoader loader) {
@@ -224,6 +231,11 @@ public final class Statics {
   /** The field that holds the value of {@code field}, with its class initialised. */
   public static Field readable(Field field) {
     beforeAccess(field);
+    return holderOf(field);
+  }
+
+  /** The same, but the class stays as it is. */
+  public static Field holderOf(Field field) {
     Class<?> owner = field.getDeclaringClass();
     if (!owner.isInterface() || !(owner.getClassLoader() instanceof PipelineLoader)) {
       return field;

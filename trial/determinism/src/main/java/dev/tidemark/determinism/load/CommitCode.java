@@ -1,5 +1,6 @@
 package dev.tidemark.determinism.load;
 
+import dev.tidemark.determinism.rewrite.KnownLibraries;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -20,10 +21,15 @@ public final class CommitCode implements AutoCloseable {
 
   private final ClassPath classPath;
   private final ClassLoader parent;
+  private final String ownPrefix;
   private List<String> parentFirst = EVERY_NAME;
   private @Nullable CommitLayer layer;
 
-  public CommitCode(List<Path> jars, ClassLoader parent) {
+  /**
+   * @param ownPrefix see {@link KnownLibraries#isJobsOwn}
+   */
+  public CommitCode(List<Path> jars, ClassLoader parent, String ownPrefix) {
+    this.ownPrefix = ownPrefix;
     this.classPath = new ClassPath(jars);
     this.parent = parent;
   }
@@ -54,7 +60,7 @@ public final class CommitCode implements AutoCloseable {
       KEPT.removeIf(LibraryLayer::isSpoiled);
       if (layer == null || layer.libraries() == taken || !layer.libraries().serve(layer)) {
         release();
-        layer = new CommitLayer(classPath, suitableLibraries(taken));
+        layer = new CommitLayer(classPath, suitableLibraries(taken), ownPrefix);
         layer.libraries().serve(layer);
       }
       KEPT.remove(layer.libraries());
@@ -83,11 +89,12 @@ public final class CommitCode implements AutoCloseable {
       if (kept != taken
           && kept.getParent() == parent
           && kept.parentFirst.equals(parentFirst)
+          && kept.ownPrefix.equals(LibraryLayer.amongLibraries(ownPrefix))
           && kept.suits(classPath)) {
         return kept;
       }
     }
-    return new LibraryLayer(parent, parentFirst);
+    return new LibraryLayer(parent, parentFirst, LibraryLayer.amongLibraries(ownPrefix));
   }
 
   private void release() {

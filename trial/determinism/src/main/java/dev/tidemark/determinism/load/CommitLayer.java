@@ -1,5 +1,6 @@
 package dev.tidemark.determinism.load;
 
+import dev.tidemark.determinism.rewrite.KnownLibraries;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,8 +20,11 @@ final class CommitLayer extends Layer {
   /** Deserialization asks for each class of each object, and the JVM's own look-up is slow. */
   private final Map<String, Class<?>> byName = new ConcurrentHashMap<>();
 
-  CommitLayer(ClassPath classPath, LibraryLayer libraries) {
-    super(libraries.getParent(), libraries.parentFirst);
+  CommitLayer(ClassPath classPath, LibraryLayer libraries, String ownPrefix) {
+    super(
+        libraries.getParent(),
+        libraries.parentFirst,
+        name -> KnownLibraries.isJobsOwn(name, ownPrefix));
     this.classPath = classPath;
     this.libraries = libraries;
   }

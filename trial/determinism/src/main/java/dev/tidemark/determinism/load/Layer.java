@@ -7,6 +7,7 @@ import dev.tidemark.determinism.rewrite.PostgresDriverVisitor;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
+import java.lang.reflect.Field;
 import java.net.URL;
 import java.security.CodeSigner;
 import java.security.CodeSource;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -37,13 +39,15 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   /** The prefixes of the names for which the parent's class goes before the pipeline's own. */
   final List<String> parentFirst;
 
-  private final Plans plans = new Plans(this::resettableClassFile);
+  private final Plans plans;
   private final Map<String, byte[]> companions = new HashMap<>();
-  private final Guards guards = new Guards(this, plans);
+  private final Guards guards;
   private byte @Nullable [] defining;
 
-  Layer(ClassLoader parent, List<String> parentFirst) {
+  Layer(ClassLoader parent, List<String> parentFirst, Predicate<String> isOwn) {
     super(parent);
+    plans = new Plans(this::resettableClassFile, isOwn);
+    guards = new Guards(this, plans);
     this.parentFirst = parentFirst;
     // Whether assertions run must not depend on how this JVM was launched.
     clearAssertionStatus();
@@ -157,6 +161,11 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   @Override
   public final boolean hasChangedMembers(Class<?> type) {
     return !type.isArray() && !type.isHidden() && locked(() -> plans.isReset(internalName(type)));
+  }
+
+  @Override
+  public final boolean isFinalAsCompiled(Field field) {
+    return locked(() -> plans.isFinal(internalName(field.getDeclaringClass()), field.getName()));
   }
 
   @Override

@@ -1,11 +1,13 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.hooks.Statics;
+import dev.tidemark.determinism.rewrite.KnownLibraries;
 import dev.tidemark.determinism.rewrite.Plans;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +38,26 @@ final class LibraryLayer extends Layer {
     registerAsParallelCapable();
   }
 
+  /** A job's own classes are rewritten otherwise, so only jobs that agree on this share a layer. */
+  final Optional<String> ownPrefix;
+
   private final int generation = Statics.generation();
   private final Map<String, Long> lookedUp = new HashMap<>();
   private @Nullable CommitLayer commit;
   private boolean tied;
 
-  LibraryLayer(ClassLoader parent, List<String> parentFirst) {
-    super(parent, parentFirst);
+  LibraryLayer(ClassLoader parent, List<String> parentFirst, Optional<String> ownPrefix) {
+    super(
+        parent,
+        parentFirst,
+        name -> ownPrefix.filter(prefix -> KnownLibraries.isJobsOwn(name, prefix)).isPresent());
+    this.ownPrefix = ownPrefix;
+  }
+
+  /** The prefix of a job's own classes, if that makes some of this layer's classes its own. */
+  static Optional<String> amongLibraries(String ownPrefix) {
+    return Optional.of(ownPrefix)
+        .filter(own -> isLibrary(own) || LIBRARIES.stream().anyMatch(it -> it.startsWith(own)));
   }
 
   static boolean isLibrary(String className) {

@@ -48,7 +48,7 @@ final class CallsVisitor extends ClassVisitor {
       return next;
     }
     next = new CallRewriter(next, redirects, className);
-    return redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(className)
+    return redirects == Redirects.PIPELINE && !KnownLibraries.hasInternalName(className)
         ? new SpinMarker(next)
         : next;
   }

@@ -28,6 +28,8 @@ public final class KnownLibraries {
   /** A relocated copy counts too. Short names would match a team's own packages, so only first. */
   private static final Pattern KNOWN = pattern(PLATFORM + " " + CONNECTORS + " " + GENERAL);
 
+  private static final Pattern RELOCATED = Pattern.compile("\\.(shaded?|shadow|relocated)\\.");
+
   private KnownLibraries() {}
 
   private static Pattern pattern(String packages) {
@@ -40,5 +42,21 @@ public final class KnownLibraries {
 
   public static boolean has(String className) {
     return KNOWN.matcher(className).find();
+  }
+
+  static boolean hasInternalName(String internalName) {
+    return has(internalName.replace('/', '.'));
+  }
+
+  /**
+   * Whether the job's team wrote the class. A connector's package may start like an example's.
+   *
+   * @param ownPrefix the entry point's organisation, which may lie within a known library's package
+   */
+  public static boolean isJobsOwn(String className, String ownPrefix) {
+    return (className.startsWith(ownPrefix) || !has(className))
+        && !className.startsWith("org.apache.flink.connector.")
+        && !className.startsWith("org.apache.flink.streaming.connectors.")
+        && !RELOCATED.matcher(className).find();
   }
 }

@@ -25,7 +25,7 @@ final class MethodFilter {
   private final char[] buffer;
   private final BitSet redirected = new BitSet();
 
-  /** All such code counts its calls, and announces its writes. */
+  /** All such code counts its calls, and announces its uses of static fields. */
   private final boolean isJobsOwn;
 
   private boolean hasRedirectedHandle;
@@ -36,7 +36,9 @@ final class MethodFilter {
     this.redirects = redirects;
     this.plans = plans;
     className = reader.getClassName();
-    isJobsOwn = redirects == Redirects.PIPELINE && WriteAnnouncer.appliesTo(className);
+    isJobsOwn =
+        redirects == Redirects.PIPELINE
+            && (plans.isOwn(className) || !KnownLibraries.hasInternalName(className));
     this.buffer = new char[reader.getMaxStringLength()];
   }
 

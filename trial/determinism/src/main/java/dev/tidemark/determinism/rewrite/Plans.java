@@ -5,8 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.FieldInsnNode;
 
 /**
  * Decides which of a pipeline's classes are reset between trials: all whose static state is not
@@ -29,10 +32,57 @@ public final class Plans {
   private final Function<String, byte @Nullable []> classFiles;
   private final Map<String, Optional<Shape>> shapes = new HashMap<>();
   private final Map<String, Boolean> constant = new HashMap<>();
+  private final Predicate<String> isJobsOwn;
+  private final Map<String, Boolean> own = new HashMap<>();
 
-  /** Takes internal names to class files, or to null for a class that is not the pipeline's. */
+  /** For a loader that has none of the job's own classes. */
   public Plans(Function<String, byte @Nullable []> classFiles) {
+    this(classFiles, className -> false);
+  }
+
+  /**
+   * @param classFiles takes internal names to class files, or to null for a class that is not the
+   *     pipeline's
+   */
+  public Plans(Function<String, byte @Nullable []> classFiles, Predicate<String> isJobsOwn) {
     this.classFiles = classFiles;
+    this.isJobsOwn = isJobsOwn;
+  }
+
+  boolean isOwn(String internalName) {
+    return own.computeIfAbsent(internalName, name -> isJobsOwn.test(name.replace('/', '.')));
+  }
+
+  /** Whether only an initialiser assigns a static field, or a singleton's field. */
+  public boolean isFinal(String internalName, String field) {
+    Shape shape = shape(internalName);
+    return shape != null && !shape.shared().assignable().contains(field);
+  }
+
+  /**
+   * The job's own class that declares the field, if its declaration does not show it to be inert.
+   */
+  @Nullable Shape watchedOwner(FieldInsnNode use) {
+    if (!isOwn(use.owner)) {
+      return null;
+    }
+    Shape declaring;
+    if (use.getOpcode() == Opcodes.GETSTATIC || use.getOpcode() == Opcodes.PUTSTATIC) {
+      declaring = resolve(use.owner, use.name, 0);
+    } else {
+      declaring = shape(use.owner);
+      if (declaring != null
+          && declaring.shared().isConstantsBody()
+          && !declaring.watches(use.name)) {
+        declaring = shape(declaring.superName());
+      }
+    }
+    return declaring != null
+            && declaring.watches(use.name)
+            && isOwn(declaring.name())
+            && (declaring.shared().isConstantsBody() || !isConstant(declaring.name()))
+        ? declaring
+        : null;
   }
 
   public static boolean isLogging(String className) {

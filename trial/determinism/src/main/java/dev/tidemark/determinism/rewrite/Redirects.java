@@ -155,7 +155,8 @@ final class Redirects {
       put(field, "get" + type, new ReadField());
       put(field, "set" + type, new Initialise(type.matches("Long|Double") ? 3 : 2));
     }
-    put(LOOKUP, "findStaticGetter findStaticSetter findStaticVarHandle", new Initialise(2));
+    replace(
+        LOOKUP, "findStaticGetter findStaticSetter findStaticVarHandle", HOOKS + "FieldHandles");
     put(
         LOOKUP,
         "unreflectGetter unreflectSetter unreflectVarHandle ensureInitialized",

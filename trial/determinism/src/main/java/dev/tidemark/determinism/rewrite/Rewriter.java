@@ -58,7 +58,7 @@ public final class Rewriter {
       return new Result(trusted(classFile, plans), NONE, false);
     }
     Shape shape = plans.remember(reader.getClassName(), classFile);
-    if (!WriteAnnouncer.appliesTo(shape.name())) {
+    if (KnownLibraries.hasInternalName(shape.name())) {
       classFile = LibraryRecursions.counted(classFile);
       reader = new ClassReader(classFile);
     }

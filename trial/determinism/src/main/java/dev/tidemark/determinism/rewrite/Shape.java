@@ -26,7 +26,21 @@ record Shape(
     Set<String> dependencies,
     boolean movable,
     boolean finalizes,
-    Set<String> annotationValues) {
+    Set<String> annotationValues,
+    Shared shared) {
+
+  /**
+   * The fields of which a process has one: the static ones, and those of an enum or a Scala object.
+   *
+   * @param watched those that may change, or hold what may
+   * @param assignable those that code other than an initialiser may assign
+   * @param isConstantsBody whether the class is that of one constant of an enum
+   */
+  record Shared(Set<String> watched, Set<String> assignable, boolean isConstantsBody) {}
+
+  boolean watches(String field) {
+    return shared.watched.contains(field);
+  }
 
   /** A static field, with the value that the JVM gives it before any code runs, if not zero. */
   record StateField(String name, String descriptor, Optional<Object> initialValue) {}

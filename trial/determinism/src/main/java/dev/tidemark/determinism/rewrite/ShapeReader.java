@@ -5,6 +5,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
@@ -19,6 +20,9 @@ import org.objectweb.asm.Type;
  * mistake of omission costs only time: the class is reset when it need not be.
  */
 final class ShapeReader extends ClassVisitor {
+  private static final String SCALA_OBJECT = "MODULE$";
+  private static final Pattern SCALA_VAL_SETTER = Pattern.compile(".*\\$_setter_\\$(.+)_\\$eq");
+  private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
   private static final Set<String> VALUE_TYPES =
       Set.of(
           "java/lang/Boolean",
@@ -31,7 +35,7 @@ final class ShapeReader extends ClassVisitor {
           "java/lang/Long",
           "java/lang/Short",
           "java/lang/String",
-          "java/lang/invoke/VarHandle");
+          VAR_HANDLE);
   private static final Set<String> PURE_METHODS =
       Set.of(
           ("<init> append charAt desiredAssertionStatus getName getSimpleName length name ordinal"
@@ -51,6 +55,9 @@ final class ShapeReader extends ClassVisitor {
   private final List<Shape.StateField> state = new ArrayList<>();
   private final Set<String> dependencies = new HashSet<>();
   private final Set<String> annotationValues = new HashSet<>();
+  private final Set<String> watched = new HashSet<>();
+  private final Set<String> assignable = new HashSet<>();
+  private final Set<String> scalaVals = new HashSet<>();
   private final ClassReader reader;
   private final String name;
   private boolean pure = true;
@@ -79,7 +86,34 @@ final class ShapeReader extends ClassVisitor {
         shape.dependencies,
         shape.movable,
         shape.finalizes,
-        shape.annotationValues);
+        shape.annotationValues,
+        shape.shared());
+  }
+
+  private Shape.Shared shared() {
+    if (staticFields.contains(SCALA_OBJECT)) {
+      // Scala 2.12 assigns this in the object's constructor, and a trait's val is set by a setter.
+      assignable.remove(SCALA_OBJECT);
+      assignable.removeAll(scalaVals);
+    } else if (!is(Opcodes.ACC_ENUM)) {
+      watched.retainAll(staticFields);
+      assignable.retainAll(staticFields);
+    }
+    return new Shape.Shared(
+        watched,
+        assignable,
+        is(Opcodes.ACC_ENUM) && !"java/lang/Enum".equals(reader.getSuperName()));
+  }
+
+  private void noteSharing(int access, String field, Type type) {
+    boolean isFinal = (access & Opcodes.ACC_FINAL) != 0;
+    boolean isPlain = isValue(type) && !type.getInternalName().equals(VAR_HANDLE);
+    if ((access & Opcodes.ACC_SYNTHETIC) == 0 && !(isFinal && isPlain)) {
+      watched.add(field);
+    }
+    if (!isFinal) {
+      assignable.add(field);
+    }
   }
 
   private boolean is(int flag) {
@@ -89,6 +123,7 @@ final class ShapeReader extends ClassVisitor {
   @Override
   public @Nullable FieldVisitor visitField(
       int access, String field, String descriptor, String signature, @Nullable Object value) {
+    noteSharing(access, field, Type.getType(descriptor));
     boolean isFinal = (access & Opcodes.ACC_FINAL) != 0;
     if ((access & Opcodes.ACC_STATIC) != 0) {
       staticFields.add(field);
@@ -125,6 +160,9 @@ final class ShapeReader extends ClassVisitor {
       Type type = Type.getReturnType(descriptor);
       annotationValues.add(
           (type.getSort() == Type.ARRAY ? type.getElementType() : type).getInternalName());
+    }
+    if (method.endsWith("_$eq")) {
+      SCALA_VAL_SETTER.matcher(method).results().forEach(val -> scalaVals.add(val.group(1)));
     }
     finalizes |= method.equals("finalize");
     boolean initialises =

@@ -91,7 +91,8 @@ final class StaticsVisitor extends ClassVisitor {
     if (name.equals("<clinit>") && holder != null) {
       MethodVisitor code =
           hasCompanion() && takesStaticMethods ? holder.beginRunIn(cv) : holder.beginRun();
-      return new GuardInserter(code, plans, className, shape, hasFrames, origin);
+      MethodVisitor guarded = new GuardInserter(code, plans, className, shape, hasFrames, origin);
+      return announcingUses(guarded, access, name, descriptor);
     }
     boolean isStatic = (access & Opcodes.ACC_STATIC) != 0;
     MethodVisitor next = super.visitMethod(access, name, descriptor, signature, exceptions);
@@ -110,12 +111,18 @@ final class StaticsVisitor extends ClassVisitor {
 
     MethodVisitor guarded =
         new GuardInserter(next, plans, className, guardOnEntry(access, name), hasFrames, origin);
-    if (origin != Origin.JARS || !WriteAnnouncer.appliesTo(className)) {
-      return guarded;
+    if (origin == Origin.JARS && !KnownLibraries.hasInternalName(className)) {
+      MethodVisitor watched = new CallCounter(new ClockReads(guarded), "called");
+      guarded = new SharedCode(watched, className, classVersion, access, name, descriptor);
     }
-    MethodVisitor watched =
-        new CallCounter(new ClockReads(new WriteAnnouncer(guarded, className, name)), "called");
-    return new SharedCode(watched, className, classVersion, access, name, descriptor);
+    return announcingUses(guarded, access, name, descriptor);
+  }
+
+  private MethodVisitor announcingUses(
+      MethodVisitor next, int access, String name, String descriptor) {
+    return origin == Origin.JARS && plans.isOwn(className)
+        ? new UseAnnouncer(next, plans, className, access, name, descriptor)
+        : next;
   }
 
   private static boolean hasCode(int access) {

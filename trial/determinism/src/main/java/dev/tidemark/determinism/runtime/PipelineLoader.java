@@ -1,5 +1,7 @@
 package dev.tidemark.determinism.runtime;
 
+import java.lang.reflect.Field;
+
 /** A class loader of a pipeline's code or its libraries. */
 public interface PipelineLoader extends ResettingLoader {
   /** Whether the static fields around this class are lost at each trial and restart. */
@@ -23,6 +25,9 @@ public interface PipelineLoader extends ResettingLoader {
 
   /** Whether rewriting has added members to the class, or changed their modifiers. */
   boolean hasChangedMembers(Class<?> type);
+
+  /** Whether only an initialiser assigns the field. Rewriting takes a static one's modifier off. */
+  boolean isFinalAsCompiled(Field field);
 
   /** The default {@code serialVersionUID} that the class has outside a sandbox. */
   long serialVersionAsCompiled(Class<?> type);

@@ -149,17 +149,12 @@ public final class ClusterJob {
     }
   }
 
-  /**
-   * Its statics are made or filled by whichever task needs them first, or are used under a lock.
-   */
+  /** Only its mistakes touch a static field that is not inert. */
   private static final class Spell extends RichMapFunction<Row, Row> {
-    private static final Map<String, byte[]> BYTES = new ConcurrentHashMap<>();
-    private static final SimpleDateFormat LOCKED = new SimpleDateFormat("yyyy", Locale.ROOT);
     private static final Map<String, SimpleDateFormat> FORMATS = new ConcurrentHashMap<>();
     private static final Row SCRATCH = new Row();
     private static final ThreadLocal<StringBuilder> BUFFER =
         ThreadLocal.withInitial(StringBuilder::new);
-    private static @Nullable Object lazy;
     private static long factor = 1;
     private static final Map<String, Long> LATEST = new HashMap<>();
     private final String mistake;
@@ -170,9 +165,6 @@ public final class ClusterJob {
 
     @Override
     public void open(OpenContext context) {
-      if (lazy == null) {
-        lazy = new Object();
-      }
       if (mistake.equals("static-assigned")
           && getRuntimeContext().getTaskInfo().getIndexOfThisSubtask() == 0) {
         factor = 2;
@@ -184,9 +176,9 @@ public final class ClusterJob {
       Charset charset =
           mistake.equals("charset") ? Charset.defaultCharset() : StandardCharsets.UTF_8;
       BUFFER.get().setLength(0);
-      Row row = total.withRate(factor);
-      row.key = new String(bytesOf(row.key, charset), StandardCharsets.UTF_8);
-      row.count = year(row.start).length();
+      Row row = total.withRate(mistake.equals("static-assigned") ? factor : 1);
+      row.key = new String(row.key.getBytes(charset), StandardCharsets.UTF_8);
+      row.count = 4;
       if (mistake.equals("static-format")) {
         row.count = Unlocked.YEAR.format(new Date(row.start)).length();
       } else if (mistake.equals("static-map")) {
@@ -203,14 +195,6 @@ public final class ClusterJob {
 
     private static SimpleDateFormat formatOf(String pattern) {
       return FORMATS.computeIfAbsent(pattern, text -> new SimpleDateFormat(text, Locale.ROOT));
-    }
-
-    private static byte[] bytesOf(String key, Charset charset) {
-      return BYTES.computeIfAbsent(key, text -> text.getBytes(charset));
-    }
-
-    private static synchronized String year(long millis) {
-      return LOCKED.format(new Date(millis));
     }
   }
 
