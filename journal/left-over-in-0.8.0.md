@@ -21,7 +21,6 @@ Each needs reproducing, and then its own page.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
 - A run of two trials on a short recording can be inconclusive, with the wrong advice.
-- A known library's shared id generator can see the clock go back.
 - A total over several keys that reaches its limit only after 100,000 of over 200,000 events is inconclusive. A partner's age of 30 days makes a trial take minutes.
 - A join on a recorded -0.0 can fail, and so can a job's own draft if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided. A saved case respells recorded JSON numbers.
 - `flink-changelog` at the standard size did not end in 8 minutes.

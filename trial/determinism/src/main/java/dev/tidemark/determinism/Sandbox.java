@@ -2,6 +2,7 @@ package dev.tidemark.determinism;
 
 import dev.tidemark.determinism.files.FileSinkCode;
 import dev.tidemark.determinism.hooks.Globals;
+import dev.tidemark.determinism.hooks.HolderUses;
 import dev.tidemark.determinism.hooks.Management;
 import dev.tidemark.determinism.hooks.Settings;
 import dev.tidemark.determinism.hooks.StaticUses;
@@ -11,6 +12,7 @@ import dev.tidemark.determinism.hooks.TaskLocals;
 import dev.tidemark.determinism.hooks.TaskManagers;
 import dev.tidemark.determinism.load.CommitCode;
 import dev.tidemark.determinism.load.Stamps;
+import dev.tidemark.determinism.pools.PendingWork;
 import dev.tidemark.determinism.runtime.AskedHashes;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.DefaultCharset;
@@ -165,8 +167,13 @@ public final class Sandbox implements AutoCloseable {
     runExempt(() -> Statics.forget(".time.FastDateFormat"));
   }
 
-  /** Says whose code runs from now on. Call it on the trial's thread. */
-  public static void enterTask(int stage, int subtask, int attempt) {
+  /**
+   * Says whose code runs from now on. Call it on the trial's thread.
+   *
+   * @param work takes what the task hands to executors. With null, that runs at once
+   */
+  public static void enterTask(int stage, int subtask, int attempt, @Nullable PendingWork work) {
+    tamed.handOffs.enter(work);
     TaskLocals.enter((long) attempt << Integer.SIZE | stage << 16 | subtask);
     TaskManagers.enter(stage << 16 | subtask, subtask);
     statics.taskRuns(attempt);
@@ -174,6 +181,7 @@ public final class Sandbox implements AutoCloseable {
 
   /** Says that no task's code runs from now on. */
   public static void leaveTask() {
+    tamed.handOffs.enter(null);
     TaskLocals.leave();
     TaskManagers.leave();
     statics.taskPauses();
@@ -224,6 +232,8 @@ public final class Sandbox implements AutoCloseable {
       referee = new StackReferee(own);
       latestReferee = referee;
       tamed = referee.tamed;
+      Pools.deferTo(tamed.handOffs);
+      HolderUses.tell(tamed.handOffs);
       ParallelStreams.onEach(tamed::streamRuns);
       References.onEach(tamed::referenceIsMade);
       watchStatics(own);

@@ -117,8 +117,7 @@ final class StackReferee implements Referee {
             .findFirst()
             .orElse(frames.get(Math.min(jdk.size(), frames.size() - 1)));
     if (action == Action.USE_POOL && own.isOwn(site.getDeclaringClass())) {
-      tamed.poolRuns(site);
-      Pools.nextIsOwn();
+      Pools.isHandedBy(TamedCalls.nameOf(site));
       return false;
     }
     Refusal refused = Refusal.of(action, file, describe(site.toStackTraceElement()), stack);

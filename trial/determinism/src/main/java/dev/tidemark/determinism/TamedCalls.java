@@ -1,8 +1,10 @@
 package dev.tidemark.determinism;
 
+import dev.tidemark.determinism.pools.HandOffs;
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import java.lang.StackWalker.StackFrame;
 import java.util.HashSet;
+import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
@@ -25,9 +27,10 @@ public final class TamedCalls {
   private static final Pattern CARRIER =
       Pattern.compile("^java\\.(lang\\.ref\\.|util\\.(WeakHashMap|Collections|Map$|AbstractMap))");
 
+  final HandOffs handOffs = new HandOffs();
+
   private final OwnCode own;
   private final NavigableSet<String> parallel = new TreeSet<>();
-  private final NavigableSet<String> pooled = new TreeSet<>();
   private final NavigableSet<String> weak = new TreeSet<>();
 
   /** A library may make a reference of its own kind for each record. */
@@ -39,10 +42,6 @@ public final class TamedCalls {
 
   void streamRuns() {
     noteCaller(parallel, StackReferee::isJdk);
-  }
-
-  void poolRuns(StackFrame caller) {
-    pooled.add(nameOf(caller));
   }
 
   void referenceIsMade(Class<?> reference) {
@@ -79,7 +78,7 @@ public final class TamedCalls {
         && !(frame.getDeclaringClass().getClassLoader() instanceof PipelineLoader);
   }
 
-  private static String nameOf(StackFrame frame) {
+  static String nameOf(StackFrame frame) {
     return frame.getClassName().replaceFirst(".*[.]", "") + "." + frame.getMethodName();
   }
 
@@ -87,8 +86,9 @@ public final class TamedCalls {
     return new TreeSet<>(parallel);
   }
 
-  public NavigableSet<String> pools() {
-    return new TreeSet<>(pooled);
+  /** With each, a clause that says what is not tested. */
+  public NavigableMap<String, String> pools() {
+    return handOffs.untested();
   }
 
   public NavigableSet<String> weakReferences() {

@@ -325,7 +325,7 @@ class StaticsTest {
     try {
       Class<?> type = loader.loadClass(className);
       call(type, "main");
-      Sandbox.enterTask(0, 0, 0);
+      Sandbox.enterTask(0, 0, 0, null);
       call(type, "use");
       Sandbox.leaveTask();
       return Sandbox.sharedStatics();

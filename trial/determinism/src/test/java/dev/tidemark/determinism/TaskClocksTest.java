@@ -45,7 +45,24 @@ class TaskClocksTest {
       public static long[] lockFree(long now) { return new long[] {LAST.updateAndGet(last -> time()), time()}; }
       static final java.util.function.LongSupplier CLOCK = System::currentTimeMillis;
       public static synchronized long[] supplied(long now) { return new long[] {CLOCK.getAsLong(), CLOCK.getAsLong()}; }
+      static final org.apache.ids.Ids IDS = new org.apache.ids.Ids();
+      public static long[] inALibrary(long now) throws Exception {
+        Thread.sleep(new java.util.Random().nextInt(100));
+        return new long[] {IDS.next(), IDS.next()};
+      }
+      public static long[] byALibrarysClock(long now) { return new long[] {org.apache.ids.Keys.next(), org.apache.ids.Keys.next()}; }
+      public static long[] besideALibrary(long now) { IDS.next(); return new long[] {time(), org.apache.ids.Ids.unlocked()}; }
       """;
+  private static final String IDS =
+      """
+      public synchronized long next() { return unlocked(); }
+      public static long unlocked() { return System.currentTimeMillis(); }""";
+  private static final String KEYS =
+      """
+      interface Clock { long read(); }
+      static final Clock CLOCK = Ids::unlocked;
+      static final java.util.concurrent.atomic.AtomicLong LAST = new java.util.concurrent.atomic.AtomicLong();
+      public static long next() { long now = CLOCK.read(); LAST.compareAndSet(LAST.get(), now); return now; }""";
   private static final String TIMERS =
       "final long now; public Timers(long at) { now = at; } public long currentProcessingTime() { return now; }";
 
@@ -60,7 +77,17 @@ class TaskClocksTest {
 
   @BeforeAll
   static void compile(@TempDir Path folder) throws Exception {
-    jar = Compiled.jar(folder, "com.example.Job", JOB, "org.apache.flink.Timers", TIMERS);
+    jar =
+        Compiled.jar(
+            folder,
+            "com.example.Job",
+            JOB,
+            "org.apache.flink.Timers",
+            TIMERS,
+            "org.apache.ids.Ids",
+            IDS,
+            "org.apache.ids.Keys",
+            KEYS);
   }
 
   @ParameterizedTest
@@ -75,7 +102,15 @@ class TaskClocksTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"locked", "lockedAfterSleep", "lockFree", "supplied"})
+  @ValueSource(
+      strings = {
+        "locked",
+        "lockedAfterSleep",
+        "lockFree",
+        "supplied",
+        "inALibrary",
+        "byALibrarysClock"
+      })
   void codeThatTasksShareNeverSeesTheClockGoBack(String method) {
     assertThat(inOrder(readsOf(method, 2))).isSorted();
   }
@@ -83,6 +118,14 @@ class TaskClocksTest {
   @Test
   void otherCodeSeesTheSecondMachineAhead() {
     assertThat(readsOf("system", 2)).map(Reads::first).containsOnly(0L, 1L, 50L, 51L);
+  }
+
+  @Test
+  void aLibrarysLockMovesNoTasksClock() {
+    assertThat(readsOf("besideALibrary", 2))
+        .allMatch(reads -> reads.apart() == 0)
+        .map(Reads::first)
+        .contains(0L, 50L);
   }
 
   private static List<Long> inOrder(List<Reads> reads) {
@@ -127,7 +170,7 @@ class TaskClocksTest {
     try {
       for (int step = 0; step < 200; step++) {
         long now = clock.addAndGet(step % 4 == 0 ? 1_000 : 0);
-        Sandbox.enterTask(step % 4, step % parallelism, 0);
+        Sandbox.enterTask(step % 4, step % parallelism, 0, null);
         long[] read =
             (long[])
                 loader.loadClass("com.example.Job").getMethod(method, long.class).invoke(null, now);

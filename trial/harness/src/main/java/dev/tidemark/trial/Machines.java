@@ -96,10 +96,11 @@ final class Machines {
           method,
           method + " holds an object weakly or softly.");
     }
-    for (String method : Sandbox.tamedCalls().pools()) {
-      hazards.notModelled(
-          Assumption.HARMLESS_POOLS, method, method + " hands work to another thread.");
-    }
+    Sandbox.tamedCalls()
+        .pools()
+        .forEach(
+            (method, why) ->
+                hazards.notModelled(Assumption.HARMLESS_POOLS, method, method + " " + why + "."));
     for (String method : Sandbox.tamedCalls().parallelStreams()) {
       hazards.notModelled(
           Assumption.HARMLESS_PARALLEL_STREAMS, method, method + " runs a parallel stream.");

@@ -131,9 +131,9 @@ public enum Assumption {
       "Use a sequential stream: Flink's tasks already use the cores."),
   HARMLESS_POOLS(
       "method",
-      "the results are the same whenever the work runs that it hands to an executor",
-      "An executor's threads race with the task on whatever both use. A trial runs their work on the task's own thread: at once, or when its delay has passed.",
-      "Do the work in the function itself, or in a timer."),
+      "the work that it hands to an executor does not race with the task, or with other such work",
+      "An executor's threads race with the task on whatever both use. A trial runs their work later, but each piece of it whole.",
+      "Do the work in the function itself, or in a timer. Or use an executor with one thread, and share only volatile fields and concurrent collections with it."),
   HARMLESS_WEAK_REFERENCES(
       "method",
       "the results are the same whenever the collector takes what it holds weakly or softly",

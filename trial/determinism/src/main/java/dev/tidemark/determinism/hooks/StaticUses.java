@@ -1,12 +1,9 @@
 package dev.tidemark.determinism.hooks;
 
+import dev.tidemark.determinism.rewrite.NumberedField;
 import dev.tidemark.determinism.runtime.Control;
 import java.lang.reflect.Field;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +20,8 @@ public final class StaticUses {
     void touched(Class<?> declaring, String field);
   }
 
-  private record Name(String className, String field) {}
-
   private static final StackWalker CALLERS =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-
-  private static final Map<Name, Integer> numbers = new HashMap<>();
-  private static final List<Name> names = new ArrayList<>();
 
   /** By number. A field that was numbered after the array was made has not counted yet. */
   private static boolean[] counted = {};
@@ -37,20 +29,6 @@ public final class StaticUses {
   private static @Nullable Listener listener;
 
   private StaticUses() {}
-
-  /** The number of a field, which is the same in every class loader of this JVM. */
-  public static synchronized int numberOf(String className, String field) {
-    return numbers.computeIfAbsent(
-        new Name(className, field),
-        name -> {
-          names.add(name);
-          return names.size() - 1;
-        });
-  }
-
-  private static synchronized Name nameOf(int number) {
-    return names.get(number);
-  }
 
   public static void tell(Listener next) {
     listener = next;
@@ -72,13 +50,16 @@ public final class StaticUses {
 
   private static void count(int number) {
     Listener told = listenerOfTask();
-    Name name = told == null ? null : nameOf(number);
-    if (told == null || name == null || Statics.isInitialising(name.className)) {
+    if (told == null) {
+      return;
+    }
+    NumberedField name = NumberedField.of(number);
+    if (Statics.isInitialising(name.className())) {
       return;
     }
     Control.suspend();
     try {
-      told.touched(Class.forName(name.className, false, callersLoader()), name.field);
+      told.touched(Class.forName(name.className(), false, callersLoader()), name.field());
       if (number >= counted.length) {
         counted = Arrays.copyOf(counted, 2 * number + 1);
       }

@@ -78,9 +78,8 @@ public final class Submission {
     latch.await();
   }
 
-  @SuppressWarnings("WaitNotInLoop")
   public static void waitOn(Object monitor) throws InterruptedException {
     beforeEndlessWait();
-    monitor.wait();
+    Waits.waitOn(monitor);
   }
 }

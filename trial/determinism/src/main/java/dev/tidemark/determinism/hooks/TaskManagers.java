@@ -93,6 +93,21 @@ public final class TaskManagers {
     }
   }
 
+  public static void enterLibrarysSharedCode() {
+    nestLibraryLock(1);
+  }
+
+  public static void leaveLibrarysSharedCode() {
+    nestLibraryLock(-1);
+  }
+
+  private static void nestLibraryLock(int change) {
+    World trial = Control.trial();
+    if (trial != null) {
+      trial.nestLibraryLock(change);
+    }
+  }
+
   /** Takes what Flink has answered to such a read. */
   public static long processingTime(long millis) {
     World trial = Control.trial();

@@ -6,6 +6,7 @@ import static dev.tidemark.determinism.patch.Code.op;
 import static dev.tidemark.determinism.patch.Code.self;
 
 import dev.tidemark.determinism.runtime.Pools;
+import java.util.List;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -20,6 +21,14 @@ final class PoolPatch {
   static void apply(JdkClasses jdk) {
     executes(jdk, "ThreadPoolExecutor");
     runAsWorker(jdk);
+    questions(jdk);
+    String condition = CONCURRENT + "locks/AbstractQueuedSynchronizer$ConditionObject";
+    for (MethodNode method : jdk.methods(condition, "await")) {
+      method.instructions.insert(call(Pools.class, "beforeCondition"));
+    }
+    for (MethodNode method : jdk.methods("java/lang/ref/ReferenceQueue", "remove\\(")) {
+      method.instructions.insert(call(Pools.class, "beforeWaitForCollector"));
+    }
     for (MethodNode method : jdk.methods(CONCURRENT + "ThreadPoolExecutor", "prestart")) {
       Code.returnIf(method, Code.of(self(), call(Pools.class, "takesOver")), op(Opcodes.ICONST_0));
     }
@@ -42,6 +51,18 @@ final class PoolPatch {
     } else {
       // What CompletableFuture uses on a machine with few processors.
       executes(jdk, "CompletableFuture$ThreadPerTaskExecutor");
+    }
+  }
+
+  private static void questions(JdkClasses jdk) {
+    String ofEither =
+        "(awaitTermination|isTerminated|awaitQuiescence|isQuiescent|close|get\\w*(Active|Task)\\w*Count)\\(";
+    for (String pool : List.of("ThreadPoolExecutor", "ForkJoinPool")) {
+      for (MethodNode method : jdk.methods(CONCURRENT + pool, ofEither)) {
+        if ((method.access & Opcodes.ACC_STATIC) == 0) {
+          method.instructions.insert(Code.of(self(), call(Pools.class, "isAsked")));
+        }
+      }
     }
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.determinism.rewrite;
 
 import static dev.tidemark.determinism.rewrite.Redirects.HOOKS;
 
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 
@@ -32,6 +33,27 @@ final class ClockReads extends MethodVisitor {
     if (asksFlink) {
       call("processingTime", "(J)J");
     }
+  }
+
+  /**
+   * Whether a library's class calls the JDK for the time of day, or a clock of the library's. The
+   * objects of Flink's connectors belong to one task each, and keep that task's clock.
+   */
+  static boolean areInLibraryClass(ClassReader file) {
+    char[] buffer = new char[file.getMaxStringLength()];
+    for (int item = 1; item < file.getItemCount(); item++) {
+      int at = file.getItem(item);
+      if (at > 0 && MethodFilter.isMethodTag(file.readByte(at - 1))) {
+        String owner = file.readClass(at, buffer);
+        int nameAndType = file.getItem(file.readUnsignedShort(at + 2));
+        String descriptor = file.readUTF8(nameAndType + 2, buffer);
+        if (asksTheJdk(owner, file.readUTF8(nameAndType, buffer), descriptor)
+            || (descriptor.equals("()J") && (owner.contains("Clock") || owner.contains("Time")))) {
+          return !file.getClassName().startsWith("org/apache/flink/");
+        }
+      }
+    }
+    return false;
   }
 
   private static boolean asksTheJdk(String owner, String name, String descriptor) {

@@ -49,10 +49,13 @@ final class MethodFilter {
     return filter.readMethods();
   }
 
+  static boolean isMethodTag(int tag) {
+    return tag == METHOD_TAG || tag == INTERFACE_METHOD_TAG;
+  }
+
   private void readConstantPool() {
     for (int item = 1; item < reader.getItemCount(); item++) {
-      int tag = tag(item);
-      if (tag == METHOD_TAG || tag == INTERFACE_METHOD_TAG) {
+      if (isMethodTag(tag(item))) {
         String name = member(item, 0);
         redirected.set(
             item,

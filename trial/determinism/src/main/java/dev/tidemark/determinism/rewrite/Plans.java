@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -27,6 +28,9 @@ public final class Plans {
   private static final Pattern JDK_COLLECTION =
       Pattern.compile(
           "java/util/.*(Collection|List|Set|Map|Entry|Vector|Stack|Hashtable)|java/lang/annotation/Annotation");
+
+  private static final Pattern FLINK_FUNCTION =
+      Pattern.compile("org/apache/flink/.*(Function|Writer|Operator|OutputFormat|Committer)");
 
   private final Map<String, Boolean> collections = new HashMap<>();
   private final Function<String, byte @Nullable []> classFiles;
@@ -83,6 +87,34 @@ public final class Plans {
             && (declaring.shared().isConstantsBody() || !isConstant(declaring.name()))
         ? declaring
         : null;
+  }
+
+  /**
+   * The job's own class that declares an instance field, if its objects last while records come and
+   * go: it is one of Flink's functions or writers, or has an executor.
+   */
+  @Nullable Shape holderOf(FieldInsnNode use) {
+    boolean isOfInstance =
+        use.getOpcode() == Opcodes.GETFIELD || use.getOpcode() == Opcodes.PUTFIELD;
+    Shape shape = isOfInstance && isOwn(use.owner) ? shape(use.owner) : null;
+    for (int depth = 0; shape != null && depth < MAXIMUM_DEPTH; depth++) {
+      if (shape.instanceFields().containsKey(use.name)) {
+        return isHolder(shape, 0) ? shape : null;
+      }
+      shape = isOwn(shape.superName()) ? shape(shape.superName()) : null;
+    }
+    return null;
+  }
+
+  private boolean isHolder(@Nullable Shape shape, int depth) {
+    return shape != null
+        && depth < MAXIMUM_DEPTH
+        && (shape.instanceFields().containsValue(Shape.InstanceField.EXECUTOR)
+            || Stream.concat(Stream.of(shape.superName()), shape.interfaces().stream())
+                .anyMatch(
+                    parent ->
+                        FLINK_FUNCTION.matcher(parent).matches()
+                            || (isOwn(parent) && isHolder(shape(parent), depth + 1))));
   }
 
   public static boolean isLogging(String className) {

@@ -67,6 +67,10 @@ public final class Rewriter {
       reader = new ClassReader(classFile);
     }
     BitSet selected = MethodFilter.select(classFile, reader, Redirects.PIPELINE, plans);
+    boolean readsTheClock = ClockReads.areInLibraryClass(reader);
+    if (readsTheClock) {
+      MethodCode.allIn(reader).forEach(method -> selected.set(method.position()));
+    }
     if (selected.isEmpty() && plans.nearestReset(shape.name()) == null && !shape.finalizes()) {
       return new Result(classFile, NONE, plans.spoils(shape));
     }
@@ -79,6 +83,7 @@ public final class Rewriter {
             shape.name(),
             plans,
             Origin.JARS);
+    statics.readsTheClock = readsTheClock;
     reader.accept(new Selective(statics, writer, selected, statics::changesWhateverItsCode), 0);
     boolean hasCompanion = shape.isInterface() && plans.isReset(shape);
     return new Result(

@@ -2,6 +2,7 @@ package dev.tidemark.determinism.rewrite;
 
 import dev.tidemark.determinism.hooks.Statics;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
@@ -27,7 +28,22 @@ record Shape(
     boolean movable,
     boolean finalizes,
     Set<String> annotationValues,
-    Shared shared) {
+    Shared shared,
+    Map<String, InstanceField> instanceFields) {
+
+  /** How an instance field could carry a race between two threads. */
+  enum InstanceField {
+    /** It is final, and its object is immutable or made for several threads. */
+    SAFE,
+    /** The same, but volatile. */
+    VOLATILE,
+    /** The same, but neither final nor volatile. */
+    ASSIGNABLE,
+    /** It holds an executor, and is otherwise as the last. */
+    EXECUTOR,
+    /** Any use may change the object in it. */
+    MUTABLE
+  }
 
   /**
    * The fields of which a process has one: the static ones, and those of an enum or a Scala object.

@@ -1,8 +1,10 @@
 package dev.tidemark.determinism.rewrite;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -22,6 +24,12 @@ import org.objectweb.asm.Type;
 final class ShapeReader extends ClassVisitor {
   private static final String SCALA_OBJECT = "MODULE$";
   private static final Pattern SCALA_VAL_SETTER = Pattern.compile(".*\\$_setter_\\$(.+)_\\$eq");
+  private static final String CONCURRENT = "java/util/concurrent/";
+
+  /** Besides the value types: times, and the failure that work leaves for its task to throw. */
+  private static final Pattern IMMUTABLE =
+      Pattern.compile("java/(time|math)/.*|java/.*(Exception|Throwable)");
+
   private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
   private static final Set<String> VALUE_TYPES =
       Set.of(
@@ -57,6 +65,7 @@ final class ShapeReader extends ClassVisitor {
   private final Set<String> annotationValues = new HashSet<>();
   private final Set<String> watched = new HashSet<>();
   private final Set<String> assignable = new HashSet<>();
+  private final Map<String, Shape.InstanceField> instanceFields = new HashMap<>();
   private final Set<String> scalaVals = new HashSet<>();
   private final ClassReader reader;
   private final String name;
@@ -87,7 +96,8 @@ final class ShapeReader extends ClassVisitor {
         shape.movable,
         shape.finalizes,
         shape.annotationValues,
-        shape.shared());
+        shape.shared(),
+        shape.instanceFields);
   }
 
   private Shape.Shared shared() {
@@ -114,6 +124,28 @@ final class ShapeReader extends ClassVisitor {
     if (!isFinal) {
       assignable.add(field);
     }
+    if ((access & Opcodes.ACC_STATIC) == 0) {
+      instanceFields.put(field, kindOf(access, type));
+    }
+  }
+
+  private Shape.InstanceField kindOf(int access, Type type) {
+    String typeName = type.getInternalName();
+    if (typeName.startsWith(CONCURRENT) && typeName.contains("Executor")) {
+      return Shape.InstanceField.EXECUTOR;
+    } else if ((access & Opcodes.ACC_SYNTHETIC) != 0) {
+      return Shape.InstanceField.SAFE;
+    } else if (!isValue(type)
+        && !typeName.startsWith(CONCURRENT)
+        && !IMMUTABLE.matcher(typeName).matches()) {
+      return Shape.InstanceField.MUTABLE;
+    }
+    if ((access & Opcodes.ACC_VOLATILE) != 0) {
+      return Shape.InstanceField.VOLATILE;
+    }
+    return (access & Opcodes.ACC_FINAL) == 0
+        ? Shape.InstanceField.ASSIGNABLE
+        : Shape.InstanceField.SAFE;
   }
 
   private boolean is(int flag) {

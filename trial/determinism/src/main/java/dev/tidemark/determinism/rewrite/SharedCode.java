@@ -57,13 +57,19 @@ final class SharedCode extends MethodNode {
 
     @Override
     void enter() {
-      visitLdcInsn(className);
-      call(HOOKS + "TaskManagers", "enterSharedCode", "(Ljava/lang/String;)V");
+      if (KnownLibraries.hasInternalName(className)) {
+        call(HOOKS + "TaskManagers", "enterLibrarysSharedCode", "()V");
+      } else {
+        visitLdcInsn(className);
+        call(HOOKS + "TaskManagers", "enterSharedCode", "(Ljava/lang/String;)V");
+      }
     }
 
     @Override
     void leave() {
-      call(HOOKS + "TaskManagers", "leaveSharedCode", "()V");
+      boolean ofLibrary = KnownLibraries.hasInternalName(className);
+      call(
+          HOOKS + "TaskManagers", ofLibrary ? "leaveLibrarysSharedCode" : "leaveSharedCode", "()V");
     }
   }
 }

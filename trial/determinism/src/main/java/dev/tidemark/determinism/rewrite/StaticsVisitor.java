@@ -11,6 +11,9 @@ import org.objectweb.asm.Opcodes;
  * takes the same path as every later one. An interface's state moves to its companion class.
  */
 final class StaticsVisitor extends ClassVisitor {
+  /** Set for a library's class whose locked methods need a clock that never goes back. */
+  boolean readsTheClock;
+
   private final String className;
 
   /** Null unless the class is reset. */
@@ -114,6 +117,8 @@ final class StaticsVisitor extends ClassVisitor {
     if (origin == Origin.JARS && !KnownLibraries.hasInternalName(className)) {
       MethodVisitor watched = new CallCounter(new ClockReads(guarded), "called");
       guarded = new SharedCode(watched, className, classVersion, access, name, descriptor);
+    } else if (readsTheClock) {
+      guarded = new SharedCode(guarded, className, classVersion, access, name, descriptor);
     }
     return announcingUses(guarded, access, name, descriptor);
   }

@@ -2,9 +2,9 @@ package dev.tidemark.determinism.rewrite;
 
 import static dev.tidemark.determinism.rewrite.Redirects.HOOKS;
 
-import dev.tidemark.determinism.hooks.StaticUses;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -14,7 +14,10 @@ import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Tells {@link StaticUses} of each use that a method makes of a field that may not be inert. */
+/**
+ * Announces a method's uses of the fields that threads may share: those that may not be inert to
+ * {@code StaticUses}, and those of a function to {@code HolderUses}.
+ */
 final class UseAnnouncer extends MethodNode {
   /**
    * A call after each use could take a longer method past the 64 KiB that the JVM allows. Such a
@@ -42,34 +45,49 @@ final class UseAnnouncer extends MethodNode {
   @Override
   public void visitEnd() {
     boolean isLong = instructions.size() > MOST_INSTRUCTIONS;
-    Set<Integer> atEntry = new LinkedHashSet<>();
+    Set<Call> atEntry = new LinkedHashSet<>();
     for (AbstractInsnNode instruction : instructions.toArray()) {
-      if (instruction instanceof FieldInsnNode use) {
-        Shape declaring = plans.watchedOwner(use);
-        if (declaring == null || initialises(declaring)) {
-          continue;
-        }
-        int number = StaticUses.numberOf(declaring.name().replace('/', '.'), use.name);
-        if (isLong) {
-          atEntry.add(number);
-        } else {
-          instructions.insert(use, announcement(number));
-        }
+      Call call = instruction instanceof FieldInsnNode use ? callFor(use) : null;
+      if (call != null && isLong) {
+        atEntry.add(call);
+      } else if (call != null) {
+        instructions.insert(instruction, call.code());
       }
     }
-    atEntry.forEach(number -> instructions.insert(announcement(number)));
+    atEntry.forEach(call -> instructions.insert(call.code()));
     accept(next);
   }
 
-  /** The JVM lets no task see a class's fields before its initialiser is done. */
-  private boolean initialises(Shape declaring) {
-    return name.equals("<clinit>") && declaring.name().equals(className);
+  /** No other thread sees a class or an object while its own initialiser runs. */
+  private @Nullable Call callFor(FieldInsnNode use) {
+    Shape declaring = plans.watchedOwner(use);
+    if (declaring != null) {
+      return name.equals("<clinit>") && declaring.name().equals(className)
+          ? null
+          : new Call(
+              "StaticUses",
+              "of",
+              NumberedField.numberOf(declaring.name().replace('/', '.'), use.name));
+    }
+    Shape holder =
+        name.equals("<init>") && use.owner.equals(className) ? null : plans.holderOf(use);
+    Shape.InstanceField kind = holder == null ? null : holder.instanceFields().get(use.name);
+    if (holder == null || kind == Shape.InstanceField.SAFE) {
+      return null;
+    }
+    String hook = kind == Shape.InstanceField.VOLATILE ? "publishes" : "mayChange";
+    boolean onlyReads = kind != Shape.InstanceField.MUTABLE && use.getOpcode() == Opcodes.GETFIELD;
+    String field = holder.name().substring(holder.name().lastIndexOf('/') + 1) + "." + use.name;
+    return new Call("HolderUses", onlyReads ? "reads" : hook, field);
   }
 
-  private static InsnList announcement(int number) {
-    InsnList code = new InsnList();
-    code.add(new LdcInsnNode(number));
-    code.add(new MethodInsnNode(Opcodes.INVOKESTATIC, HOOKS + "StaticUses", "of", "(I)V", false));
-    return code;
+  private record Call(String hook, String method, Object argument) {
+    InsnList code() {
+      String descriptor = argument instanceof String ? "(Ljava/lang/String;)V" : "(I)V";
+      InsnList code = new InsnList();
+      code.add(new LdcInsnNode(argument));
+      code.add(new MethodInsnNode(Opcodes.INVOKESTATIC, HOOKS + hook, method, descriptor, false));
+      return code;
+    }
   }
 }

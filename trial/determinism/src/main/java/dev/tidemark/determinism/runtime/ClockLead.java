@@ -11,6 +11,9 @@ final class ClockLead {
   private static final long MILLI = 1_000_000;
   private static final long NEVER = Long.MIN_VALUE;
 
+  /** How far the clock of its machine is ahead besides, for good. */
+  long skewMillis;
+
   private long nanos;
   private long asOfMillis;
   private long readAtMillis = NEVER;

@@ -43,9 +43,16 @@ public final class Clocks {
     }
   }
 
-  /** Whether work was done that may have ended the wait which the caller is about to begin. */
+  /**
+   * Does all the work that a caller which will not ask again may be waiting for. Returns whether
+   * there was any.
+   */
   public static boolean endsWait() {
-    return endsTimedWait(Long.MAX_VALUE, false);
+    boolean worked = false;
+    while (Pools.endsWait()) {
+      worked = true;
+    }
+    return endsTimedWait(Long.MAX_VALUE, false) || worked;
   }
 
   public static boolean endsPark() {
@@ -58,16 +65,20 @@ public final class Clocks {
       return false;
     }
     Background work = background();
-    if (work != null && work.callerWaits(millis, waitsAgain)) {
+    if (Pools.endsWait() || (work != null && work.callerWaits(millis, waitsAgain))) {
       return true;
     }
-    Pools.beforeWait();
+    Pools.beforeWait(millis != Long.MAX_VALUE);
     return false;
   }
 
   public static void beforeSleep() {
+    if (isLogging()) {
+      return;
+    }
+    Pools.beforeSleep();
     Background work = background();
-    if (work != null && !isLogging()) {
+    if (work != null) {
       work.callerSleeps();
     }
   }

@@ -11,19 +11,23 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs thread pools on the trial's own thread: work at once, and timers between steps.
+ * Runs thread pools on the trial's own thread. A library's work runs at once, the job's own {@link
+ * Later later}, and timers between steps.
  *
- * <p>That is one schedule of many, and it hides races. So the job's own work is a hazard, and work
- * that reaches a result (an output, state, a store) is refused all the same.
+ * <p>Each piece of work runs to its end, so it may not wait for the task. Work that emits, or that
+ * changes state, is refused.
  */
 public final class Pools {
-  private static final List<ScheduledFuture<?>> timers = new ArrayList<>();
-  private static int running;
-
   /** Work that has slept so often would never give the trial's thread back. */
   private static final int MOST_SLEEPS = 10_000;
 
-  private static boolean anyIsOwn;
+  private static final List<Work> timers = new ArrayList<>();
+  private static @Nullable Later later;
+  private static @Nullable Work running;
+
+  /** The job's own method that is handing work on just now, if any is. */
+  private static @Nullable String handing;
+
   private static int sleeps;
 
   /** The patch has every {@link ForkJoinTask} implement this, as its public methods all wait. */
@@ -31,38 +35,101 @@ public final class Pools {
     void runAsWorker();
   }
 
+  /** Keeps the job's own work for a later step. */
+  public interface Later {
+    /** Returns false if the work is to run at once. */
+    boolean takes(Work work, String method);
+
+    void timerIsSet(String method);
+
+    /** Returns whether work was done that may have ended the wait. */
+    boolean callerWaits();
+
+    void callerSleeps();
+
+    /** The job is about to ask whether the pool has finished. */
+    void poolIsAsked(Executor pool);
+  }
+
+  /** One piece of work. */
+  public static final class Work {
+    /** Null for a fork-join pool. */
+    public final @Nullable Executor pool;
+
+    /** A {@code Runnable}, unless it was forked. */
+    public final Object task;
+
+    private final boolean forked;
+
+    /** The job's own method that it stems from, or null if it is a library's. */
+    private final @Nullable String method = handing;
+
+    private boolean waitsForGood;
+
+    private Work(@Nullable Executor pool, Object task, boolean forked) {
+      this.pool = pool;
+      this.task = task;
+      this.forked = forked;
+    }
+  }
+
+  /** Ends work that would have held its thread for good, and done nothing more. */
+  private static final class Idle extends Error {
+    private static final long serialVersionUID = 1;
+
+    Idle() {
+      super("the thread waits for the garbage collector", null, false, false);
+    }
+  }
+
   private Pools() {}
 
+  /** Call it before each trial. */
+  public static void deferTo(Later next) {
+    later = next;
+  }
+
   /** Begins a pool's {@code execute}. Returns true if nothing is left for the pool to do. */
-  public static boolean ran(Executor pool, @Nullable Runnable work) {
-    if (work == null || !takesOver(pool)) {
+  public static boolean ran(Executor pool, @Nullable Runnable task) {
+    if (task == null || !takesOver(pool)) {
       return false;
     }
-    run(work, false);
+    // CompletableFuture has a fork-join pool on some machines, and a plain executor on others.
+    begin(new Work(pool instanceof ExecutorService ? pool : null, task, false));
     return true;
   }
 
   /** As {@link #ran}, for a fork or a submission. */
-  public static boolean forked(@Nullable ForkJoinTask<?> work) {
-    if (work == null || !takesOver(null)) {
+  public static boolean forked(@Nullable ForkJoinTask<?> task) {
+    if (task == null || !takesOver(null)) {
       return false;
     }
-    run(work, true);
+    begin(new Work(null, task, true));
     return true;
   }
 
   /** As {@link #ran}, for work that has a delay or a period. */
-  public static boolean scheduled(Executor pool, ScheduledFuture<?> work) {
+  public static boolean scheduled(Executor pool, ScheduledFuture<?> task) {
     if (!takesOver(pool)) {
       return false;
     }
-    boolean periodic = work instanceof RunnableScheduledFuture<?> timer && timer.isPeriodic();
-    if (!periodic && isDue(work)) {
-      run(work, work instanceof Forked);
+    Work work = new Work(pool, task, task instanceof Forked);
+    boolean periodic = task instanceof RunnableScheduledFuture<?> timer && timer.isPeriodic();
+    if (!periodic && isDue(task)) {
+      begin(work);
     } else {
       timers.add(work);
+      if (work.method != null && later != null) {
+        later.timerIsSet(work.method);
+      }
     }
     return true;
+  }
+
+  private static void begin(Work work) {
+    if (work.method == null || later == null || !later.takes(work, work.method)) {
+      run(work);
+    }
   }
 
   /** Whether the pool is to start no thread. One that is shut down rejects work by itself. */
@@ -70,7 +137,14 @@ public final class Pools {
     if (!Control.isControlled() || (pool instanceof ExecutorService own && own.isShutdown())) {
       return false;
     }
-    return (running > 0 && Control.trial() != null) || !Gate.permits(Action.USE_POOL);
+    Work caller = ofCaller();
+    handing = caller == null ? null : caller.method;
+    return caller != null || !Gate.permits(Action.USE_POOL);
+  }
+
+  /** The referee has found that this method of the job's own is the one that hands work on. */
+  public static void isHandedBy(String method) {
+    handing = method;
   }
 
   /** Runs each timer that is due, once, in the order in which they were set. */
@@ -78,43 +152,83 @@ public final class Pools {
     if (timers.isEmpty()) {
       return;
     }
-    List<ScheduledFuture<?>> set = new ArrayList<>(timers);
+    List<Work> set = new ArrayList<>(timers);
     timers.clear();
-    for (ScheduledFuture<?> timer : set) {
+    for (Work work : set) {
+      ScheduledFuture<?> timer = (ScheduledFuture<?>) work.task;
       if (timer.isDone()) {
         continue;
       }
       if (isDue(timer)) {
-        run(timer, timer instanceof Forked);
+        run(work);
       } else {
-        timers.add(timer);
+        timers.add(work);
       }
     }
   }
 
-  /** The job's own work is about to run in place too. */
-  public static void nextIsOwn() {
-    anyIsOwn = true;
-  }
-
-  /** Whether the caller is such work, whose sleep would not hold a task up. */
+  /** Whether the caller is the job's own work, whose sleep would not hold a task up. */
   public static boolean sleepsAside() {
-    if (running > 0 && anyIsOwn && ++sleeps > MOST_SLEEPS) {
-      beforeWait();
+    Work caller = ofCaller();
+    if (caller != null && ++sleeps > MOST_SLEEPS) {
+      Gate.permits(Action.WAIT_IN_POOL);
     }
-    return running > 0 && anyIsOwn;
+    return caller != null && caller.method != null;
   }
 
-  /** The task that could end the wait cannot run before this work returns. */
-  static void beforeWait() {
-    if (running > 0 && anyIsOwn) {
+  static void beforeSleep() {
+    if (later != null && Control.trial() != null) {
+      later.callerSleeps();
+    }
+  }
+
+  /** Runs pending work that may end the caller's wait, and returns whether there was any. */
+  static boolean endsWait() {
+    return later != null && Control.trial() != null && later.callerWaits();
+  }
+
+  /**
+   * The task that could end the wait cannot run before this work returns. A library's work may
+   * still sit out a time-out.
+   */
+  static void beforeWait(boolean isTimed) {
+    Work caller = ofCaller();
+    if (caller != null && (caller.method != null || !isTimed || ++sleeps > MOST_SLEEPS)) {
+      caller.waitsForGood = true;
       Gate.permits(Action.WAIT_IN_POOL);
+    }
+  }
+
+  /**
+   * A wait on a condition is refused after it has given its lock up, so the caller's {@code unlock}
+   * throws an exception that hides the refusal. A loop that catches that is stopped here.
+   */
+  public static void beforeCondition() {
+    Work caller = ofCaller();
+    if (caller != null && caller.waitsForGood) {
+      Gate.permits(Action.WAIT_IN_POOL);
+    }
+  }
+
+  /**
+   * No reference is cleared in a trial. So work that waits for one, as the clean-up loop of a JDBC
+   * driver does, is over.
+   */
+  public static void beforeWaitForCollector() {
+    if (ofCaller() != null) {
+      throw new Idle();
+    }
+  }
+
+  public static void isAsked(Executor pool) {
+    if (later != null && Control.trial() != null) {
+      later.poolIsAsked(pool);
     }
   }
 
   /** Comes before each call that only a task's own thread may make. */
   public static void requireTaskThread() {
-    if (running > 0) {
+    if (running != null) {
       Gate.permits(Action.ACT_FROM_POOL);
     }
   }
@@ -122,27 +236,33 @@ public final class Pools {
   /** The process has died, and its pools with it. */
   public static void reset() {
     timers.clear();
-    running = 0;
-    anyIsOwn = false;
+    running = null;
+  }
+
+  private static @Nullable Work ofCaller() {
+    return Control.trial() == null ? null : running;
   }
 
   private static boolean isDue(ScheduledFuture<?> timer) {
     return timer.getDelay(TimeUnit.NANOSECONDS) <= 0;
   }
 
-  private static void run(Object work, boolean forked) {
-    sleeps = running++ == 0 ? 0 : sleeps;
+  /** Runs the work to its end, as a thread of its pool would. */
+  public static void run(Work work) {
+    Work caller = running;
+    sleeps = caller == null ? 0 : sleeps;
+    running = work;
     try {
-      if (forked) {
-        ((Forked) work).runAsWorker();
+      if (work.forked) {
+        ((Forked) work.task).runAsWorker();
       } else {
-        ((Runnable) work).run();
+        ((Runnable) work.task).run();
       }
     } catch (Throwable thrown) {
       // It would have ended a thread of the pool, and the caller would not have known.
       Gate.caught(thrown);
     } finally {
-      running--;
+      running = caller;
     }
   }
 }

@@ -63,7 +63,7 @@ public final class World {
   private int machine;
   private long salt;
   private long sleptNanos;
-  private long skewMillis;
+  private int libraryLocks;
   private long lastReadMillis;
   private int readsAtOneInstant;
 
@@ -138,13 +138,13 @@ public final class World {
   /** Moves the task's clock on to that time, unless it is past it, and returns what it shows. */
   public long catchUp(long toMillis) {
     long now = instantMillis();
-    wallLead.catchUp(now, toMillis - skewMillis);
+    wallLead.catchUp(now, toMillis - wallLead.skewMillis);
     return wallMillisAt(now);
   }
 
   /** Sets how far the wall clock of the machine whose code runs now is ahead. */
   public void skew(long aheadMillis) {
-    skewMillis = aheadMillis;
+    wallLead.skewMillis = aheadMillis;
   }
 
   /** Says whose code runs, and whether on machine 0 or 1. */
@@ -184,11 +184,27 @@ public final class World {
   }
 
   long millis() {
-    return wallMillisAt(readClock());
+    long now = readClock();
+    long millis = wallMillisAt(now);
+    if (libraryLocks > 0) {
+      for (ClockLead lead : wallLeads.values()) {
+        millis = Math.max(millis, now + lead.nanosAt(now) / 1_000_000 + lead.skewMillis);
+      }
+    }
+    return millis;
+  }
+
+  /**
+   * A library's method that is written for several threads begins or ends. Its object may serve the
+   * tasks of both machines here, so it sees the latest of their clocks, which never goes back. Its
+   * reads move no task's clock, since their number may depend on what the library has cached.
+   */
+  public void nestLibraryLock(int change) {
+    libraryLocks += change;
   }
 
   private long wallMillisAt(long now) {
-    return now + wallLead.nanosAt(now) / 1_000_000 + skewMillis;
+    return now + wallLead.nanosAt(now) / 1_000_000 + wallLead.skewMillis;
   }
 
   /** Its origin is arbitrary and moves at a restart, as the real one's does. */

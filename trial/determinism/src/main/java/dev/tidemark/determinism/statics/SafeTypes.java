@@ -32,6 +32,7 @@ final class SafeTypes {
       org.joda.time.LocalDate org.joda.time.LocalDateTime org.joda.time.LocalTime
       org.joda.time.Period com.google.protobuf.ByteString com.typesafe.config.Config
       scala.Enumeration scala.math.BigDecimal scala.math.BigInt scala.collection.immutable.Range
+      com.google.common.collect.NaturalOrdering
       scala.reflect.ClassTag kotlin.jvm.internal.CallableReference kotlin.enums.EnumEntries""";
 
   private static final String LOGGERS =

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.bind;
 
+import dev.tidemark.determinism.pools.PendingWork;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.TaskHost;
@@ -38,6 +39,7 @@ public final class RunningTask {
   private boolean betweenRecords;
   private @Nullable OrderTap order;
   private @Nullable Place place;
+  private @Nullable PendingWork pendingWork;
 
   public RunningTask(TaskHost host, List<Binding> bindings, Doubts doubts) {
     this.doubts = doubts;
@@ -163,6 +165,16 @@ public final class RunningTask {
 
   public void setPlace(@Nullable Place current) {
     place = current;
+  }
+
+  /** What the task has handed to executors, and they have not begun. */
+  public @Nullable PendingWork pendingWork() {
+    return pendingWork;
+  }
+
+  /** For the host. */
+  public void handWorkTo(PendingWork work) {
+    pendingWork = work;
   }
 
   public Doubts doubts() {

@@ -56,7 +56,7 @@ public final class Register {
   }
 
   /** Returns what takes the record in hand up again, after others have passed. */
-  Runnable keep() {
+  public Runnable keep() {
     boolean inRecord = inRecord();
     long lineage = lineage();
     long time = timestamp;

@@ -59,6 +59,7 @@ public final class HostedTask implements SimTask {
   private final RunningTask running;
   private final TappedOperators tapped;
   private final Register register;
+  private final ExecutorSteps executors;
   private final TaskNetwork network;
   private final SimulatedTimers timers;
   private final PeriodicFlush flushes;
@@ -84,6 +85,8 @@ public final class HostedTask implements SimTask {
     running.onWatermarkRead(trial.eventTimers()::aWatermarkIsRead);
     tapped = new TappedOperators(host, job);
     register = new Register(running);
+    executors = new ExecutorSteps(host, trial.seed(), register, this::call);
+    running.handWorkTo(executors.pending);
     network = new TaskNetwork(running, stage, register);
     timers =
         new SimulatedTimers(
@@ -305,6 +308,7 @@ public final class HostedTask implements SimTask {
   public void close() throws Exception {
     StreamTask<?, ?> open = task;
     if (open != null) {
+      executors.pending.taskCloses();
       run(
           () -> {
             open.cancel();
@@ -320,6 +324,7 @@ public final class HostedTask implements SimTask {
       return;
     }
     environment.getTaskStateManager().release();
+    executors.pending.drop();
     network.disconnect();
     environment.clockTimers().clear();
     environment.asynchronousState().drains().clear();
@@ -339,6 +344,7 @@ public final class HostedTask implements SimTask {
         () -> {
           action.run();
           runMailbox();
+          executors.catchUpAtTheEnd();
           if (callDepth == 1 && environment.asynchronousState().drain()) {
             runMailbox();
           }
@@ -348,7 +354,7 @@ public final class HostedTask implements SimTask {
 
   private void run(TaskHost.Action action) throws Exception {
     RunningTask before = RunningTask.enter(running);
-    Sandbox.enterTask(host.stage(), host.subtask(), host.restarts());
+    enterSandbox(running);
     ClassLoader callersCode = Thread.currentThread().getContextClassLoader();
     Thread.currentThread().setContextClassLoader(job.userCode());
     callDepth++;
@@ -365,8 +371,7 @@ public final class HostedTask implements SimTask {
       Thread.currentThread().setContextClassLoader(callersCode);
       RunningTask.enter(before);
       if (before != null) {
-        TaskHost caller = before.host();
-        Sandbox.enterTask(caller.stage(), caller.subtask(), caller.restarts());
+        enterSandbox(before);
       } else {
         Sandbox.leaveTask();
       }
@@ -374,6 +379,11 @@ public final class HostedTask implements SimTask {
         discard();
       }
     }
+  }
+
+  private static void enterSandbox(RunningTask task) {
+    TaskHost its = task.host();
+    Sandbox.enterTask(its.stage(), its.subtask(), its.restarts(), task.pendingWork());
   }
 
   private void runMailbox() throws Exception {

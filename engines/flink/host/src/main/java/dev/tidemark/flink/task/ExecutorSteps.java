@@ -1,0 +1,53 @@
+package dev.tidemark.flink.task;
+
+import dev.tidemark.determinism.pools.PendingWork;
+import dev.tidemark.flink.lineage.Register;
+import dev.tidemark.sim.spi.TaskHost;
+import java.util.SplittableRandom;
+
+/** Gives the work that a task hands to executors steps of its own, after delays from the seed. */
+final class ExecutorSteps implements PendingWork.Task {
+  /** A stalled executor is what leaves work pending while a checkpoint completes. */
+  private static final long LONGEST_STALL_MILLIS = 20_000;
+
+  private static final long LONGEST_DELAY_MILLIS = 20;
+
+  /** Keeps these draws apart from others that the seed starts. */
+  private static final long STREAM = 0x6578656375746F72L;
+
+  final PendingWork pending = new PendingWork(this);
+
+  private final TaskHost host;
+  private final Register register;
+  private final SimulatedTimers.Caller caller;
+  private final SplittableRandom random;
+
+  ExecutorSteps(TaskHost host, long seed, Register register, SimulatedTimers.Caller caller) {
+    this.host = host;
+    this.register = register;
+    this.caller = caller;
+    long task = ((long) host.restarts() << 32) + (host.stage() << 16) + host.subtask();
+    random = new SplittableRandom(new SplittableRandom(seed ^ STREAM).nextLong() + task);
+  }
+
+  @Override
+  public void stepLater() {
+    long mostMillis = random.nextInt(4) == 0 ? LONGEST_DELAY_MILLIS : LONGEST_STALL_MILLIS;
+    host.schedule(1 + random.nextLong(mostMillis), () -> caller.call(pending::runAll));
+  }
+
+  @Override
+  public void runAside(Runnable work) {
+    Runnable takeRecordUp = register.keep();
+    register.clear();
+    work.run();
+    takeRecordUp.run();
+  }
+
+  /** A trial ends with its last checkpoint, but in production the executors would go on. */
+  void catchUpAtTheEnd() {
+    if (!pending.isEmpty() && host.inputEnded()) {
+      pending.runAll();
+    }
+  }
+}

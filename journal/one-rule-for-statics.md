@@ -1,0 +1,54 @@
+# One rule for static fields
+
+## The problem
+
+0.8.0 tried to tell a right use of a static field from a wrong one. It sampled the heap under each field, followed locks through bytecode, and matched idioms for caches, lazy fields, tables and warn-once flags.
+Each idiom had a wrong twin that looked the same. These passed: a table that `close` clears, a lock for each key, a race in a table's 50,001st row, and a map that one operator fills and another reads with `getOrDefault`.
+The last has no race at all. It is wrong only because a second TaskManager has a map of its own.
+
+## Options
+
+| Option | Judged |
+|---|---|
+| More idioms | That is how the 2,800 lines came about |
+| Locksets or happens-before | The racing writes are inside the JDK, and the map with no race would still pass |
+| A copy of the statics for each TaskManager | It would fail that map outright, but sees no race. It could later test the assumption |
+| **A field is inert, or the spec names it** | Chosen. It reads no code and samples nothing |
+
+A field is inert if it is final and all that it reaches is immutable, or of a type on one list. Right jobs with a cache or an array now need a line.
+
+## What had to be decided
+
+- **Non-final fields that nothing assigns.** They could be let off if no write was seen. But a write in `main` is seen only if `main` runs in that trial, and a script's plan is cached. The cure is the word `final`, so the rule stays whole.
+- **`Collections.unmodifiableMap`.** It is only a view. But whoever changes the map behind it must reach that through another static, which is not inert. A view of a map in access order is not inert, since `get` writes to it.
+- **Enums and Scala objects.** A task can get an enum's constant from a deserializer, and never read a static field. So their *instance* fields are watched as if they were static. That also names `Counter$.n`, and not the whole object.
+- **Mappers and descriptors.** A list of types alone would pass `MAPPER.setDateFormat(...)` in a task, which 0.8.0 caught. So the few fields that their setters change are compared, from the first touch to the end of the process.
+  A state descriptor is safe: it sets its serializer atomically, and hands out duplicates. The function in a reducing one is not duplicated, so it is walked.
+- **`Random`** was on the old list, and is not on this one. `RANDOM.setSeed(key); RANDOM.nextInt()` is right on one thread, and wrong on two.
+- **Models and generators** run inside a task's step, in the job's class loader. The first design would have asked for a line for a generator's array of symbols. `SpecCalls` now marks those calls.
+- **A job in a library's package,** such as `com.google`, had no hooks in 0.8.0, since the rewriter did not know the entry point. It does now, and such a job shares no library layer with others.
+- **The reason** is the first of all objections in alphabetical order. The first that the walk meets would depend on the order of `Set.of`, and so on the JVM.
+
+## The hook
+
+0.8.0 passed two strings at each read, and looked the field up in two maps. It stopped after 100 reads in a method, to keep within 64 KiB.
+Now a field has a number, and a read tests one flag in an array. Constants and enum constants get no hook. A method of over 4,000 instructions announces its fields as it begins, so there is no cap.
+
+## What was tried on it
+
+- All 87 jobs of the old test of idioms, right and wrong, name their field. `StaticsTest` replaces them with 41 kinds that must be named and 10 that must not.
+- The corpus has 1,154 verdicts, and one changed: a pass of the job that reads a field set in `main` is now inconclusive. No example needs a line.
+- One job used real output of Scala 2.12 and 2.13, Kotlin 2.1 and protoc 3.25, with Guava's collections and Flink's descriptors. All its mutable fields were named, 13 with either Scala.
+  So were these right ones: a Scala 2.12 `Vector` of 100 elements, whose nested arrays are declared as objects, and what `Pattern.asPredicate` and `Function.andThen` return, whose captures the JDK does not show.
+  Guava's sorted map was too, until its natural order went on the list.
+
+## A library's clock
+
+A known library's id generator saw the clock go back: by 50 ms between the two machines, and by 131 ms after another task had slept. `TaskClocksTest` showed both before the fix.
+
+| Option, weighed on paper | Why not |
+|---|---|
+| One rising clock for every read in a library | A job that reads the time through Joda, and then from the JDK, would see it go back |
+| The task catches up, as in the job's own locked code | The number of a library's reads may depend on its caches, and would then move a task's clock |
+
+So a library's method that takes a lock, or swaps an atomic value, sees the latest clock of all tasks, and moves none. Only classes that call a clock are rewritten for that.
