@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Releases of Kafka's connector with which a right job goes wrong. */
 class OlderConnectorsIT {
   private static final String OLDER =
-      "[target/sinks-job.jar, target/lib/postgresql-*.jar, target/older-kafka/*-%s.jar, target/kafka-%d/kafka-clients-*.jar]";
+      "[target/sinks-job.jar, target/lib/*.jar, target/older-kafka/*-%s.jar, target/kafka-%d/kafka-clients-*.jar]";
 
   /** Seeds that have an outage. */
   private static final List<Long> OUTAGES = List.of(3L, 7L, 11L, 15L);
@@ -27,13 +27,21 @@ class OlderConnectorsIT {
   @Test
   void aRollbackToAConnectorThatCannotReadTheStateKeepsATrialFromPassing() {
     String previous = "pipeline.previous.jars=" + OLDER.formatted("4.0.1-2.0", 2);
-    try (Job job = Job.open("relay", Job.FLINK_2, Job.jars(2), previous)) {
+    try (Job job = Job.open("files", Job.FLINK_2, Job.jars(2), previous)) {
       job.assertInconclusive("in format 2, and the other's in format 3");
     }
     try (Job job =
         Job.open(
-            "relay", Job.FLINK_2, Job.jars(2), previous, "assume.compatible-connectors=true")) {
+            "files", Job.FLINK_2, Job.jars(2), previous, "assume.compatible-connectors=true")) {
       Job.assertPass(job.run(1));
+    }
+  }
+
+  @Test
+  void soDoesAnotherConnectorWithTheSameFormat() {
+    try (Job job =
+        Job.open("relay", "pipeline.previous.jars=" + OLDER.formatted("3.2.0-1.19", 1))) {
+      job.assertInconclusive("different Kafka connectors");
     }
   }
 
