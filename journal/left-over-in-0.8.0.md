@@ -29,6 +29,4 @@ Each needs reproducing, and then its own page.
 
 - All workers share one key. A flipped bit in the state's files is noticed only once it is read.
 - On busy cores or slow disks, saving can resume later than promised: 12.9 s for 10 in one short run, which was not traced. If only the state's volume hangs, the leader stays for the watchdog's minute.
-- A finder that left before its witness joined may be taken for that witness, and its finding then lapses after a minute, which could pass a wrong job.
-- A finding that comes when no run of its seed goes on is dropped.
 - Jetty's own 400 and 414 are HTML. `explain` often marks no operator.

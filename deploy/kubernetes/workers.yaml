@@ -22,7 +22,10 @@ spec:
       containers:
         - name: worker
           image: registry.example.com/tidemark:0.9.0
-          args: [worker, --cluster, /etc/tidemark/worker.yaml, --data, /var/lib/tidemark, --peer-port, "7422"]
+          args: [worker, --cluster, /etc/tidemark/worker.yaml, --data, /var/lib/tidemark, --peer-port, "7422", --machine, $(NODE_NAME)]
+          env:
+            # Pods on one node must not confirm each other's failures.
+            - {name: NODE_NAME, valueFrom: {fieldRef: {fieldPath: spec.nodeName}}}
           ports:
             - {name: peers, containerPort: 7422}
           resources:

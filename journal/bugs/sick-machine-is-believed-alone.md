@@ -1,6 +1,6 @@
 # A sick machine is still believed alone in some cases
 
-Status: open.
+Status: mended in 0.9.0, by [one rule over executions](../one-rule-confirms-a-failure.md). The second and third rows now end inconclusive, and an operator can lift the alarm of the first. The last row is an alarm if one machine gives both results. A wrong pass that is never rechecked is a limit.
 
 Found by a model, mending how findings are saved. [Findings need a witness](../confirming-findings.md). But in each row below, the leader gets the same reports in both cases, so no rule of its own can be right in both.
 
@@ -15,4 +15,4 @@ Found by a model, mending how findings are saved. [Findings need a witness](../c
 
 Waiting longer only turns a row's wrong failure into its twin's missing one. What tells them apart is one more sound machine. A wrong pass of a seed that is not rechecked is believed too, since a witness for each would double all work.
 
-**Test.** `ConfirmedFindingsTest`, expected to fail.
+**Test.** `ConfirmationTest` and `ConfirmedFindingsTest`.

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Trust;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -17,12 +18,12 @@ import java.util.stream.Stream;
 /** The machines, commits and users of one history, all drawn from its seed. */
 final class Cluster {
   static final String HARNESS = "model";
-  private static final long RETURN_MILLIS = 10_000;
 
   final Events events;
   final Network network;
   final LogModel log;
   final Promises promises = new Promises(this);
+  final Operator operator = new Operator(this);
   final List<CoordinatorNode> coordinators = new ArrayList<>();
   final List<WorkerNode> workers = new ArrayList<>();
   final List<User> users = new ArrayList<>();
@@ -39,6 +40,9 @@ final class Cluster {
   Cluster(Events events) {
     this(events, events.oneOf(List.of(1, 3, 3, 3, 5, 5)), List.of());
     soundHeapMebibytes = drawWorkers();
+    if (workers.size() == 1) {
+      begin(new Command.ChangeTrust(Trust.Change.toWitnesses(1), false, 0));
+    }
     workers.forEach(worker -> worker.start(false));
   }
 
@@ -48,13 +52,16 @@ final class Cluster {
     network = new Network(events);
 
     log = new LogModel(events, network, size);
-    Stream.concat(Stream.of(new Command.Raise(ClusterVersion.CURRENT)), first.stream())
-        .map(command -> new LogModel.Entry(Documents.write(command), new CompletableFuture<>()))
-        .forEach(log.committed::add);
+    begin(new Command.Raise(ClusterVersion.CURRENT));
+    first.forEach(this::begin);
     for (int i = 1; i <= size; i++) {
       coordinators.add(new CoordinatorNode("coordinator-" + i, this));
     }
     coordinators.forEach(node -> node.start(true));
+  }
+
+  private void begin(Command command) {
+    log.committed.add(new LogModel.Entry(Documents.write(command), new CompletableFuture<>()));
   }
 
   /**
@@ -130,22 +137,12 @@ final class Cluster {
     return pipeline.isInconclusive(seed, soundHeapMebibytes);
   }
 
-  /**
-   * Whether one worker is sound, and the cluster has counted others, so that it may be the sick
-   * one.
-   */
-  boolean lacksASecondWitness() {
-    return workers.stream().filter(each -> each.defect == WorkerNode.Defect.NONE).count() == 1
-        && coordinators.stream().anyMatch(node -> node.knownWorkers() > 1);
+  Stream<WorkerNode> soundWorkers() {
+    return workers.stream().filter(each -> each.defect == WorkerNode.Defect.NONE);
   }
 
   boolean isCalm() {
     return events.nowMillis() >= calmAtMillis;
-  }
-
-  /** Whether no fault has struck yet, or every worker has had the time to come back. */
-  boolean isUndisturbed() {
-    return !counts.containsKey("faults") || events.nowMillis() - RETURN_MILLIS >= calmAtMillis;
   }
 
   int newRunner() {

@@ -38,13 +38,14 @@ final class Promises {
     final Set<Integer> concludingRunners = new HashSet<>();
 
     /** Those that a receipt called saved, agreed or beside. */
-    final List<Verdict> acknowledged = new ArrayList<>();
+    final List<Acknowledged> acknowledged = new ArrayList<>();
 
     @Nullable Verdict saved;
-    long contradictedAtMillis = Long.MAX_VALUE;
     boolean calledSaved;
     boolean ranClean;
   }
+
+  private record Acknowledged(Verdict verdict, String machine, long atMillis) {}
 
   private record Key(Pipeline pipeline, long seed) {}
 
@@ -59,7 +60,10 @@ final class Promises {
   /** By commit, when a failure of it was first acknowledged. */
   private final Map<String, Long> failedAtMillis = new HashMap<>();
 
-  private final Corroborations corroborations = new Corroborations();
+  /** The commits that have had an unconfirmed failure, which a new run may take up. */
+  private final Set<String> doubted = new HashSet<>();
+
+  final Corroborations corroborations = new Corroborations();
   private History.@Nullable Breach breach;
 
   Promises(Cluster cluster) {
@@ -90,29 +94,20 @@ final class Promises {
     return cluster.pipeline(cluster.commit(commit).spec());
   }
 
-  private long epoch() {
-    return cluster.log.term() + accepted.size() + cluster.counts.getOrDefault("faults", 0L);
-  }
-
-  void executed(Pipeline pipeline, Verdict verdict, String machine, int runner, boolean shared) {
-    corroborations.executed(
-        new Corroborations.Execution(
-            pipeline,
-            verdict,
-            machine,
-            shared,
-            cluster.events.nowMillis(),
-            epoch(),
-            cluster.isUndisturbed()));
+  void executed(Execution execution) {
+    corroborations.executed(execution);
+    Pipeline pipeline = execution.pipeline();
+    Verdict verdict = execution.verdict();
     Trial trial = trial(pipeline, verdict.seed());
     trial.executed.add(verdict);
     if (isConclusive(verdict)) {
-      trial.concludingRunners.add(runner);
-      trial.ranClean |= !shared;
+      trial.concludingRunners.add(execution.runner());
+      trial.ranClean |= !execution.warm();
     }
   }
 
   void acknowledged(Report report, Receipt receipt) {
+    boolean isDistrusted = cluster.operator.hasDistrusted(report.worker().machine());
     for (int i = 0; i < report.results().size(); i++) {
       Verdict verdict = report.results().get(i).verdict();
       Pipeline pipeline = pipelineOf(report.results().get(i).commit());
@@ -127,16 +122,19 @@ final class Promises {
       if (fate == Receipt.Fate.UNCONFIRMED) {
         require(
             !isConclusive(verdict)
+                || isDistrusted
                 || trial.executed.stream().anyMatch(each -> each.outcome() == Outcome.FAIL),
             Promise.SAVED_IS_DURABLE,
             "A conclusion was dropped",
             verdict);
-        if (isConclusive(verdict) && verdict.ending() != Ending.Kind.CRASH_LOOP) {
+        if (isConclusive(verdict) && !isDistrusted) {
           corroborations.unconfirmed(
-              report.results().get(i).commit(), verdict, cluster.events.nowMillis(), epoch());
+              report.results().get(i).commit(), verdict, cluster.events.nowMillis());
+          doubted.add(report.results().get(i).commit());
         }
         continue;
       }
+      corroborations.decided(report.results().get(i).commit(), verdict.seed());
       require(
           fate != Receipt.Fate.SAVED || !trial.calledSaved,
           Promise.ONE_VERDICT_PER_SEED,
@@ -151,15 +149,24 @@ final class Promises {
       if (fate != Receipt.Fate.BESIDE) {
         shownAsSaved(pipeline, verdict);
       }
-      if (trial.acknowledged.stream().anyMatch(other -> contradict(other, verdict))) {
-        trial.contradictedAtMillis =
-            Math.min(trial.contradictedAtMillis, cluster.events.nowMillis());
-      }
-      trial.acknowledged.add(verdict);
+      trial.acknowledged.add(
+          new Acknowledged(verdict, report.worker().machine(), cluster.events.nowMillis()));
       if (verdict.outcome() == Outcome.FAIL) {
         failedAtMillis.putIfAbsent(report.results().get(i).commit(), cluster.events.nowMillis());
       }
     }
+  }
+
+  /** Whether two results had differed by then, of machines that the operator has not distrusted. */
+  private boolean wasContradicted(Trial trial, long beforeMillis) {
+    List<Verdict> trusted =
+        trial.acknowledged.stream()
+            .filter(each -> each.atMillis < beforeMillis)
+            .filter(each -> !cluster.operator.hasDistrusted(each.machine))
+            .map(Acknowledged::verdict)
+            .toList();
+    return trusted.stream()
+        .anyMatch(one -> trusted.stream().anyMatch(other -> contradict(one, other)));
   }
 
   private void shownAsSaved(Pipeline pipeline, Verdict verdict) {
@@ -267,7 +274,7 @@ final class Promises {
             "A run passes with a seed that never did",
             seed);
         require(
-            trial.contradictedAtMillis >= askedAtMillis,
+            !wasContradicted(trial, askedAtMillis),
             Promise.NO_FALSE_PASS,
             "A run passes after a disagreement",
             seed);
@@ -280,6 +287,9 @@ final class Promises {
           Promise.NO_FALSE_PASS,
           "A run passes though its commit has a saved failure",
           run.run());
+      corroborations
+          .rightFailureOf(run.commitId(), askedAtMillis, cluster.operator::hasDistrusted)
+          .ifPresent(lapsed -> broken(Promise.NO_FALSE_PASS, "A finding has lapsed: " + lapsed));
       double share = requireNonNull(accepted.get(run.run())).options().recheck();
       require(
           rechecked >= share * run.trials(),
@@ -287,7 +297,8 @@ final class Promises {
           "A run passes without its rechecks",
           run.run());
     } else if (run.state() == RunStatus.State.COMPLETE) {
-      boolean cause = pipeline.mayFail() || hasInconclusiveSeed(run);
+      boolean cause =
+          pipeline.mayFail() || hasInconclusiveSeed(run) || !run.unconfirmed().isEmpty();
 
       require(
           cause,
@@ -311,11 +322,40 @@ final class Promises {
         .anyMatch(seed -> cluster.cannotConclude(pipelineOf(run.commitId()), seed));
   }
 
+  /** Whether the run waited for a failure that its machines cannot decide without an operator. */
+  boolean isUndecidable(RunStatus run) {
+    return waitingSeeds(run).anyMatch(seed -> isUndecidable(pipelineOf(run.commitId()), seed));
+  }
+
+  /** A run that has failed shows no unconfirmed failures, so any that was executed may be one. */
+  private Stream<Long> waitingSeeds(RunStatus run) {
+    if (run.outcome() != RunStatus.Result.FAIL) {
+      return run.unconfirmed().stream().map(failure -> failure.example().seed());
+    }
+    return seedsOf(run).stream()
+        .filter(seed -> run.state() == RunStatus.State.ABANDONED)
+        .filter(
+            seed ->
+                trial(pipelineOf(run.commitId()), seed).executed.stream()
+                    .anyMatch(each -> each.outcome() == Outcome.FAIL));
+  }
+
+  private boolean isUndecidable(Pipeline pipeline, long seed) {
+    List<String> liars = corroborations.liars(pipeline, seed);
+    long able =
+        cluster
+            .soundWorkers()
+            .filter(worker -> !liars.contains(worker.host.name))
+            .filter(worker -> !pipeline.isInconclusive(seed, worker.heapMebibytes()))
+            .count();
+    return able < 2 || corroborations.isAlarming(pipeline, seed);
+  }
+
   void abandonedInCalm(RunStatus run) {
+    Pipeline pipeline = pipelineOf(run.commitId());
     require(
         hasInconclusiveSeed(run)
-            || (pipelineOf(run.commitId()).nature() == Pipeline.Nature.THROWS
-                && cluster.lacksASecondWitness()),
+            || waitingSeeds(run).anyMatch(seed -> pipeline.at(seed) == Pipeline.Nature.ERRATIC),
         Promise.RUNS_END,
         "A run that a sound worker could finish was abandoned",
         run.reason() + " in " + run.run());
@@ -328,11 +368,23 @@ final class Promises {
         "Replicas differ",
         replicas.size());
     Queries state = new Queries(replicas.get(0));
+    List<String> toldComplete =
+        accepted.keySet().stream()
+            .filter(
+                id ->
+                    sights.get(id).stream()
+                        .anyMatch(sight -> sight.status.state() == RunStatus.State.COMPLETE))
+            .toList();
     Map<List<Object>, String> standing = new HashMap<>();
     accepted.forEach(
         (id, submission) -> {
           RunStatus run = state.status(id, any -> Optional.empty());
           shown(run, Long.MAX_VALUE);
+          require(
+              !toldComplete.contains(id) || state.toConclude(id).isEmpty(),
+              Promise.SAVED_IS_DURABLE,
+              "An outcome that was told is left to the next leader's release",
+              id);
           Commit commit = state.commit(run.commitId());
           require(
               commit.spec().equals(submission.spec())
@@ -343,7 +395,8 @@ final class Promises {
               commit);
           require(
               run.state() != RunStatus.State.COMPLETE
-                  || standing.put(List.of(run.commit(), submission.options().trials()), id) == null,
+                  || standing.put(List.of(run.commit(), submission.options().trials()), id) == null
+                  || doubted.contains(run.commitId()),
               Promise.ONE_VERDICT_PER_SEED,
               "One submission completed as two runs",
               id);
@@ -373,7 +426,7 @@ final class Promises {
           Promise.SAVED_IS_DURABLE,
           "A saved verdict is gone",
           seed);
-      for (Verdict verdict : trial.acknowledged) {
+      for (Verdict verdict : trial.acknowledged.stream().map(Acknowledged::verdict).toList()) {
         require(
             here.stream().anyMatch(other -> same(other, verdict)),
             Promise.SAVED_IS_DURABLE,
@@ -381,7 +434,7 @@ final class Promises {
             verdict);
       }
       require(
-          trial.contradictedAtMillis == Long.MAX_VALUE || run.alarmCount() > 0,
+          !wasContradicted(trial, Long.MAX_VALUE) || run.alarmCount() > 0,
           Promise.ONE_VERDICT_PER_SEED,
           "A disagreement raised no alarm",
           seed);

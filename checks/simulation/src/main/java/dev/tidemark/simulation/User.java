@@ -113,11 +113,21 @@ final class User {
 
   private void ended(RunStatus run) {
     cluster.count("runs " + run.state() + ", " + run.outcome());
-    if (run.state() == RunStatus.State.COMPLETE) {
+    boolean inCalm = submittedAtMillis >= cluster.calmAtMillis;
+    // What this run waited for may have been dropped since it ended.
+    boolean wasOvertaken = cluster.operator.wasCalled() && run.state() == RunStatus.State.ABANDONED;
+    if (inCalm
+        && !cluster.operator.wasDoneBy(submittedAtMillis)
+        && (promises.isUndecidable(run) || wasOvertaken)) {
+      cluster.operator.mend(this::submit);
+      return;
+    }
+    if (run.state() == RunStatus.State.COMPLETE && !run.unconfirmed().isEmpty()) {
+      cluster.count("completed runs with an unconfirmed failure");
+    } else if (run.state() == RunStatus.State.COMPLETE) {
       done = trials > 20 || events.chance(0.6);
       trials += events.between(0, 8);
-    } else if (run.state() == RunStatus.State.ABANDONED
-        && submittedAtMillis >= cluster.calmAtMillis) {
+    } else if (run.state() == RunStatus.State.ABANDONED && inCalm) {
       promises.abandonedInCalm(run);
       done = true;
     }

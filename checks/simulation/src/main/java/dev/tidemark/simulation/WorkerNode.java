@@ -36,7 +36,16 @@ final class WorkerNode {
     /** Its jobs now and then throw what they would throw on no other machine. */
     THROWS,
     /** It now and then finds a breach that is not there, as a machine with bad memory would. */
-    MISCOMPUTES
+    MISCOMPUTES,
+    /** It finds such a breach in some seeds, and the same one in every JVM. */
+    MISJUDGES,
+    /** It passes every seed that fails elsewhere. */
+    BLIND;
+
+    /** Whether it gives results that no sound machine would. */
+    boolean lies() {
+      return compareTo(THROWS) >= 0;
+    }
   }
 
   final Host host;
@@ -81,7 +90,7 @@ final class WorkerNode {
             heapMebibytes(),
             10,
             cluster.newRunner(),
-            new WorkerInfo.Start(host.name.hashCode(), events.nowMillis()));
+            host.name);
     HeldTrials held = new HeldTrials(info);
     Executor fetchers = task -> process.after(events.between(5, 800), task);
     leaving = false;
@@ -191,12 +200,23 @@ final class WorkerNode {
         throw new MachineException(killed ? "the runner was killed" : "no space left on device");
       }
       Pipeline pipeline = cluster.pipeline(subject.specJson());
-      Verdict verdict =
-          defect == Defect.BROKEN || (defect == Defect.UNRELIABLE && events.chance(0.4))
+      boolean crashes =
+          defect == Defect.BROKEN || (defect == Defect.UNRELIABLE && events.chance(0.4));
+      Verdict right =
+          crashes
               ? Verdict.inconclusive(seed, "the JVM crashed on " + host.name)
-              : spoilt(pipeline, pipeline.run(seed, heapMebibytes(), events.random));
+              : pipeline.run(seed, heapMebibytes(), events.random);
+      Verdict verdict = spoilt(pipeline, right);
       unacknowledged++;
-      cluster.promises.executed(pipeline, verdict, host.name, process, lastWasShared);
+      cluster.promises.executed(
+          new Execution(
+              pipeline,
+              verdict,
+              host.name,
+              process,
+              lastWasShared,
+              !verdict.equals(right),
+              events.nowMillis()));
       events.note(
           () -> host.name + " ran " + pipeline.spec() + " seed " + seed + ": " + verdict.outcome());
       return verdict;
@@ -210,6 +230,16 @@ final class WorkerNode {
       if (defect == Defect.MISCOMPUTES && right.outcome() == Outcome.PASS && events.chance(0.2)) {
         cluster.count("wrong findings");
         return pipeline.concluded(right.seed(), true, events.random.nextLong());
+      }
+      if (defect == Defect.MISJUDGES
+          && right.outcome() == Outcome.PASS
+          && Math.floorMod(right.seed(), 4) == 1) {
+        cluster.count("wrong findings");
+        return pipeline.concluded(right.seed(), true, host.name.hashCode());
+      }
+      if (defect == Defect.BLIND && right.outcome() == Outcome.FAIL) {
+        cluster.count("wrong passes");
+        return pipeline.concluded(right.seed(), false, ~host.name.hashCode());
       }
       return right;
     }

@@ -30,6 +30,9 @@ class HistoryTest {
             "departures of busy workers",
             "wrong exceptions",
             "wrong findings",
+            "wrong passes",
+            "operators called",
+            "completed runs with an unconfirmed failure",
             "results beside",
             "results unconfirmed",
             "runs complete, pass",
@@ -39,9 +42,9 @@ class HistoryTest {
             "submissions refused");
   }
 
-  /** A witness that its own machine strikes off, and two workers with a stale notice. */
+  /** In the first two, the only second witness is on probation beside a seed that hangs. */
   @ParameterizedTest
-  @ValueSource(longs = {6453, 7417, 8284})
+  @ValueSource(longs = {1042, 1674, 6453, 7417, 8284})
   void aRareHistoryKeepsEveryPromise(long seed) {
     assertThat(History.of(seed, null).breach()).isNull();
   }

@@ -54,7 +54,7 @@ class PlantedMistakesTest {
         "remaining() == 0"),
     LETTING_A_WARM_RUNNER_END_THE_CLEAN_RECHECK(
         Promise.NO_FALSE_PASS,
-        "coordinator/schedule/Scheduler",
+        "coordinator/schedule/Judge",
         "result.sharedRunner() &&",
         "false &&"),
     FORGETTING_THE_FLEET_AT_AN_ELECTION(
@@ -64,21 +64,28 @@ class PlantedMistakesTest {
         "FleetSize.of(List.of())"),
     FORGETTING_EVERY_WORKER_THAT_SAID_GOODBYE(
         Promise.NO_FALSE_PASS, "coordinator/schedule/Fleet", "> FEWEST_AFTER_GOODBYES", "> 0"),
+    BELIEVING_ONE_MACHINE_THAT_REPEATS_ITSELF(
+        Promise.NO_FALSE_PASS,
+        "coordinator/confirmation/Confirmation",
+        "machinesOf(word::agreesWith) >= 2",
+        "those(word::agreesWith).size() >= 2"),
+    BELIEVING_ONE_WORKERS_FINDING(
+        Promise.NO_FALSE_PASS, "coordinator/schedule/Judge", "result.provisional()", "false"),
     BELIEVING_ONE_WORKERS_EXCEPTION(
         Promise.NO_FALSE_PASS,
-        "coordinator/schedule/WithheldFailures",
-        "inNewRunner || onAnotherMachine",
-        "true"),
-    BELIEVING_ONE_WORKERS_FINDING(
+        "coordinator/schedule/Judge",
+        "result.provisional() || claim.thrown()",
+        "!claim.thrown()"),
+    LETTING_ONE_PASS_END_A_DISPUTE(
         Promise.NO_FALSE_PASS,
-        "coordinator/schedule/WithheldFailures",
-        "result.provisional()",
-        "false"),
+        "coordinator/confirmation/Confirmation",
+        "return isOfConfirmedKind(word)",
+        "return !word.fails() || isOfConfirmedKind(word)"),
     IGNORING_A_SECOND_MACHINE(
         Promise.SAVED_IS_DURABLE,
-        "coordinator/schedule/Testimony",
-        "ownWordCounts || !each.isBy(agent)",
-        "ownWordCounts"),
+        "coordinator/confirmation/Confirmation",
+        "alike.size() >= 2",
+        "alike.size() >= 3"),
     LEAVING_BEFORE_THE_LAST_RECEIPT(Promise.NO_BUG, "worker/Departure", " && !held.hasNews()", ""),
     READING_WITHOUT_A_BARRIER_WHILE_BELIEVING_TO_LEAD(
         Promise.PROGRESS_NEVER_FALLS,

@@ -2,7 +2,7 @@ package dev.tidemark.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.state.LedgerFixture;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
@@ -31,7 +31,7 @@ class SmallRepliesTest {
             Stubs.fail(seed, FindingKind.LOST).endedBy(wordy),
             1,
             1,
-            new Scheduler.Ruling(false, false, false));
+            new Ruling.Save(false, false, false));
       }
       VerdictPage page = state.queries.verdicts(run.run(), 0);
       assertThat(page.verdicts()).hasSize(3);

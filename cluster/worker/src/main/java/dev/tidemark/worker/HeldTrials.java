@@ -302,7 +302,7 @@ public final class HeldTrials {
             slot.interrupt();
           }
         });
-    return new Heartbeat(worker, progress, notRunning().toList(), leaving, 0);
+    return new Heartbeat(worker, progress, notRunning().toList(), leaving);
   }
 
   synchronized void drop(Collection<TrialId> unwanted) {

@@ -30,7 +30,6 @@ public final class LeaderLoops {
   private final Subjects subjects;
   private final Executor fetchers;
 
-  private final long startMillis;
   private @Nullable String setAside;
   private volatile @Nullable Runnable onFirstLease;
 
@@ -44,7 +43,6 @@ public final class LeaderLoops {
     this.loop = loop;
     this.subjects = subjects;
     this.fetchers = fetchers;
-    startMillis = loop.nowMillis();
   }
 
   /**
@@ -110,7 +108,7 @@ public final class LeaderLoops {
 
   private CompletableFuture<Integer> heartbeat(Runnable onInquests) {
     return leader
-        .heartbeat(held.heartbeat().after(loop.nowMillis() - startMillis))
+        .heartbeat(held.heartbeat())
         .thenApply(
             reply -> {
               held.drop(reply.drop());

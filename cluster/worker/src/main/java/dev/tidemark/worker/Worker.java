@@ -7,9 +7,6 @@ import dev.tidemark.protocol.stream.ThreadLoop;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.worker.supervision.Limits;
 import dev.tidemark.worker.supervision.Slot;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +14,6 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +26,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Worker implements AutoCloseable {
 
-  private static final Path BOOT_ID = Path.of("/proc/sys/kernel/random/boot_id");
   private static final int PARALLEL_FETCHES = 4;
   private static final long RECENT_COMMITS_MILLIS = 10 * 60_000;
   private static final long RECENT_COMMITS_RETRY_MILLIS = 10_000;
@@ -53,7 +48,8 @@ public final class Worker implements AutoCloseable {
     void take() throws InterruptedException;
   }
 
-  private Worker(String id, ClusterClient client, List<Slot> slots, Subjects subjects) {
+  private Worker(
+      String id, String machine, ClusterClient client, List<Slot> slots, Subjects subjects) {
 
     this.slots = slots;
 
@@ -66,18 +62,10 @@ public final class Worker implements AutoCloseable {
             limits.heapMebibytes(),
             limits.stallSeconds(),
             ThreadLocalRandom.current().nextInt(),
-            startHere());
+            machine);
     held = new HeldTrials(info);
     leaderLoops = new LeaderLoops(held, client.leaderCalls(), eventLoop, subjects, fetchers);
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
-  }
-
-  private static WorkerInfo.@Nullable Start startHere() {
-    try {
-      return new WorkerInfo.Start(Files.readString(BOOT_ID).hashCode(), System.currentTimeMillis());
-    } catch (IOException notLinux) {
-      return null;
-    }
   }
 
   /**
@@ -86,8 +74,13 @@ public final class Worker implements AutoCloseable {
    * @param prefetches whether it fetches the commits that passed last while it is idle
    */
   public static Worker start(
-      String id, ClusterClient client, List<Slot> slots, Subjects subjects, boolean prefetches) {
-    Worker worker = new Worker(id, client, slots, subjects);
+      String id,
+      String machine,
+      ClusterClient client,
+      List<Slot> slots,
+      Subjects subjects,
+      boolean prefetches) {
+    Worker worker = new Worker(id, machine, client, slots, subjects);
     if (prefetches) {
       worker.leaderLoops.afterFirstLease(worker.answered::countDown);
     } else {

@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.worker.Worker;
@@ -62,6 +63,16 @@ public final class EmbeddedCluster {
     early = scratch.inBackground("runners-start", () -> startEarly(mostRunners));
     config = scratch.inBackground("credentials", this::makeCredentials);
     client = scratch.inBackground("coordinator-start", this::startCoordinator);
+    Future<?> unused = scratch.inBackground("witnesses", this::stateOneMachine);
+  }
+
+  /** No trial waits for this: a failure that comes first is confirmed once it has been said. */
+  private Trust stateOneMachine() {
+    Threads.await(client);
+    return connect(ClusterSetup.ADMIN)
+        .administration()
+        .access()
+        .change(Trust.Change.toWitnesses(1));
   }
 
   /**
@@ -79,7 +90,8 @@ public final class EmbeddedCluster {
           Threads.await(config);
 
           ClusterClient workerClient = connect(ClusterSetup.WORKER);
-          return scratch.own(Worker.start("local", workerClient, slots, commit -> copy, false));
+          return scratch.own(
+              Worker.start("local", "local", workerClient, slots, commit -> copy, false));
         });
   }
 

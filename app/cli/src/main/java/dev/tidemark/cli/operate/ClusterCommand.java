@@ -15,6 +15,8 @@ import picocli.CommandLine.Command;
       TeamCommands.class,
       TokenCommands.class,
       AuthorityCommands.class,
+      TrustCommands.Witnesses.class,
+      TrustCommands.Distrust.class,
       MayStopCommand.class,
       MembershipCommands.Add.class,
       MembershipCommands.Remove.class,

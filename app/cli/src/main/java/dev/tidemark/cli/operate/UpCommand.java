@@ -10,8 +10,12 @@ import dev.tidemark.coordinator.Coordinator;
 import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.coordinator.setup.CoordinatorConfig;
 import dev.tidemark.coordinator.setup.LandmarkFiles;
+import dev.tidemark.protocol.client.AccessClient;
+import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.SecretFiles;
 import dev.tidemark.verdict.BadInputException;
@@ -20,6 +24,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
@@ -88,6 +93,7 @@ final class UpCommand implements Callable<Integer> {
     }
     try (FileChannel lock = NodeOptions.lockAsItIs(folder, "'cluster up'")) {
       FolderCluster cluster = new FolderCluster(folder, false);
+      boolean wasAlone = FolderCluster.isIn(folder) && cluster.plan().workers() == 1;
       if (FolderCluster.isIn(folder)) {
         requireSameCluster(cluster);
         FolderCluster.Plan last = cluster.plan();
@@ -98,6 +104,7 @@ final class UpCommand implements Callable<Integer> {
         create(cluster, given);
       }
       List<String> started = cluster.up();
+      stateWitnesses(cluster, wasAlone);
       Files.deleteIfExists(folder.resolve(RESTORING));
       Console.OUT.println(
           started.isEmpty()
@@ -105,6 +112,28 @@ final class UpCommand implements Callable<Integer> {
               : "Started " + String.join(", ", started) + ".");
       Console.OUT.println("The cluster serves: --cluster " + folder.resolve(ClusterSetup.CLIENT));
       return ExitCode.PASS;
+    }
+  }
+
+  /**
+   * Each worker counts as a machine, so a lone one must be its own witness. What an operator has
+   * stated stays, until the number of workers changes to or from one.
+   */
+  private static void stateWitnesses(FolderCluster cluster, boolean wasAlone) {
+    boolean isAlone = cluster.plan().workers() == 1;
+    if (!isAlone && !wasAlone) {
+      return;
+    }
+    try (ClusterClient client = cluster.connectAsAdmin(Duration.ofSeconds(10))) {
+      client.requireUpgraded();
+      AccessClient access = client.administration().access();
+      if (isAlone != wasAlone || access.machines().stated() == null) {
+        access.change(Trust.Change.toWitnesses(isAlone ? 1 : Trust.USUAL_WITNESSES));
+      }
+    } catch (ApiException notNow) {
+      Console.note(
+          "warning: once every coordinator is up and upgraded, run 'tidemark cluster witnesses %d'."
+              .formatted(isAlone ? 1 : Trust.USUAL_WITNESSES));
     }
   }
 

@@ -67,6 +67,14 @@ public final class WorkerCommand implements Callable<Integer> {
   @Nullable String name;
 
   @Option(
+      names = "--machine",
+      paramLabel = "ID",
+      description =
+          "Equal for workers that share a machine, so that they do not confirm each other's"
+              + " failures. Default: the first name that a worker had on this data folder.")
+  @Nullable String machine;
+
+  @Option(
       names = "--peer-port",
       paramLabel = "PORT",
       description = "Where other workers fetch jar chunks from this one. Default: any free port.")
@@ -92,8 +100,10 @@ public final class WorkerCommand implements Callable<Integer> {
     if (file.identity() == null) {
       throw new BadInputException(cluster + " is a client's file. A worker needs worker.yaml.");
     }
-    String id = name == null ? hostName() + "-" + lastingEnding() : name;
+    String id = name == null ? hostName() + "-" + lasting("name", randomEnding()) : name;
     SubmissionRules.checkName("The worker's name", id);
+    String machineId = machine == null ? lasting("machine", id) : machine;
+    SubmissionRules.checkName("The machine's id", machineId);
     Bounds.require("--peer-port", peerPort, 0, 65_535);
     Bounds.require("--notice-seconds", noticeSeconds, 0, 3_600);
     int runners = options.runnersEach(workersOnMachine);
@@ -122,7 +132,7 @@ public final class WorkerCommand implements Callable<Integer> {
       ClusterSubjects subjects = new ClusterSubjects(client, jars);
       List<Slot> slots =
           Stream.generate(() -> new Slot(confined, subjects)).limit(runners).toList();
-      Worker worker = Worker.start(id, client, slots, subjects, !options.noWarmUp);
+      Worker worker = Worker.start(id, machineId, client, slots, subjects, !options.noWarmUp);
       Console.onExit(() -> worker.leave(Duration.ofSeconds(noticeSeconds)));
       LoggerFactory.getLogger(Worker.class)
           .info(
@@ -148,11 +158,15 @@ public final class WorkerCommand implements Callable<Integer> {
     }
   }
 
-  /** A worker that came back under a new name would be taken for a second machine. */
-  private String lastingEnding() throws IOException {
-    Path file = SecretFiles.createFolder(node.data).resolve("name");
+  private static String randomEnding() {
+    return UUID.randomUUID().toString().substring(0, 6);
+  }
+
+  /** What the data folder keeps in that file, which is {@code first} if it has nothing yet. */
+  private String lasting(String fileName, String first) throws IOException {
+    Path file = SecretFiles.createFolder(node.data).resolve(fileName);
     if (!Files.exists(file) || Files.size(file) == 0) {
-      Files.writeString(file, UUID.randomUUID().toString().substring(0, 6));
+      Files.writeString(file, first);
     }
     return Files.readString(file).strip();
   }

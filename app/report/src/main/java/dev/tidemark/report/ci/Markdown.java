@@ -36,6 +36,7 @@ public final class Markdown {
     run.inconclusives()
         .forEach(group -> page.append('\n').append(fenced(text.inconclusive(group))));
     run.alarms().forEach(alarm -> page.append('\n').append(fenced(text.alarm(alarm))));
+    run.unconfirmed().forEach(each -> page.append('\n').append(fenced(text.unconfirmed(each))));
     return page.toString();
   }
 

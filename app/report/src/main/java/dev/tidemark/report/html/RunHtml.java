@@ -16,6 +16,7 @@ import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.report.text.Style;
+import dev.tidemark.verdict.Finding;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BinaryOperator;
@@ -63,6 +64,13 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
     ProblemHtml boxes = new ProblemHtml(command);
     for (RunStatus.Alarm alarm : run.alarms()) {
       content.add(boxes.trouble("Determinism alarm", alarm.message(), List.of(alarm.seed())));
+    }
+    for (RunStatus.Unconfirmed failure : run.unconfirmed()) {
+      String found =
+          failure.example().findings().stream().findFirst().map(Finding::message).orElse("");
+      String seed = Long.toString(failure.example().seed());
+      content.add(
+          boxes.trouble("Unconfirmed failure: " + RunText.machines(failure), found, List.of(seed)));
     }
     problems.forEach(problem -> content.add(boxes.problem(problem, run.saved())));
     run.sideFindings().forEach(group -> content.add(boxes.sideFinding(group)));

@@ -2,6 +2,7 @@ package dev.tidemark.report.text;
 
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -51,7 +52,7 @@ public final class ClusterText {
             worker ->
                 table.add(
                     List.of(
-                        worker.info().id(),
+                        nameAndMachine(worker.info()),
                         worker.info().harness(),
                         Figures.count(worker.info().slots()),
                         Figures.count(worker.busySlots()),
@@ -65,6 +66,10 @@ public final class ClusterText {
             Figures.count(runners, "runner"),
             workers.isEmpty() ? "" : table.render(style),
             workers.size() > MAX_WORKERS ? "  --json lists the rest\n" : "");
+  }
+
+  private static String nameAndMachine(WorkerInfo worker) {
+    return worker.id() + (worker.machine().equals(worker.id()) ? "" : " on " + worker.machine());
   }
 
   public String runs(List<RunPage.Summary> runs) {

@@ -48,6 +48,7 @@ public final class RunText {
     problems.forEach(problem -> text.append(problem(problem, run)).append('\n'));
     run.inconclusives().forEach(group -> text.append(inconclusive(group)).append('\n'));
     run.alarms().forEach(alarm -> text.append(alarm(alarm)).append('\n'));
+    run.unconfirmed().forEach(failure -> text.append(unconfirmed(failure)).append('\n'));
     return text.append(summary(run, problems)).toString();
   }
 
@@ -91,6 +92,27 @@ public final class RunText {
         + ": two executions of one seed differ\n"
         + verdicts.line("what", alarm.message())
         + seeds(List.of(alarm.seed()), 1);
+  }
+
+  public String unconfirmed(RunStatus.Unconfirmed failure) {
+    Verdict example = failure.example();
+    return style.of(Outcome.INCONCLUSIVE, "UNCONFIRMED FAILURE")
+        + ": it may be a machine's, so it is not saved\n"
+        + example.findings().stream()
+            .limit(1)
+            .map(finding -> verdicts.finding(finding, example.faults()))
+            .collect(Collectors.joining())
+        + verdicts.line("ended by", example.reason())
+        + verdicts.line("machines", machines(failure))
+        + seeds(List.of(Long.toString(example.seed())), 1);
+  }
+
+  public static String machines(RunStatus.Unconfirmed failure) {
+    return "failed on "
+        + String.join(", ", failure.failedOn())
+        + (failure.passedOn().isEmpty()
+            ? ""
+            : "; passed on " + String.join(", ", failure.passedOn()));
   }
 
   private String seeds(List<String> seeds, int trials) {

@@ -56,13 +56,7 @@ public final class StubMachines {
     HeldTrials held =
         new HeldTrials(
             new WorkerInfo(
-                "stub-" + number,
-                HARNESS,
-                SLOTS,
-                3_072,
-                10,
-                number,
-                new WorkerInfo.Start(number, System.currentTimeMillis())));
+                "stub-" + number, HARNESS, SLOTS, 3_072, 10, number, "machine-" + number));
     new LeaderLoops(
             held,
             new WorkerCalls(call -> timed(number, streams, call)),

@@ -10,6 +10,8 @@ import dev.tidemark.faultsuite.rig.Shell;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Trust;
+import dev.tidemark.protocol.security.ClusterFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -50,6 +52,12 @@ final class RealWork {
   }
 
   void start(ClientLoops loops) throws IOException, InterruptedException {
+    if (workers.size() == 1) {
+      ClusterFile admin = ClusterFile.read(calls.folder.resolve(ClusterSetup.ADMIN));
+      try (ClusterClient client = new ClusterClient(admin, Calls.PATIENCE)) {
+        client.administration().access().change(Trust.Change.toWitnesses(1));
+      }
+    }
     for (Node worker : workers) {
       startWorker(worker);
     }

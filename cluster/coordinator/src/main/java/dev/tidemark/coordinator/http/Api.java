@@ -38,6 +38,7 @@ import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SourceRequest;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.stream.Frame;
 import dev.tidemark.protocol.stream.Notice;
 import dev.tidemark.verdict.BadInputException;
@@ -174,6 +175,9 @@ public record Api(
         Route.of("GET /v1/version", this::version, Right.values()).blocking(),
         Route.of(
             "GET /v1/members", call -> proposer.read(node::status), Right.READ, Right.ADMINISTER),
+        Route.of(
+            "GET /v1/trust", call -> proposer.read(queries::trust), Right.READ, Right.ADMINISTER),
+        Route.of("POST /v1/trust", this::changeTrust, Right.ADMINISTER).blocking(),
         Route.of("GET /v1/policy", call -> proposer.read(node::policy), Right.ADMINISTER),
         Route.of("POST /v1/members", call -> node.add(call.json(Member.class)), Right.ADMINISTER)
             .blocking(),
@@ -195,6 +199,13 @@ public record Api(
             .blocking(),
         Route.of("GET /v1/backup/preparing", call -> backups.isPreparing(), Right.ADMINISTER),
         Route.of("GET /v1/backup", call -> backup(), Right.ADMINISTER).blocking());
+  }
+
+  private Object changeTrust(Exchange call) {
+    Trust.Change change = call.json(Trust.Change.class);
+    proposer.requireLeader();
+    versions.require(ClusterVersion.V0_9);
+    return work.changeTrust(change);
   }
 
   private List<Route> forCoordinators() {

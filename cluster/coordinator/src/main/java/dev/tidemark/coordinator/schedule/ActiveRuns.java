@@ -2,7 +2,7 @@ package dev.tidemark.coordinator.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.coordinator.state.Contests;
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
@@ -69,16 +69,51 @@ final class ActiveRuns {
     if (queue != null || !run.running()) {
       return false;
     }
-    queue = new RunQueue(run, lineOf(run.plan()), fleet, claims, this::millisAhead, nowMillis);
+    OpenFindings findings = findingsOf(run.plan().commit());
+    queue =
+        new RunQueue(
+            run, lineOf(run.plan()), fleet, claims, findings, this::millisAhead, nowMillis);
     queries.forEachCounted(run, queue::saw);
-    for (Contests.Finding finding : queries.contests(run.plan())) {
-      queue.recall(finding, nowMillis);
-    }
     costs.recall(run.plan().pipeline(), queries);
     oldestFirst.put(run.plan().number(), queue);
     byCommit.computeIfAbsent(run.plan().commit(), commit -> new ArrayList<>()).add(queue);
     queue.line.shortestFirst.add(queue);
+    queries.findings(run.plan()).forEach(word -> hear(run.plan().commit(), word));
+    findings.seeds().forEach(queue::opened);
     return true;
+  }
+
+  /** The runs of a commit share them. With no such run, there are none. */
+  OpenFindings findingsOf(String commit) {
+    return of(commit).isEmpty() ? new OpenFindings(fleet) : of(commit).get(0).findings;
+  }
+
+  /** Adds a word, unless no run that goes on has its seed. Only the state keeps such a one. */
+  void hear(String commit, Word word) {
+    long seed = word.verdict().seed();
+    OpenFindings findings = findingsOf(commit);
+    boolean wasOpen = findings.isOpen(seed);
+    if (hasSeed(commit, seed) && !fleet.distrusted().contains(word.machine())) {
+      findings.add(word);
+    }
+    if (!wasOpen && findings.isOpen(seed)) {
+      of(commit).forEach(queue -> queue.opened(seed));
+    }
+  }
+
+  void close(TrialId trial) {
+    findingsOf(trial.commit()).close(trial.seed());
+    of(trial.commit()).forEach(queue -> queue.forgetIfUnneeded(trial.seed()));
+  }
+
+  void dropWordsOfDistrusted() {
+    for (String commit : byCommit.keySet()) {
+      findingsOf(commit).drop(fleet.distrusted()).forEach(seed -> close(new TrialId(commit, seed)));
+    }
+  }
+
+  private boolean hasSeed(String commit, long seed) {
+    return of(commit).stream().anyMatch(queue -> queue.plan.seeds().indexOf(seed) >= 0);
   }
 
   private double millisAhead(RunQueue queue) {
@@ -97,6 +132,9 @@ final class ActiveRuns {
     queue.line.shortestFirst.remove(queue);
     List<RunQueue> siblings = of(queue.plan.commit());
     siblings.remove(queue);
+    queue.findings.seeds().toList().stream()
+        .filter(seed -> !hasSeed(queue.plan.commit(), seed))
+        .forEach(queue.findings::close);
     if (siblings.isEmpty()) {
       byCommit.remove(queue.plan.commit());
       lastLines.put(queue.plan.commit(), queue.line);
@@ -268,7 +306,7 @@ final class ActiveRuns {
                   q ->
                       q.unsaved(trial.seed())
                           && !q.quorum.doubts(agent, trial.seed())
-                          && !q.withheld.awaitsWitness(agent, trial.seed()))) {
+                          && !q.findings.hasWordOf(agent, trial.seed()))) {
         take(agent, new Lease.Trial(trial, null), nowMillis);
       }
     }

@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.state.FleetSize;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.message.Workers;
 import java.util.Collection;
@@ -47,6 +48,8 @@ final class Fleet {
   private final Set<String> harnesses = new HashSet<>();
   private FleetSize usual;
   private long usualAtMillis;
+  private int witnesses = Trust.USUAL_WITNESSES;
+  private Set<String> distrusted = Set.of();
 
   /**
    * @param hasPast whether there may be workers that an earlier leader knew
@@ -70,14 +73,29 @@ final class Fleet {
       agent.namesakes.admit(agent.info, info, nowMillis);
       if (agent.info.process() != info.process()) {
         agent.leaving = false;
-        agent.upMillis = 0;
       }
       slots -= agent.info.slots();
     }
     slots += info.slots();
     agent.info = info;
+    agent.distrusted = distrusted.contains(info.machine());
     agent.heardAtMillis = nowMillis;
     return agent;
+  }
+
+  void follow(Trust trust) {
+    witnesses = trust.witnesses();
+    distrusted = Set.copyOf(trust.distrusted());
+    all().forEach(agent -> agent.distrusted = distrusted.contains(agent.machine()));
+  }
+
+  /** How many machines must see a failure. */
+  int witnesses() {
+    return witnesses;
+  }
+
+  Set<String> distrusted() {
+    return distrusted;
   }
 
   /** Takes a goodbye. Null if that process is not here, as when the goodbye is repeated. */
@@ -128,6 +146,11 @@ final class Fleet {
   /** The most that the cluster has lately had at once, under this leader or an earlier one. */
   FleetSize usual() {
     return usual;
+  }
+
+  /** Whether nearly all the usual workers are here. */
+  boolean nobodyIsAway() {
+    return usual.isNearlyAll(agents.size());
   }
 
   /** Whether no more than a few workers have been silent since then. */

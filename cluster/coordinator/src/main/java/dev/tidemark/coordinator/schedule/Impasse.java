@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.coordinator.confirmation.Confirmation;
+import dev.tidemark.coordinator.confirmation.ConfirmationText;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.verdict.Verdict;
@@ -24,7 +26,7 @@ final class Impasse {
   private final Fleet fleet;
   private final Roster roster;
   private final InconclusiveQuorum quorum;
-  private final WithheldFailures withheld;
+  private final OpenFindings findings;
   private final RollCall rollCall;
   private @Nullable String lastTrouble;
   private long movingAtMillis;
@@ -37,19 +39,19 @@ final class Impasse {
       Fleet fleet,
       Roster roster,
       InconclusiveQuorum quorum,
-      WithheldFailures withheld,
+      OpenFindings findings,
       long nowMillis) {
     this.plan = plan;
     this.fleet = fleet;
     this.roster = roster;
     this.quorum = quorum;
-    this.withheld = withheld;
+    this.findings = findings;
     rollCall = new RollCall(fleet, STUCK_MILLIS);
     movingAtMillis = nowMillis;
     lookedAtMillis = nowMillis;
   }
 
-  void threw(WorkerState agent, long nowMillis) {
+  void testified(WorkerState agent, long nowMillis) {
     rollCall.failed(agent, nowMillis);
   }
 
@@ -94,14 +96,35 @@ final class Impasse {
     boolean hopeless =
         fleet.usual().workers() == 1
             && fleet.everyMachineHas(plan.harness())
-            && quorum.openSeeds().findAny().isEmpty();
-    return stuck && (hopeless || nowMillis - movingAtMillis >= STUCK_MILLIS)
+            && openSeeds().findAny().isEmpty();
+    return stuck && (hopeless || onlyAlarmsAreOpen() || nowMillis - movingAtMillis >= STUCK_MILLIS)
         ? trouble()
         : Optional.empty();
   }
 
   private Optional<String> trouble() {
-    return withheld.obstacle().or(() -> Optional.ofNullable(lastTrouble));
+    return undecidedSeeds()
+        .findFirst()
+        .map(seed -> ConfirmationText.reason(findings.of(seed)))
+        .or(() -> Optional.ofNullable(lastTrouble));
+  }
+
+  /** No other machine could decide those. A worker that holds one still looks for its cause. */
+  private boolean onlyAlarmsAreOpen() {
+    return openSeeds().findAny().isPresent()
+        && openSeeds()
+            .allMatch(
+                seed ->
+                    findings.isOpen(seed) && findings.of(seed).state() == Confirmation.State.ALARM)
+        && fleet.all().stream().noneMatch(agent -> agent.holdsAny(plan.commit()));
+  }
+
+  private Stream<Long> undecidedSeeds() {
+    return seedsWithFindings().filter(findings::isUndecided);
+  }
+
+  private Stream<Long> seedsWithFindings() {
+    return findings.seeds().filter(seed -> plan.seeds().indexOf(seed) >= 0);
   }
 
   private Optional<String> troubleOrChurn() {
@@ -109,14 +132,13 @@ final class Impasse {
   }
 
   private Stream<Long> openSeeds() {
-    return Stream.concat(quorum.openSeeds(), withheld.openSeeds());
+    return Stream.concat(quorum.openSeeds(), seedsWithFindings());
   }
 
   private boolean canAddNothing(WorkerState agent, long seed, long nowMillis) {
     return quorum.doubts(agent, seed)
         || !quorum.mayTry(agent, seed, nowMillis)
-        || (withheld.awaitsWitness(agent, seed)
-            && !quorum.mayConfirmItself(agent, seed, nowMillis));
+        || findings.isDoneWith(agent, seed);
   }
 
   private boolean isStuck(WorkerState agent, boolean drained, long nowMillis) {

@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.FleetSize;
-import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Verdict;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -35,29 +35,31 @@ final class InconclusiveQuorum {
 
   private final Fleet fleet;
   private final Roster roster;
-  private final WithheldFailures withheld;
+  private final OpenFindings findings;
+  private final LongPredicate unsaved;
   private final Map<Long, Witnesses> witnesses = new HashMap<>();
   private final Set<String> confirmedCauses = new HashSet<>();
   private final Map<String, Integer> openDoubts = new HashMap<>();
   private long firstDoubtAtMillis = Long.MAX_VALUE;
   private String lastReason = "";
 
-  InconclusiveQuorum(Fleet fleet, Roster roster, WithheldFailures withheld) {
+  InconclusiveQuorum(Fleet fleet, Roster roster, OpenFindings findings, LongPredicate unsaved) {
     this.fleet = fleet;
     this.roster = roster;
-    this.withheld = withheld;
+    this.findings = findings;
+    this.unsaved = unsaved;
   }
 
   /** A worker with little but doubts to show gets no fresh seeds until they are settled. */
   boolean trustsWithFreshSeeds(WorkerState agent) {
     int open = openDoubts.getOrDefault(agent.id, 0);
-    if (withheld.hasEnoughFindingsFrom(agent)) {
+    if (findings.hasEnoughFrom(agent)) {
       return false;
     }
     return roster.proven(agent)
         ? open < OPEN_PER_SLOT * agent.info.slots()
             || (open < MOST_OPEN && !roster.mostlyFails(agent))
-        : open < agent.info.slots() && !withheld.hasEnoughFrom(agent);
+        : open < agent.info.slots();
   }
 
   Stream<Long> openSeeds() {
@@ -69,8 +71,10 @@ final class InconclusiveQuorum {
     return seen != null && seen.has(agent);
   }
 
+  /** A machine that has seen the seed fail is no help either, once it has given all that it can. */
   boolean allDoubt(long seed, long nowMillis) {
-    return roster.noneBut(other -> doubts(other, seed), nowMillis);
+    return roster.noneBut(
+        other -> doubts(other, seed) || findings.isDoneWith(other, seed), nowMillis);
   }
 
   /** Whether the worker has doubted the seed, and doing so again would settle nothing. */
@@ -89,16 +93,6 @@ final class InconclusiveQuorum {
                     || doubts(other, seed)
                     || !mayTry(other, seed, nowMillis),
             nowMillis);
-  }
-
-  /**
-   * Whether the worker's own second runner can confirm its result. For an exception, no peer may
-   * have seen the seed end otherwise.
-   */
-  boolean mayConfirmItself(WorkerState agent, long seed, long nowMillis) {
-    Witnesses seen = witnesses.get(seed);
-    return (seen == null || !seen.hasPeerOf(agent) || withheld.isContested(seed))
-        && withheld.mayConfirmItself(agent, seed, nowMillis);
   }
 
   /** A worker tries a seed a second time only if nobody else is left to. */
@@ -166,7 +160,7 @@ final class InconclusiveQuorum {
     if (!roster.able(agent, nowMillis)) {
       return false;
     }
-    Witnesses seen = witnesses.computeIfAbsent(verdict.seed(), s -> new Witnesses());
+    Witnesses seen = witnesses.computeIfAbsent(verdict.seed(), Witnesses::new);
     roster.tried(agent, verdict.ending().ranToEnd());
     lastReason = String.valueOf(verdict.reason());
     countDoubts(seen, -1);
@@ -174,30 +168,21 @@ final class InconclusiveQuorum {
     countDoubts(seen, 1);
     seen.lastAtMillis = nowMillis;
     firstDoubtAtMillis = Math.min(firstDoubtAtMillis, nowMillis);
-    weighExceptions(verdict.seed());
-    // An exception from its machine's other process may just have struck its word off.
-    if (seen.has(agent) && settle(seen, agent, nowMillis)) {
+    if (settle(seen, agent, nowMillis)) {
       seen.like(agent).commonCause().ifPresent(confirmedCauses::add);
       return true;
     }
     return false;
   }
 
-  /** A worker that threw has fallen short, if another ran the seed to its end. */
-  void weighExceptions(long seed) {
-    Witnesses seen = witnesses.get(seed);
-    if (seen != null) {
-      countDoubts(seen, -1);
-      for (WorkerState thrower : withheld.contradict(seed, seen::ranToEndOnOtherThan)) {
-        seen.add(thrower, roster.proven(thrower), Ending.Kind.CRASH_LOOP, "");
-      }
-      countDoubts(seen, 1);
-    }
-  }
-
   /** Whether this witness's result may be saved. Only those who saw the same ending back it. */
   private boolean settle(Witnesses all, WorkerState agent, long nowMillis) {
     Witnesses seen = all.like(agent);
+    // A machine has seen the seed fail. It takes two to outvote that one, and beside a saved pass
+    // their result would leave nothing that bars the gate.
+    if (findings.isOpen(all.seed) && (seen.size() < 2 || !unsaved.test(all.seed))) {
+      return false;
+    }
     if (seen.ranToEnd()) {
       return (seen.size() >= Math.min(2, fleet.usual().workers()) && fleet.mustered(nowMillis))
           || everyoneTried(all, nowMillis);

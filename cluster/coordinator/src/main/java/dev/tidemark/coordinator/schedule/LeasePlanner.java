@@ -57,6 +57,9 @@ final class LeasePlanner {
     }
     List<Lease.Trial> dealt = new ArrayList<>();
     probe(agent, dealt, nowMillis, epochMillis);
+    if (agent.onProbation() && agent.holds.isEmpty()) {
+      witnessFirst(agent, dealt, nowMillis);
+    }
     Yielding.around(
         agent, active, () -> deal(agent, active.foreground, dealt, nowMillis, epochMillis));
     if (dealt.isEmpty() && agent.toDrop.isEmpty() && !active.background.lines().isEmpty()) {
@@ -112,6 +115,18 @@ final class LeasePlanner {
         active.begun().stream().filter(queue -> active.divisionOf(queue).equals(division)).toList();
     fillIdleSlots(agent, begun, dealt, nowMillis);
     retryOnIdleSlots(agent, begun, dealt, nowMillis);
+  }
+
+  /**
+   * A worker that comes back from being set aside has one try. If that always went to a seed which
+   * hangs on every machine, another run's failure might never get its second witness.
+   */
+  private void witnessFirst(WorkerState agent, List<Lease.Trial> dealt, long nowMillis) {
+    active.oldestFirst().stream()
+        .filter(queue -> !queue.stopping && queue.admits(agent, nowMillis))
+        .flatMap(queue -> queue.toWitness(agent, nowMillis).stream())
+        .findFirst()
+        .ifPresent(trial -> hand(agent, trial, dealt, nowMillis));
   }
 
   /** Gives a sound worker one trial of a run that it has joined ahead of its turn. */
@@ -287,7 +302,7 @@ final class LeasePlanner {
     // The commit's runs share the seed, so any of them may be the one that asks for this.
     boolean clean =
         active.of(trial.id().commit()).stream()
-            .anyMatch(queue -> queue.takesClean(trial.id().seed()));
+            .anyMatch(queue -> queue.takesClean(agent, trial.id().seed()));
     Lease.Trial leased = new Lease.Trial(trial.id(), trial.recheck(), clean);
     active.take(agent, leased, nowMillis);
     dealt.add(leased);

@@ -1,12 +1,12 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.coordinator.confirmation.Confirmation;
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Lease;
-import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -14,7 +14,9 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
@@ -22,8 +24,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The work that one run still needs. A seed is <i>needed</i> until it is saved and, if the run
- * wants that, rechecked. A needed seed is fresh (never handed out), claimed by some workers, or
- * returned and waiting for another.
+ * wants that, rechecked, and for as long as a failure of it waits for a witness. A needed seed is
+ * fresh (never handed out), claimed by some workers, or returned and waiting for another.
  */
 final class RunQueue {
   private static final double SLOW = 1.5;
@@ -53,7 +55,7 @@ final class RunQueue {
   final Impasse impasse;
   final Hopelessness hopelessness;
   final RecentDoubts doubts;
-  final WithheldFailures withheld;
+  final OpenFindings findings;
   final HarnessWait harnessWait;
   final Pace pace = new Pace();
   final Arrears arrears = new Arrears();
@@ -110,6 +112,7 @@ final class RunQueue {
       TeamLine line,
       Fleet fleet,
       Claims claims,
+      OpenFindings findings,
       ToDoubleFunction<RunQueue> millisAhead,
       long nowMillis) {
     this.run = run;
@@ -118,10 +121,10 @@ final class RunQueue {
     this.line = line;
     queuedAtMillis = nowMillis;
     plan = run.plan();
-    withheld = new WithheldFailures(plan.harness(), fleet);
+    this.findings = findings;
     roster = new Roster(plan, fleet);
-    quorum = new InconclusiveQuorum(fleet, roster, withheld);
-    impasse = new Impasse(plan, fleet, roster, quorum, withheld, nowMillis);
+    quorum = new InconclusiveQuorum(fleet, roster, findings, this::unsaved);
+    impasse = new Impasse(plan, fleet, roster, quorum, findings, nowMillis);
     hopelessness = new Hopelessness(plan.commit(), fleet, roster, quorum);
     doubts = new RecentDoubts(quorum);
     harnessWait = new HarnessWait(plan.harness(), fleet, nowMillis);
@@ -203,25 +206,13 @@ final class RunQueue {
     fresh.avoidEarlierLeases();
   }
 
-  /** Takes up a finding that an earlier leader or run has withheld. */
-  void recall(Contests.Finding finding, long nowMillis) {
-    long seed = finding.result().verdict().seed();
-    if (needs(seed) && withheld.recall(finding, nowMillis)) {
-      fresh.remove(plan.seeds().indexOf(seed));
+  /** A pass that came first does not outrank a failure, so even a saved seed goes out again. */
+  void opened(long seed) {
+    int index = plan.seeds().indexOf(seed);
+    if (index >= 0) {
+      fresh.remove(index);
       returned.add(seed);
     }
-  }
-
-  /** Takes a worker's word on a seed, and returns whether it bears on a claim. */
-  boolean hear(WorkerState agent, Report.Result result, long nowMillis) {
-    long seed = result.verdict().seed();
-
-    // A pass that came first does not outrank a finding.
-    boolean reopens =
-        plan.seeds().indexOf(seed) >= 0
-            && WithheldFailures.isFinding(result)
-            && run.failedSeed().isEmpty();
-    return (needs(seed) || reopens) && withheld.seen(agent, result, nowMillis);
   }
 
   void saw(Saved row) {
@@ -242,20 +233,24 @@ final class RunQueue {
     saved.set(index);
     fresh.remove(index);
     if (row != null) {
-      withheld.saved(row.verdict());
+      findings.saved(row.verdict());
     }
-    if (row != null
-        && (run.awaitsRecheck(row) || run.isContested(seed) || withheld.isContested(seed))) {
+    if (row != null && run.awaitsRecheck(row)) {
       rechecks.put(seed, row);
       returned.add(seed);
     } else {
       rechecks.remove(seed);
       reused.remove(seed);
+      forgetIfUnneeded(seed);
+    }
+  }
+
+  void forgetIfUnneeded(long seed) {
+    if (!needs(seed)) {
       returned.remove(seed);
       handed.remove(seed);
       lagging.remove(seed);
       quorum.close(seed);
-      withheld.close(seed);
     }
   }
 
@@ -281,7 +276,9 @@ final class RunQueue {
   }
 
   boolean needs(long seed) {
-    return unsaved(seed) || rechecks.containsKey(seed);
+    return unsaved(seed)
+        || rechecks.containsKey(seed)
+        || (findings.isOpen(seed) && plan.seeds().indexOf(seed) >= 0);
   }
 
   void claimed(WorkerState agent, long seed, int turns, long nowMillis) {
@@ -306,9 +303,9 @@ final class RunQueue {
   }
 
   /** Whether the execution of the seed that goes out now is to be a clean one. */
-  boolean takesClean(long seed) {
-    if (withheld.isContested(seed)) {
-      return !withheld.wantsWarmRunner(seed);
+  boolean takesClean(WorkerState agent, long seed) {
+    if (findings.isUndecided(seed)) {
+      return findings.of(seed).wantsNewJvmOn(agent.machine());
     }
     return rechecks.containsKey(seed)
         ? awaitsClean(seed)
@@ -388,6 +385,14 @@ final class RunQueue {
         .orElse(null);
   }
 
+  /** A seed whose failure waits for this worker's word. */
+  Optional<Lease.Trial> toWitness(WorkerState agent, long nowMillis) {
+    return uncovered()
+        .filter(seed -> findings.isUndecided(seed) && mayTake(agent, seed, nowMillis))
+        .findFirst()
+        .map(seed -> trial(agent, seed));
+  }
+
   private Stream<Long> uncovered() {
     return returned.stream().limit(RETURNED_LOOKED_AT).filter(seed -> !isCovered(seed));
   }
@@ -450,42 +455,44 @@ final class RunQueue {
     if (agent.holds.containsKey(id(seed))) {
       return false;
     }
-    if (withheld.awaitsWitness(agent, seed)) {
-      return withheld.isNextToRetry(agent, seed, each -> isItsOwnWitness(agent, each, nowMillis));
+    if (findings.isOpen(seed)) {
+      return findings.isUndecided(seed) && findings.hasWordOf(agent, seed)
+          ? mayWitness(agent, seed, nowMillis)
+              && findings.isNextToRepeat(agent, seed, each -> mayWitness(agent, each, nowMillis))
+          : mayWitness(agent, seed, nowMillis);
     }
     Saved first = rechecks.get(seed);
     if (first != null && !clean.isDue(first, fresh.left())) {
       return false;
     }
-    if (first != null && first.worker() == agent.id.hashCode()) {
+    if (first != null && first.worker() == agent.machine().hashCode()) {
       return quorum.isLeftTo(
-          agent,
-          seed,
-          other -> other.id.hashCode() == first.worker() || withheld.awaitsWitness(other, seed),
-          nowMillis);
+          agent, seed, other -> other.machine().hashCode() == first.worker(), nowMillis);
     }
     if (first != null && roster.mostlyFails(agent)) {
       return quorum.isLeftTo(
           agent,
           seed,
-          other ->
-              other.id.hashCode() == first.worker()
-                  || roster.mostlyFails(other)
-                  || withheld.awaitsWitness(other, seed),
+          other -> other.machine().hashCode() == first.worker() || roster.mostlyFails(other),
           nowMillis);
     }
     return quorum.mayTry(agent, seed, nowMillis);
   }
 
-  private boolean isItsOwnWitness(WorkerState agent, long seed, long nowMillis) {
-    return quorum.mayConfirmItself(agent, seed, nowMillis)
-        && quorum.isLeftTo(agent, seed, other -> withheld.awaitsWitness(other, seed), nowMillis);
+  /** A party to a dispute runs the seed again only if no other machine is left to. */
+  private boolean mayWitness(WorkerState agent, long seed, long nowMillis) {
+    Confirmation known = findings.of(seed);
+    return known.needs(agent.machine())
+        ? quorum.mayTry(agent, seed, nowMillis)
+        : !findings.isDoneWith(agent, seed)
+            && quorum.isLeftTo(agent, seed, other -> !known.needs(other.machine()), nowMillis);
   }
 
   private Lease.Trial trial(WorkerState agent, long seed) {
-    if (withheld.awaitsWitness(agent, seed)) {
-      Lease.Recheck inNewRunner = new Lease.Recheck(withheld.retry(agent, seed), null, null);
-      return new Lease.Trial(id(seed), withheld.wantsWarmRunner(seed) ? null : inNewRunner);
+    if (findings.isUndecided(seed)) {
+      // With its own digests, a machine that disagrees with itself finds where the traces part.
+      List<Word> own = findings.of(seed).wordsOf(agent.machine());
+      return new Lease.Trial(id(seed), own.isEmpty() ? null : recheckOf(own.get(own.size() - 1)));
     }
     Saved first = rechecks.get(seed);
     return new Lease.Trial(
@@ -494,6 +501,11 @@ final class RunQueue {
             ? null
             : new Lease.Recheck(
                 first.process(), first.verdict().traceSha256(), first.verdict().outputSha256()));
+  }
+
+  private static Lease.Recheck recheckOf(Word word) {
+    return new Lease.Recheck(
+        word.process(), word.verdict().traceSha256(), word.verdict().outputSha256());
   }
 
   private TrialId id(long seed) {

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Effects;
+import dev.tidemark.coordinator.state.Findings;
 import dev.tidemark.coordinator.state.FleetSize;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
@@ -13,13 +13,11 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.Workers;
-import dev.tidemark.verdict.Ending;
-import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -38,39 +36,13 @@ public final class Scheduler {
   private static final double WORTH_ABANDONING_MILLIS = 10_000;
   private static final double HUNG_TRIAL_MILLIS = 5_000;
 
-  /**
-   * The leader's judgement of one result, which the state machine cannot make.
-   *
-   * @param locating the result does not end its seed's recheck
-   * @param withheld the result must not be saved
-   * @param dissent is saved beside the result, in the same entry
-   * @param contest is noted in that entry too, even if the result is withheld
-   */
-  public record Ruling(
-      boolean confirmed,
-      boolean alone,
-      boolean locating,
-      boolean withheld,
-      @Nullable Dissent dissent,
-      Contests.@Nullable Note contest) {
-    static Ruling withholding(Contests.@Nullable Note contest) {
-      return new Ruling(false, false, false, true, null, contest);
-    }
-
-    public Ruling(boolean confirmed, boolean alone, boolean locating) {
-      this(confirmed, alone, locating, false, null, null);
-    }
-  }
-
-  /** A failure that was withheld, and has turned out to show that the job does not replay. */
-  public record Dissent(String worker, Report.Result result) {}
-
   private final Queries queries;
   private final NodeClock clock;
   private final Fleet fleet;
   private final ActiveRuns active;
   private final LoopLimit loopLimit;
   private final LeasePlanner planner;
+  private final Judge judge;
   private final Vanished vanished = new Vanished();
   private boolean closed;
 
@@ -84,10 +56,12 @@ public final class Scheduler {
     active = new ActiveRuns(fleet, queries, clock.monotonicMillis());
     loopLimit = new LoopLimit(active, fleet);
     planner = new LeasePlanner(active, fleet, loopLimit);
+    judge = new Judge(active, fleet, clock);
   }
 
   /** Takes over the runs that earlier leaders accepted. Effects must already be flowing here. */
   public synchronized void inherit() {
+    fleet.follow(queries.trust());
     queries.activeRuns().forEach(run -> active.update(run, clock.monotonicMillis()));
     active.oldestFirst().forEach(RunQueue::avoidEarlierLeases);
     settle();
@@ -106,6 +80,14 @@ public final class Scheduler {
     effects
         .rows()
         .forEach((commit, rows) -> active.of(commit).forEach(queue -> rows.forEach(queue::saw)));
+    for (Findings.Note note : effects.notes()) {
+      if (note.entry() == null) {
+        active.close(note.trial());
+      } else if (!active.of(note.trial().commit()).isEmpty()) {
+        active.hear(note.trial().commit(), note.entry().word(note.trial().seed()));
+      }
+    }
+    effects.trust().forEach(this::follow);
     if (ended) {
       fleet.all().forEach(agent -> agent.toDrop.addAll(active.letGoUnneeded(agent)));
     }
@@ -113,6 +95,14 @@ public final class Scheduler {
       settle();
       fleet.all().forEach(this::offer);
     }
+  }
+
+  private void follow(Trust trust) {
+    fleet.follow(trust);
+    active.dropWordsOfDistrusted();
+    fleet.all().stream()
+        .filter(agent -> agent.distrusted)
+        .forEach(agent -> active.letGo(agent, trial -> true));
   }
 
   private void settle() {
@@ -163,7 +153,6 @@ public final class Scheduler {
     Set<TrialId> has = new HashSet<>(heartbeat.waiting());
     heartbeat.running().forEach(running -> has.add(running.id()));
     agent.leaving |= heartbeat.leaving();
-    agent.upMillis = Math.max(agent.upMillis, heartbeat.upMillis());
     active.reconcile(agent, has, heartbeat.leaving() ? 0 : LEASE_IN_FLIGHT_MILLIS, nowMillis);
     List<TrialId> drop = new ArrayList<>(loopLimit.toStop(agent, nowMillis));
     has.stream().filter(trial -> !closed && !active.needs(trial)).forEach(drop::add);
@@ -203,156 +192,22 @@ public final class Scheduler {
     long nowMillis = clock.monotonicMillis();
     WorkerState agent = fleet.hear(report.worker(), nowMillis);
     List<Ruling> rulings = new ArrayList<>();
-    report.results().forEach(result -> rulings.add(judge(agent, result, nowMillis)));
+    report.results().forEach(result -> rulings.add(judge.rule(agent, result)));
     for (Report.Problem problem : report.problems()) {
       active.letGo(agent, trial -> trial.commit().equals(problem.commit()));
 
       boolean isNews = false;
       for (RunQueue queue : active.of(problem.commit())) {
         isNews |= queue.roster.problem(agent, problem, nowMillis);
-        queue.withheld.fellShort(agent);
         queue.impasse.handedBack(agent, problem.message(), nowMillis);
       }
       if (isNews
           && active.of(problem.commit()).stream().anyMatch(queue -> queue.roster.anyProven())) {
-        strike(agent, problem.message(), nowMillis);
+        judge.strike(agent, problem.message());
       }
     }
     offer(agent);
     return rulings;
-  }
-
-  private Ruling judge(WorkerState agent, Report.Result result, long nowMillis) {
-    long seed = result.verdict().seed();
-    TrialId trial = new TrialId(result.commit(), seed);
-    WorkerState.Hold hold = agent.holds.get(trial);
-    active.claims.land(trial, 1);
-    if (result.locating()) {
-      return lacksWitness(result) ? Ruling.withholding(null) : new Ruling(false, false, true);
-    }
-    active.letGo(agent, trial);
-    agent.results++;
-    noteExecution(agent, result, nowMillis);
-    if (lacksWitness(result)) {
-      return Ruling.withholding(contestOf(agent, trial, result));
-    }
-    boolean wasContested =
-        active.of(trial.commit()).stream()
-            .anyMatch(queue -> queue.withheld.wasContested(seed) || queue.run.isContested(seed));
-    boolean conclusive = result.verdict().outcome() != Outcome.INCONCLUSIVE;
-    boolean ranToEnd = result.verdict().ending().ranToEnd();
-    boolean recheck = hold != null && hold.recheck();
-    boolean confirmed = false;
-    boolean locating = false;
-    Dissent dissent = null;
-    Set<String> wrong = new HashSet<>();
-    Set<String> outvoted = new HashSet<>();
-    for (RunQueue queue : active.of(trial.commit())) {
-      if (queue.plan.seeds().indexOf(seed) >= 0) {
-        queue.timed(
-            agent, seed, result.wallMillis(), hold != null && hold.clean(), clock.epochMillis());
-
-        locating |= result.sharedRunner() && queue.awaitsClean(seed);
-        if (conclusive || ranToEnd) {
-          queue.loops.concluded(seed);
-        } else {
-          queue.withheld.fellShort(agent);
-        }
-        if (conclusive) {
-          wrong.addAll(queue.quorum.concluded(agent, seed));
-          dissent = queue.withheld.dissentFrom(result.verdict()).orElse(dissent);
-          outvoted.addAll(queue.withheld.concluded(agent, result.verdict()));
-          locating |= !recheck && hold != null && queue.earlyRechecks.disagrees(result.verdict());
-        } else if (result.verdict().ending() == Ending.Kind.DIVERGED) {
-          // It is two executions already, and a third that passed would hide the alarm.
-          confirmed = true;
-        } else if (agent.onProbation() && !ranToEnd) {
-          // Even with every healthy worker gone, it must not become the only witness.
-          queue.impasse.unconfirmed(agent, result.verdict(), nowMillis);
-          strike(agent, "Its trials are still inconclusive", nowMillis);
-        } else if (queue.needs(seed)) {
-          queue.doubts.add(seed);
-          if (queue.quorum.doubted(agent, result.verdict(), nowMillis)) {
-            confirmed = true;
-            wrong.addAll(queue.quorum.fellShort(seed));
-            if (ranToEnd) {
-              outvoted.addAll(queue.withheld.concluded(agent, result.verdict()));
-            }
-          } else {
-            queue.impasse.unconfirmed(agent, result.verdict(), nowMillis);
-          }
-        }
-      }
-    }
-    if (conclusive || ranToEnd) {
-      agent.concluded(result.wallMillis());
-    }
-    wrong.removeAll(outvoted);
-    strikeAll(wrong, "Its trials are inconclusive, but other workers conclude them", nowMillis);
-    if (!outvoted.isEmpty()) {
-      LOG.warn(
-          "Seed {} of {} ended otherwise on {} than on {}",
-          seed,
-          trial.commit(),
-          outvoted,
-          agent.id);
-      strikeAll(outvoted, "Other workers contradict its results", nowMillis);
-    }
-    Contests.Note end =
-        wasContested && (conclusive || confirmed) ? new Contests.Note(trial, null) : null;
-    return new Ruling(confirmed, recheck, locating, false, dissent, end);
-  }
-
-  private Contests.@Nullable Note contestOf(
-      WorkerState agent, TrialId trial, Report.Result withheld) {
-    return withheld.verdict().outcome() == Outcome.FAIL
-            && active.of(trial.commit()).stream()
-                .anyMatch(queue -> queue.withheld.isContested(trial.seed()))
-        ? new Contests.Note(
-            trial, new Contests.Finding(agent.info, agent.upMillis, withheld.withoutCoverage()))
-        : null;
-  }
-
-  private void noteExecution(WorkerState agent, Report.Result result, long nowMillis) {
-    long seed = result.verdict().seed();
-    for (RunQueue queue : active.of(result.commit())) {
-      queue.clean.ran(result);
-      if (queue.hear(agent, result, nowMillis)) {
-        queue.roster.heard(agent);
-        queue.quorum.weighExceptions(seed);
-        queue.impasse.threw(agent, nowMillis);
-        if (queue.withheld.isContested(seed) && result.verdict().ending().ranToEnd()) {
-          queue.roster.concluded(agent);
-          queue.loops.concluded(seed);
-        }
-      }
-    }
-  }
-
-  private boolean lacksWitness(Report.Result result) {
-    Optional<String> claim = WithheldFailures.claimOf(result);
-    long seed = result.verdict().seed();
-    List<WithheldFailures> runs =
-        active.of(result.commit()).stream().map(queue -> queue.withheld).toList();
-    return claim.isPresent()
-        ? runs.stream().noneMatch(run -> run.isConfirmed(claim.get()))
-        : result.verdict().outcome() == Outcome.PASS
-            && runs.stream().anyMatch(run -> run.isContested(seed))
-            && runs.stream().noneMatch(run -> run.isSeconded(seed));
-  }
-
-  private void strikeAll(Set<String> ids, String why, long nowMillis) {
-    ids.stream()
-        .map(fleet::get)
-        .filter(Objects::nonNull)
-        .forEach(each -> strike(each, why, nowMillis));
-  }
-
-  private void strike(WorkerState agent, String why, long nowMillis) {
-    if (agent.strike(why, nowMillis)) {
-      LOG.warn("Worker {} is set aside: {}", agent.id, why);
-      active.letGo(agent, trial -> true);
-    }
   }
 
   /** These results have been applied, or have failed to be. What is still needed goes out again. */
@@ -509,6 +364,10 @@ public final class Scheduler {
   public synchronized boolean isSetAside(String worker) {
     WorkerState agent = fleet.get(worker);
     return agent != null && agent.setAside(clock.monotonicMillis()) != null;
+  }
+
+  public synchronized boolean hasWorkerOn(String machine) {
+    return fleet.all().stream().anyMatch(agent -> agent.machine().equals(machine));
   }
 
   public synchronized Workers workers() {

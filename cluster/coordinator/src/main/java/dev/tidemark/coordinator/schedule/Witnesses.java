@@ -12,7 +12,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
-/** The workers that could not conclude one seed, each as it stood when it tried. */
+/** The machines that could not conclude one seed, each with the worker that last tried it. */
 final class Witnesses {
   /** The sizes of the quorums, which {@link InconclusiveQuorum} explains. */
   static final int UNPROVEN = 3;
@@ -28,15 +28,18 @@ final class Witnesses {
       Ending.Kind ending,
       String cause) {}
 
+  final long seed;
   long lastAtMillis;
 
-  private final Map<String, Word> byId = new HashMap<>();
+  private final Map<String, Word> byMachine = new HashMap<>();
 
-  /** One that may be the same machine under its old name is struck off. */
+  Witnesses(long seed) {
+    this.seed = seed;
+  }
+
   void add(WorkerState worker, boolean proven, Ending.Kind ending, String reason) {
-    byId.values().removeIf(word -> word.worker.mayHaveBecome(worker));
-    byId.put(
-        worker.id,
+    byMachine.put(
+        worker.machine(),
         new Word(worker, worker.info, proven, worker.isCredible(), ending, causeIn(reason)));
   }
 
@@ -47,26 +50,21 @@ final class Witnesses {
 
   /** Those that saw the same ending as this one of them. */
   Witnesses like(WorkerState worker) {
-    Witnesses alike = new Witnesses();
-    alike.byId.putAll(byId);
-    alike.byId.values().removeIf(word -> word.ending != wordOf(worker).ending);
+    Witnesses alike = new Witnesses(seed);
+    alike.byMachine.putAll(byMachine);
+    alike.byMachine.values().removeIf(word -> word.ending != wordOf(worker).ending);
     return alike;
   }
 
   /** Whether one of them lacked nothing: the trial ended, and the oracle could not decide. */
   boolean ranToEnd() {
-    return byId.values().stream().anyMatch(word -> word.ending.ranToEnd());
-  }
-
-  boolean ranToEndOnOtherThan(String id) {
-    return byId.values().stream()
-        .anyMatch(word -> word.ending.ranToEnd() && !word.worker.id.equals(id));
+    return byMachine.values().stream().anyMatch(word -> word.ending.ranToEnd());
   }
 
   /** Those that did not get to the end, if another did. */
   Set<String> fellShort() {
     Set<String> ids = ranToEnd() ? ids() : new HashSet<>();
-    byId.values().stream()
+    byMachine.values().stream()
         .filter(word -> word.ending.ranToEnd())
         .forEach(word -> ids.remove(word.worker.id));
     return ids;
@@ -79,63 +77,54 @@ final class Witnesses {
 
   boolean onlySmallerDifferFrom(WorkerState worker) {
     Word own = wordOf(worker);
-    return byId.values().stream()
+    return byMachine.values().stream()
         .allMatch(word -> word.ending == own.ending || FleetSize.givesMore(own.info, word.info));
   }
 
   private Word wordOf(WorkerState worker) {
-    return Objects.requireNonNull(byId.get(worker.id));
-  }
-
-  /**
-   * Whether another of them gives a trial as much as this worker, and is not known to be broken.
-   */
-  boolean hasPeerOf(WorkerState worker) {
-    return byId.values().stream()
-        .anyMatch(
-            word ->
-                !word.worker.id.equals(worker.id)
-                    && !word.worker.hasFallenShort()
-                    && !FleetSize.givesMore(worker.info, word.info));
+    return Objects.requireNonNull(byMachine.get(worker.machine()));
   }
 
   boolean has(WorkerState worker) {
-    return byId.containsKey(worker.id);
+    return byMachine.containsKey(worker.machine());
   }
 
   int size() {
-    return byId.size();
+    return byMachine.size();
   }
 
+  /** Of the workers. */
   Set<String> ids() {
-    return new HashSet<>(byId.keySet());
+    return new HashSet<>(byMachine.values().stream().map(word -> word.worker.id).toList());
   }
 
   List<WorkerInfo> workers() {
-    return byId.values().stream().map(Word::info).toList();
+    return byMachine.values().stream().map(Word::info).toList();
   }
 
   long provenAndSpotless() {
-    return byId.values().stream().filter(word -> word.proven && word.worker.isSpotless()).count();
+    return byMachine.values().stream()
+        .filter(word -> word.proven && word.worker.isSpotless())
+        .count();
   }
 
   long credible() {
-    return byId.values().stream().filter(Word::credible).count();
+    return byMachine.values().stream().filter(Word::credible).count();
   }
 
   long provenOrCredible() {
-    return byId.values().stream().filter(word -> word.proven || word.credible).count();
+    return byMachine.values().stream().filter(word -> word.proven || word.credible).count();
   }
 
   long spotlessWhoGive(Set<String> causes) {
-    return byId.values().stream()
+    return byMachine.values().stream()
         .filter(word -> word.worker.isSpotless() && causes.contains(word.cause))
         .count();
   }
 
   /** The cause that most of them give, if there is one. */
   Optional<String> commonCause() {
-    List<String> causes = byId.values().stream().map(Word::cause).toList();
+    List<String> causes = byMachine.values().stream().map(Word::cause).toList();
     return causes.stream()
         .filter(cause -> 2 * Collections.frequency(causes, cause) > causes.size())
         .findFirst();

@@ -47,8 +47,10 @@ final class WorkerState {
   @Nullable Poll poll;
   List<Heartbeat.Running> running = List.of();
   long heardAtMillis;
-  long upMillis;
   long results;
+
+  /** An operator has said that its machine is sick. */
+  boolean distrusted;
 
   /** It finishes what it runs, and gets no more. */
   boolean leaving;
@@ -73,12 +75,8 @@ final class WorkerState {
     this.ordinal = ordinal;
   }
 
-  /** One that the state tells of. Only its name and its machine can show who it has become. */
-  static WorkerState recalled(WorkerInfo info, long upMillis) {
-    WorkerState worker = new WorkerState(info, 0, Long.MIN_VALUE);
-    worker.heardAtMillis = Long.MAX_VALUE;
-    worker.upMillis = upMillis;
-    return worker;
+  String machine() {
+    return info.machine();
   }
 
   void runs(List<Heartbeat.Running> trials) {
@@ -88,25 +86,6 @@ final class WorkerState {
 
   List<TrialId> stalled() {
     return stillness.stillFor(STALLED_HEARTBEATS);
-  }
-
-  /** Whether the other has its name, or came only after it was last heard, and so may be. */
-  boolean mayHaveBecome(WorkerState other) {
-    return id.equals(other.id) || heardAtMillis < other.joinedAtMillis || isOtherLifeOf(other);
-  }
-
-  /**
-   * Whether they ran on one machine, and by its own clock not at the same time. A dead process's
-   * message may come after its successor's, so the leader's clock cannot tell.
-   */
-  boolean isOtherLifeOf(WorkerState other) {
-    WorkerInfo.Start own = info.start();
-    WorkerInfo.Start theirs = other.info.start();
-    return own != null
-        && theirs != null
-        && own.machine() == theirs.machine()
-        && (own.epochMillis() + upMillis < theirs.epochMillis()
-            || theirs.epochMillis() + other.upMillis < own.epochMillis());
   }
 
   boolean holdsAny(String commit) {
@@ -162,17 +141,15 @@ final class WorkerState {
     return trialMillis > 0 && conclusionsOwed == 0;
   }
 
-  /** Whether it has lately failed at something that another could do. */
-  boolean hasFallenShort() {
-    return conclusionsOwed > 0;
-  }
-
   /** Whether it has been set aside, and has concluded nothing since. */
   boolean onProbation() {
     return bans > 0 && strikes == STRIKES - 1;
   }
 
   @Nullable String setAside(long nowMillis) {
+    if (distrusted) {
+      return "An operator distrusts its machine, " + machine();
+    }
     return nowMillis < bannedUntilMillis ? banReason : null;
   }
 

@@ -1,8 +1,8 @@
 package dev.tidemark.coordinator.service;
 
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.coordinator.state.Command;
-import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.VerdictCodec;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -11,15 +11,11 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
-import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
@@ -40,7 +36,7 @@ final class GroupCommit {
       Report report,
       Scheduler scheduler,
       List<byte[]> verdicts,
-      List<Scheduler.Ruling> rulings,
+      List<Ruling> rulings,
       long bytes,
       CompletableFuture<Receipt> receipt) {}
 
@@ -48,7 +44,6 @@ final class GroupCommit {
   private final Leadership leadership;
   private final Executor executor;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
-  private final WithheldDifferences differences = new WithheldDifferences();
   private long waitingBytes;
   private int inFlight;
 
@@ -82,7 +77,7 @@ final class GroupCommit {
             .distinct()
             .mapToLong(String::length)
             .sum();
-    List<Scheduler.Ruling> rulings = scheduler.reported(report);
+    List<Ruling> rulings = scheduler.reported(report);
     Waiting added =
         new Waiting(report, scheduler, verdicts, rulings, bytes, new CompletableFuture<>());
     try {
@@ -142,75 +137,14 @@ final class GroupCommit {
   }
 
   private Command command(List<Waiting> batch) {
-    List<Contests.Note> notes =
-        batch.stream()
-            .flatMap(each -> each.rulings().stream())
-            .map(Scheduler.Ruling::contest)
-            .filter(Objects::nonNull)
-            .toList();
-    Command.Save save = saveOf(batch);
-    return notes.isEmpty() || !proposer.allows(Contests.SINCE)
-        ? save
-        : new Command.Contest(save, notes);
-  }
-
-  private Command.Save saveOf(List<Waiting> batch) {
-    Map<String, Integer> cells = new LinkedHashMap<>();
-
-    List<Command.Execution> executions = new ArrayList<>();
-    Map<String, Report.Loaded> loaded = new LinkedHashMap<>();
-    Set<String> commits = new HashSet<>();
-    for (Waiting each : batch) {
-      each.report().loaded().forEach(notes -> loaded.putIfAbsent(notes.commit(), notes));
-      for (int i = 0; i < each.verdicts().size(); i++) {
-        Scheduler.Ruling ruling = each.rulings().get(i);
-        Report.Result reported = each.report().results().get(i);
-        if (ruling.withheld()) {
-          differences.keep(reported);
-          continue;
-        }
-        Report.Result result = differences.addedTo(reported);
-        commits.add(result.commit());
-        executions.add(
-            execution(each.report().worker().id(), result, each.verdicts().get(i), ruling, cells));
-        Scheduler.Dissent dissent = ruling.dissent();
-        if (dissent != null) {
-          byte[] verdict = VerdictCodec.encode(dissent.result().verdict());
-          executions.add(execution(dissent.worker(), dissent.result(), verdict, ruling, cells));
-        }
-      }
-    }
-    return new Command.Save(
-        executions,
-        List.copyOf(cells.keySet()),
-        List.copyOf(loaded.values()),
-        leadership.scheduler().map(scheduler -> scheduler.milestones(commits)).orElse(List.of()),
+    SaveEntry entry = new SaveEntry(proposer.version());
+    batch.forEach(each -> entry.add(each.report(), each.verdicts(), each.rulings()));
+    return entry.command(
+        leadership
+            .scheduler()
+            .map(scheduler -> scheduler.milestones(entry.commits()))
+            .orElse(List.of()),
         leadership.clock().epochMillis());
-  }
-
-  private Command.Execution execution(
-      String worker,
-      Report.Result result,
-      byte[] verdict,
-      Scheduler.Ruling ruling,
-      Map<String, Integer> cells) {
-    BitSet coverage = new BitSet();
-    for (String cell : result.verdict().coverage()) {
-      coverage.set(cells.computeIfAbsent(cell, unseen -> cells.size()));
-    }
-    return new Command.Execution(
-        result.commit(),
-        result.verdict().seed(),
-        verdict,
-        coverage.toByteArray(),
-        worker.hashCode(),
-        result.process(),
-        result.wallMillis(),
-        ruling.confirmed(),
-        ruling.alone(),
-        result.difference(),
-        ruling.locating() || result.locating(),
-        proposer.allows(Command.Execution.WITH_JDK) ? result.jdk() : null);
   }
 
   private void answer(List<Waiting> batch, Command.@Nullable Reply reply, Throwable failure) {
@@ -223,22 +157,7 @@ final class GroupCommit {
       batch.forEach(each -> each.receipt().completeExceptionally(failure));
     } else {
       Iterator<Receipt.Fate> fates = reply.fates().iterator();
-      batch.forEach(each -> each.receipt().complete(receiptOf(each, fates)));
+      batch.forEach(each -> each.receipt().complete(SaveEntry.receipt(each.rulings(), fates)));
     }
-  }
-
-  /**
-   * The entry has a fate for each result but those that were withheld from it, and for each
-   * dissent.
-   */
-  private static Receipt receiptOf(Waiting report, Iterator<Receipt.Fate> fates) {
-    List<Receipt.Fate> own = new ArrayList<>();
-    for (Scheduler.Ruling ruling : report.rulings()) {
-      own.add(ruling.withheld() ? Receipt.Fate.UNCONFIRMED : fates.next());
-      if (ruling.dissent() != null) {
-        fates.next();
-      }
-    }
-    return new Receipt(own);
   }
 }

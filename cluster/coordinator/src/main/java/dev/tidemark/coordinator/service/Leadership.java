@@ -7,9 +7,12 @@ import dev.tidemark.coordinator.state.Effects;
 import dev.tidemark.coordinator.state.FleetSize;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Retention;
+import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.coordinator.state.Settings;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,6 +34,10 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
   private volatile @Nullable Scheduler listening;
 
   private volatile @Nullable Scheduler serving;
+
+  /** Runs that have just completed. Lists show them too, though nobody may ask for their status. */
+  private final Set<String> completed = ConcurrentHashMap.newKeySet();
+
   private long agedAtMillis;
   private @Nullable FleetSize recorded;
   private CompletableFuture<?> recording = CompletableFuture.completedFuture(true);
@@ -91,6 +98,9 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
     Scheduler scheduler = listening;
     if (scheduler != null) {
       scheduler.applied(effects);
+      effects.runs().stream()
+          .filter(Run::lacksConclusion)
+          .forEach(run -> completed.add(run.plan().id()));
     }
   }
 
@@ -104,6 +114,10 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
         }
         record(scheduler.usualFleet(), proposer);
         count(proposer);
+        for (String run : Set.copyOf(completed)) {
+          completed.remove(run);
+          queries.toConclude(run).ifPresent(proposer::propose);
+        }
         long elapsedMillis = clock.monotonicMillis() - agedAtMillis;
         if (elapsedMillis >= epochMillis()) {
           agedAtMillis += elapsedMillis;

@@ -28,8 +28,12 @@ public final class Proposer {
     this.executor = executor;
   }
 
+  ClusterVersion version() {
+    return queries.version();
+  }
+
   boolean allows(ClusterVersion needed) {
-    return queries.version().isAtLeast(needed);
+    return version().isAtLeast(needed);
   }
 
   CompletableFuture<Command.Reply> propose(Command command) {

@@ -83,18 +83,22 @@ public final class RunService {
 
   /** The command went through the log, so it serves as the read's barrier. */
   private CompletableFuture<RunStatus> change(Command command) {
-    return proposer.propose(command).thenApply(reply -> local(requireNonNull(reply.run())));
+    return proposer
+        .propose(command)
+        .thenApply(reply -> local(requireNonNull(reply.run())))
+        .thenCompose(this::concluded);
   }
 
   /** Waits for the run to end or to pass a revision, for at most so long. */
   public CompletableFuture<RunStatus> status(String id, long afterRevision, int waitMillis) {
     if (waitMillis == 0) {
-      return proposer.read(() -> local(id));
+      return proposer.read(() -> local(id)).thenCompose(this::concluded);
     }
     return proposer
         .read(() -> queries.run(id))
         .thenCompose(known -> watch(id, afterRevision, waitMillis))
-        .thenApplyAsync(changed -> local(id), executor);
+        .thenApplyAsync(changed -> local(id), executor)
+        .thenCompose(this::concluded);
   }
 
   /** The watch begins before the look, so no change falls between them. */
@@ -105,6 +109,17 @@ public final class RunService {
       changed.complete(true);
     }
     return changed;
+  }
+
+  /** No client is told a complete run's outcome before every later leader is bound to it. */
+  private CompletableFuture<RunStatus> concluded(RunStatus status) {
+    if (status.state() != RunStatus.State.COMPLETE) {
+      return CompletableFuture.completedFuture(status);
+    }
+    return queries
+        .toConclude(status.run())
+        .map(command -> proposer.propose(command).thenApply(reply -> local(status.run())))
+        .orElse(CompletableFuture.completedFuture(status));
   }
 
   private RunStatus local(String id) {

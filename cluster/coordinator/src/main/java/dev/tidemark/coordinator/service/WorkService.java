@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.service;
 
 import dev.tidemark.coordinator.artifact.Tracker;
 import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.protocol.message.Chunks;
 import dev.tidemark.protocol.message.Heartbeat;
@@ -13,18 +14,21 @@ import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.SourceRequest;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.Workers;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Leases, reports, heartbeats and the tracker: all that workers ask of the leader. */
@@ -129,6 +133,20 @@ public final class WorkService {
     chunks.sha256().forEach(SubmissionRules::checkDigest);
     scheduler().expect(chunks.sha256());
     return chunks;
+  }
+
+  public CompletableFuture<Trust> changeTrust(Trust.Change change) {
+    Integer witnesses = change.witnesses();
+    SubmissionRules.require(
+        witnesses == null || witnesses == 1 || witnesses == 2,
+        "A failure takes 1 or 2 witnesses, not " + witnesses);
+    Stream.of(change.distrust(), change.restore())
+        .filter(Objects::nonNull)
+        .forEach(machine -> SubmissionRules.checkName("The machine's id", machine));
+    boolean isHere = change.distrust() != null && scheduler().hasWorkerOn(change.distrust());
+    return proposer
+        .propose(new Command.ChangeTrust(change, isHere, leadership.clock().epochMillis()))
+        .thenApply(reply -> queries.trust());
   }
 
   public Workers workers() {

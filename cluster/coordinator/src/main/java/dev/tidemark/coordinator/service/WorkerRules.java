@@ -36,6 +36,7 @@ final class WorkerRules {
   static void check(WorkerInfo worker, List<TrialId> trials) {
     SubmissionRules.require(worker != null, "'worker' is missing");
     SubmissionRules.checkName("The worker's id", worker.id());
+    SubmissionRules.checkName("The worker's machine", worker.machine());
     SubmissionRules.checkName("The worker's harness version", worker.harness());
 
     SubmissionRules.require(

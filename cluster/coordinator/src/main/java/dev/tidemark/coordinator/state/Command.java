@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.verdict.Account;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Rebind.class, name = "rebind-1"),
   @JsonSubTypes.Type(value = Command.Save.class, name = "save-1"),
   @JsonSubTypes.Type(value = Command.Contest.class, name = "save-2"),
+  @JsonSubTypes.Type(value = Command.Testify.class, name = "save-3"),
+  @JsonSubTypes.Type(value = Command.ChangeTrust.class, name = "trust-1"),
+  @JsonSubTypes.Type(value = Command.Conclude.class, name = "conclude-1"),
   @JsonSubTypes.Type(value = Command.Explain.class, name = "explain-1"),
   @JsonSubTypes.Type(value = Command.Stop.class, name = "stop-1"),
   @JsonSubTypes.Type(value = Command.Tick.class, name = "tick-1"),
@@ -91,11 +95,40 @@ public sealed interface Command {
       long nowMillis)
       implements Command {}
 
-  /** A {@link Save} that also notes which findings wait for a witness. */
+  /** What {@link Testify} is to a cluster of version 0.8. */
   record Contest(Save save, List<Contests.Note> notes) implements Command {
     @Override
     public ClusterVersion needs() {
       return Contests.SINCE;
+    }
+  }
+
+  /** A {@link Save} that also notes the executions of seeds whose failures wait for a witness. */
+  record Testify(Save save, List<Findings.Note> notes) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.V0_9;
+    }
+  }
+
+  /**
+   * Says whose word counts.
+   *
+   * @param machineIsHere whether the machine to distrust has a live worker
+   */
+  record ChangeTrust(Trust.Change change, boolean machineIsHere, long nowMillis)
+      implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.V0_9;
+    }
+  }
+
+  /** Fixes how a complete run's coverage is read, unless that is fixed. */
+  record Conclude(String run, Conclusion conclusion) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.V0_9;
     }
   }
 
@@ -169,7 +202,7 @@ public sealed interface Command {
    * One execution of a trial.
    *
    * @param verdict as {@link VerdictCodec} writes it
-   * @param worker the hash of the worker's id
+   * @param worker the hash of the worker's machine, or of its id in older logs
    * @param confirmed whether an inconclusive result was seen widely enough to blame the trial
    * @param alone whether there is no other worker to recheck on
    * @param locating as in {@link Report.Result}

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.coordinator.store.Key;
@@ -8,14 +9,15 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each seed whose finding waits for a witness, the first report of it. Without that, the next
- * leader or run would take one execution's pass for the seed's verdict.
+ * What a cluster of version 0.8 keeps in place of {@link Findings}: one failure for each seed that
+ * waits for a witness. It serves to apply older logs, and while an upgrade is under way.
  */
 public final class Contests {
   public static final ClusterVersion SINCE = new ClusterVersion(0, 8);
@@ -23,16 +25,29 @@ public final class Contests {
   /**
    * A withheld failure.
    *
-   * @param upMillis for how long the worker had run by then; 0 if the leader had had no heartbeat
+   * @param upMillis for how long the worker had run by then; 0 if the leader did not know
    */
-  public record Finding(WorkerInfo worker, long upMillis, Report.Result result) {}
+  public record Finding(WorkerInfo worker, long upMillis, Report.Result result) {
+    Word word() {
+      return Word.of(
+          worker.machine(),
+          result.process(),
+          result.sharedRunner(),
+          result.verdict(),
+          result.difference());
+    }
+  }
 
   /**
    * Begins or ends a contest.
    *
    * @param finding null once the seed has a result that is believed
    */
-  public record Note(TrialId trial, @Nullable Finding finding) {}
+  public record Note(TrialId trial, @Nullable Finding finding) {
+    Findings.Note renewed() {
+      return new Findings.Note(trial, finding == null ? null : Findings.Entry.of(finding.word()));
+    }
+  }
 
   private Contests() {}
 
@@ -57,18 +72,10 @@ public final class Contests {
     }
   }
 
-  /** Tells the leader of a saved seed that is needed again, or no more. */
-  static void announce(Rows rows, Effects effects, TrialId trial) {
-    Book book = rows.get(Key.book(trial.commit()), Book.class);
-    Saved saved = book == null ? null : Saved.load(rows, book.number(), trial.seed());
-    if (saved != null) {
-      effects.rows().computeIfAbsent(trial.commit(), any -> new ArrayList<>()).add(saved);
-    }
-  }
-
   /** For a run that begins. */
   static void inherit(Rows rows, Run run) {
-    of(rows, run.plan).forEach(open -> mark(run, open.result.verdict().seed(), true));
+    of(rows, run.plan.commitNumber())
+        .forEach(open -> mark(run, open.result.verdict().seed(), true));
   }
 
   /** Returns whether the run has changed. */
@@ -77,22 +84,33 @@ public final class Contests {
         && (open ? run.contested.add(seed) : run.contested.remove(seed));
   }
 
-  /**
-   * Those that a new run adds to its own, or it could pass beside the finding of one that was
-   * cancelled. A commit that has failed needs none.
-   */
-  static Stream<Long> undecidedSeeds(Rows rows, String commit, Book book) {
-    List<Finding> findings = of(rows, book.number());
-    return findings.isEmpty() || Sharing.runsOf(rows, commit).anyMatch(Run::hasFailure)
-        ? Stream.empty()
-        : findings.stream().map(open -> open.result.verdict().seed());
+  /** Turns every contest into an open seed, when the cluster reaches version 0.9. */
+  static void moveToFindings(Change change) {
+    Findings findings = new Findings(change);
+    change.scan(
+        Key.submissions(),
+        Key.submissions(),
+        (key, value) -> {
+          if (isContest(key)) {
+            Finding finding = Documents.read(value, Finding.class);
+            TrialId trial = new TrialId(finding.result.commit(), Key.lastNumber(key));
+            change.delete(key);
+            findings.take(new Note(trial, finding).renewed());
+          }
+          return true;
+        });
+    findings.recount();
+    // No count has changed for a run that goes on, so none ends here, and the time is not used.
+    findings.finish(Effects.none(), 0);
   }
 
-  static List<Finding> of(Rows rows, Plan run) {
-    return of(rows, run.commitNumber());
+  private static boolean isContest(byte[] key) {
+    byte[] table = Key.contestsOf(ByteBuffer.wrap(key).getLong(1));
+    return key.length == table.length + Long.BYTES
+        && Arrays.equals(key, 0, table.length, table, 0, table.length);
   }
 
-  private static List<Finding> of(Rows rows, long commitNumber) {
+  static List<Finding> of(Rows rows, long commitNumber) {
     List<Finding> open = new ArrayList<>();
     byte[] table = Key.contestsOf(commitNumber);
     rows.scan(table, table, (key, value) -> open.add(Documents.read(value, Finding.class)));

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.protocol.message.Trust;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -11,12 +12,25 @@ import java.util.Map;
  * @param rows by commit id, the verdict rows that are new, newly marked, or given up on
  * @param chunks the chunks of a new commit
  * @param teams those whose weight or pipelines were set
+ * @param notes the words that were added to seeds, and the seeds that were closed, in order
+ * @param trust the new one, if it has changed
  */
 public record Effects(
-    List<Run> runs, Map<String, List<Saved>> rows, List<String> chunks, List<String> teams) {
+    List<Run> runs,
+    Map<String, List<Saved>> rows,
+    List<String> chunks,
+    List<String> teams,
+    List<Findings.Note> notes,
+    List<Trust> trust) {
 
   static Effects none() {
-    return new Effects(new ArrayList<>(), new HashMap<>(), new ArrayList<>(), new ArrayList<>());
+    return new Effects(
+        new ArrayList<>(),
+        new HashMap<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   /** Told on the thread that applies the log, after the change can be read. Must not block. */

@@ -1,9 +1,10 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.coordinator.confirmation.Confirmation;
+import dev.tidemark.coordinator.confirmation.ConfirmationText;
 import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.message.RunStatus;
-import dev.tidemark.verdict.Scope;
-import dev.tidemark.verdict.UndecidedCells;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -15,12 +16,28 @@ import org.jspecify.annotations.Nullable;
  * and nothing is in {@link #doubt}. Every client shows this answer, and a list of known problems
  * can excuse only the failures.
  *
+ * <p>The answer must not depend on which release leads. So this class reads only stored facts, and
+ * a new kind of obstacle may count only from the cluster version that brings it.
+ *
  * @param cells the coverage of its trials
+ * @param conclusion what its coverage holds against it
  * @param known what all runs of its content have counted
+ * @param unconfirmed some of its commit's failures that wait for a witness
  */
-record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known known) {
+record GateRule(
+    Run run,
+    Conclusion conclusion,
+    Set<String> cells,
+    KnownFailures.Known known,
+    List<Confirmation> unconfirmed) {
   RunStatus.Result outcome() {
     return run.running() ? RunStatus.Result.RUNNING : obstacles().outcome();
+  }
+
+  /** Beside a saved failure, those that wait would tell nothing more. */
+  @Override
+  public List<Confirmation> unconfirmed() {
+    return run.hasFailure() || !known.failures().isEmpty() ? List.of() : unconfirmed;
   }
 
   Obstacles obstacles() {
@@ -46,12 +63,12 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
     if (run.tally.unfinished > 0) {
       return "Some trials did not run to their end";
     }
-    return UndecidedCells.why(cells)
+    return Optional.ofNullable(conclusion.undecided())
         .filter(any -> run.hasFailure())
         .map(why -> "In some trials, " + why)
         .or(this::disagreement)
         .or(this::untestedRebuild)
-        .orElse(scope.shortfall());
+        .orElse(conclusion.shortfall());
   }
 
   private Optional<String> untestedRebuild() {
@@ -80,6 +97,9 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
     if (!run.unverified.isEmpty()) {
       return Optional.of("The recheck of seed " + run.unverified.get(0) + " was inconclusive");
     }
+    if (!run.running() && !unconfirmed().isEmpty()) {
+      return Optional.of(ConfirmationText.reason(unconfirmed.get(0)));
+    }
     return known.alarms().stream()
         .findFirst()
         .map(other -> alarm.formatted(other.seed()) + " in run " + other.run().id());
@@ -104,6 +124,6 @@ record GateRule(Run run, Scope scope, Set<String> cells, KnownFailures.Known kno
     }
     return disagreement()
         .or(this::untestedRebuild)
-        .orElse(run.everySeedPassed() ? scope.shortfall() : null);
+        .orElse(run.everySeedPassed() ? conclusion.shortfall() : null);
   }
 }

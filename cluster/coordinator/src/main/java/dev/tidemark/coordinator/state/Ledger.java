@@ -11,6 +11,7 @@ import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Store;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import java.io.IOException;
@@ -88,14 +89,34 @@ public final class Ledger implements ReplicatedState {
     if (command instanceof Command.Save save) {
       return new Command.Reply(null, save(save, change, effects), null);
     }
+    if (command instanceof Command.Testify testify) {
+      Findings findings = new Findings(change);
+      testify.notes().forEach(findings::take);
+      findings.recount();
+      Command.Reply reply = execute(testify.save(), change, effects);
+      findings.finish(effects, testify.save().nowMillis());
+      effects.notes().addAll(testify.notes());
+      return reply;
+    }
     if (command instanceof Command.Contest contest) {
-      // In their order, and first, so that the entry's last verdict completes no contested run.
+      List<Findings.Note> notes = contest.notes().stream().map(Contests.Note::renewed).toList();
+      if (Versions.load(change).isAtLeast(ClusterVersion.V0_9)) {
+        // The leader made this entry just before the version was raised.
+        return execute(new Command.Testify(contest.save(), notes), change, effects);
+      }
       contest
           .notes()
           .forEach(note -> Contests.note(change, effects, note, contest.save().nowMillis()));
-      Command.Reply reply = execute(contest.save(), change, effects);
-      contest.notes().forEach(note -> Contests.announce(change, effects, note.trial()));
-      return reply;
+      effects.notes().addAll(notes);
+      return execute(contest.save(), change, effects);
+    }
+    if (command instanceof Command.Conclude conclude) {
+      Conclusion.store(change, conclude);
+      return Command.Reply.ofRun(conclude.run());
+    }
+    if (command instanceof Command.ChangeTrust trust) {
+      new TrustRule(change, effects, trust).apply();
+      return Command.Reply.ofRun(null);
     }
     if (command instanceof Command.Submit submit) {
       return Command.Reply.ofRun(new SubmitRule(change, effects, submit).apply(false));

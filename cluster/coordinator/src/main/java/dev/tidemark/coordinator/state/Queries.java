@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Store;
 import dev.tidemark.protocol.message.ApiError;
@@ -16,6 +17,7 @@ import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
@@ -29,6 +31,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +123,16 @@ public final class Queries {
     Run run = run(id);
     return new RunView(rows, run, book(run), new KnownFailures(rows))
         .status(standings.apply(run).orElse(null));
+  }
+
+  /** The command that fixes a run's outcome, if it is complete and that is still to do. */
+  public Optional<Command.Conclude> toConclude(String id) {
+    Run run = run(id);
+    if (!run.lacksConclusion() || !version().isAtLeast(ClusterVersion.V0_9)) {
+      return Optional.empty();
+    }
+    RunView view = new RunView(rows, run, book(run), new KnownFailures(rows));
+    return Optional.of(new Command.Conclude(id, view.conclusion()));
   }
 
   /** Read after the rows that refer to its cells, so that it has them all. */
@@ -305,8 +318,19 @@ public final class Queries {
             });
   }
 
-  public List<Contests.Finding> contests(Plan run) {
-    return Contests.of(rows, run);
+  /** The words on the run's seeds whose failures wait for a witness. */
+  public List<Word> findings(Plan run) {
+    LongPredicate own = seed -> run.seeds().indexOf(seed) >= 0;
+    List<Word> words = new ArrayList<>();
+    // The older table is read first, since the upgrade may move its rows at any moment.
+    Contests.of(rows, run.commitNumber()).forEach(finding -> words.add(finding.word()));
+    words.removeIf(word -> !own.test(word.verdict().seed()));
+    Findings.of(rows, run.commitNumber(), own, Integer.MAX_VALUE).values().forEach(words::addAll);
+    return words;
+  }
+
+  public Trust trust() {
+    return TrustRule.load(rows);
   }
 
   public boolean usesChunk(String sha256) {

@@ -123,6 +123,7 @@ final class RetentionRule {
     change.deleteRange(Key.rerunsOf(book.number()), Key.rerunsOf(book.number() + 1));
     change.deleteRange(Key.accountsOf(book.number()), Key.accountsOf(book.number() + 1));
     change.deleteRange(Key.submissionsOf(book.number()), Key.submissionsOf(book.number() + 1));
+    Findings.forget(change, book.number());
     change.delete(Key.commit(id));
     change.delete(Key.book(id));
   }

@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
@@ -61,9 +62,16 @@ public final class Run {
   @JsonInclude(JsonInclude.Include.NON_DEFAULT)
   boolean failedWithoutPrevious;
 
-  /** Its seeds with open {@link Contests}. */
+  /** Its seeds with open {@link Contests}, before cluster version 0.9. */
   @JsonInclude(JsonInclude.Include.NON_EMPTY)
   SortedSet<Long> contested = new TreeSet<>();
+
+  /** While it goes on, how many of its seeds are among the {@link Findings}. */
+  @JsonInclude(JsonInclude.Include.NON_DEFAULT)
+  int openSeeds;
+
+  /** Null until a leader has written it, which is just after the run completes. */
+  @Nullable Conclusion conclusion;
 
   int rechecksDue;
   int rechecksDone;
@@ -158,6 +166,23 @@ public final class Run {
     }
   }
 
+  /** The tally keeps only the first few seeds, so it cannot simply strike these off. */
+  void recountAlarms(Rows rows, Set<Long> lifted) {
+    Settings settings = Settings.load(rows);
+    tally.alarms = new Tally.Group();
+    plan.seeds()
+        .scanRows(
+            rows,
+            plan.commitNumber(),
+            0,
+            (seed, row) -> {
+              if (Saved.hasAlarm(row) && hasCounted(seed) && !lifted.contains(seed)) {
+                tally.alarms.add(seed, settings);
+              }
+              return true;
+            });
+  }
+
   private boolean wantsRecheck(Saved saved) {
     return switch (saved.verdict().outcome()) {
       case PASS -> plan.samples(saved.verdict().seed());
@@ -167,11 +192,7 @@ public final class Run {
   }
 
   boolean mayWantRecheck(long seed) {
-    return plan.samples(seed) || tally.firstOfItsKind(seed) || isContested(seed);
-  }
-
-  public boolean isContested(long seed) {
-    return contested.contains(seed);
+    return plan.samples(seed) || tally.firstOfItsKind(seed);
   }
 
   public boolean awaitsRecheck(Saved saved) {
@@ -214,7 +235,7 @@ public final class Run {
     if (hasFailure() && firstFailureAtMillis == 0) {
       firstFailureAtMillis = nowMillis;
     }
-    if (remaining() == 0 && rechecksDone == rechecksDue && contested.isEmpty()) {
+    if (remaining() == 0 && rechecksDone == rechecksDue && openSeeds == 0 && contested.isEmpty()) {
       end(RunStatus.State.COMPLETE, null, nowMillis);
     } else if (plan.options().failFast()
         && !isCounting()
@@ -223,7 +244,12 @@ public final class Run {
       end(RunStatus.State.FAILED_FAST, "Stopped at the first failure, as asked", nowMillis);
     }
     revision++;
+    boolean leavesSeedsOpen = !running() && openSeeds > 0;
+    openSeeds = running() ? openSeeds : 0;
     change.putJson(Key.run(plan.number()), this);
+    if (leavesSeedsOpen) {
+      Findings.forgetIfMoot(change, plan);
+    }
     if (!isActive()) {
       change.delete(Key.activeRun(plan.number()));
     }
@@ -241,6 +267,10 @@ public final class Run {
     return Stream.concat(tally.failures.values().stream(), Stream.of(tally.failedReruns))
         .flatMap(group -> group.seeds.stream())
         .findFirst();
+  }
+
+  public boolean lacksConclusion() {
+    return state == RunStatus.State.COMPLETE && conclusion == null;
   }
 
   /** Once true, it stays so. */
@@ -299,6 +329,7 @@ public final class Run {
   /** The origin has ended, but may have counted a disagreement since. */
   private Run echo(Run origin) {
     tally = origin.tally;
+    conclusion = origin.conclusion;
     revision = origin.revision;
     rechecksDue = origin.rechecksDue;
     rechecksDone = origin.rechecksDone;

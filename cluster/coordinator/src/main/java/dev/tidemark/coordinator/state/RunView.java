@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.coordinator.confirmation.Confirmation;
+import dev.tidemark.coordinator.confirmation.ConfirmationText;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -16,12 +18,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A run's row as the API shows it. It reads a few example verdicts, and scans nothing. */
 final class RunView {
+  private static final int UNCONFIRMED_SHOWN = 5;
+
   private final Rows rows;
   private final Run run;
   private final Plan plan;
@@ -48,9 +53,20 @@ final class RunView {
     gate =
         new GateRule(
             run,
-            scope,
+            run.conclusion != null ? run.conclusion : Conclusion.of(scope, coverage.keySet()),
             coverage.keySet(),
-            answers ? failures.of(plan, book) : KnownFailures.Known.NOTHING);
+            answers ? failures.of(plan, book) : KnownFailures.Known.NOTHING,
+            unconfirmed());
+  }
+
+  Conclusion conclusion() {
+    return gate.conclusion();
+  }
+
+  private List<Confirmation> unconfirmed() {
+    return Findings.of(rows, plan.commitNumber(), seed -> true, UNCONFIRMED_SHOWN).values().stream()
+        .map(words -> new Confirmation(words, TrustRule.load(rows).witnesses(), Set.of()))
+        .toList();
   }
 
   RunPage.Summary summary() {
@@ -117,6 +133,7 @@ final class RunView {
         inconclusives,
         tally.alarms.trials,
         tally.alarms.seeds.stream().map(this::alarm).toList(),
+        gate.unconfirmed().stream().map(ConfirmationText::shown).toList(),
         coverage,
         book.notes(),
         timing(),
@@ -164,7 +181,9 @@ final class RunView {
             && (run.everySeedPassed() || (upgraded && endedUnfailed));
     boolean alarmed = upgraded && gate.known().alarms().stream().anyMatch(this::isOfAnotherTrial);
     boolean doubted = upgraded && !gate.known().onOtherStamps().isEmpty();
-    return run.revision + (failed ? 1 : 0) + (alarmed ? 1 : 0) + (doubted ? 1 : 0);
+    // An alarm that is lifted no longer counts here, so that change must count for two.
+    long lifted = run.running() ? 0 : 2 * TrustRule.lifts(rows);
+    return run.revision + lifted + (failed ? 1 : 0) + (alarmed ? 1 : 0) + (doubted ? 1 : 0);
   }
 
   private boolean isOfAnotherTrial(KnownFailures.Alarm alarm) {
@@ -172,7 +191,7 @@ final class RunView {
   }
 
   private RunStatus.Alarm alarm(long seed) {
-    List<Reruns.Rerun> all = new ArrayList<>(List.of(new Reruns.Rerun(verdict(seed), null)));
+    List<Reruns.Rerun> all = new ArrayList<>(List.of(new Reruns.Rerun(verdict(seed), null, null)));
     all.addAll(Reruns.load(rows, plan.commitNumber(), seed).all());
     all.removeIf(rerun -> rerun.verdict().outcome() == Outcome.INCONCLUSIVE);
     if (all.stream()

@@ -9,13 +9,13 @@ import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The row of one (commit, seed): the first verdict, which never changes, and marks, which are only
- * ever added.
+ * The row of one (commit, seed): the first verdict, which never changes, and marks. Only {@link
+ * TrustRule} ever takes one of those away.
  *
  * @param verdict without its coverage
  * @param coverage a bitmap over the commit's {@link Book#cells}
- * @param worker the hash of the id of the worker that computed it
- * @param jdk that worker's, if it is known
+ * @param worker the hash of the machine that computed it
+ * @param jdk that machine's, if it is known
  */
 public record Saved(
     Verdict verdict, BitSet coverage, int worker, int process, int marks, @Nullable Integer jdk) {
@@ -49,6 +49,14 @@ public record Saved(
 
   Saved marked(int mark) {
     return new Saved(verdict, coverage, worker, process, marks | mark, jdk);
+  }
+
+  Saved without(int mark) {
+    return new Saved(verdict, coverage, worker, process, marks & ~mark, jdk);
+  }
+
+  static boolean hasAlarm(byte[] row) {
+    return (row[0] & ALARM) != 0;
   }
 
   byte[] encode() {

@@ -62,7 +62,7 @@ final class Sharing {
     String commit = null;
     for (String each : commitsOf(rows, pipeline, harness, content)) {
       commit = each;
-      if (runsOf(rows, each).anyMatch(Sharing::isSpoilt)
+      if ((runsOf(rows, each).anyMatch(Sharing::isSpoilt) || Findings.areUndecided(rows, each))
           && !(Labels.haveRevisions(rows) && isCrowded(rows, each))) {
         return each;
       }

@@ -230,7 +230,7 @@ final class SubmitRule {
     RunOptions had = run.plan.options();
     boolean stands =
         switch (run.state) {
-          case COMPLETE -> true;
+          case COMPLETE -> !Findings.areUndecided(change, run.plan.commit());
           case RUNNING, FAILED_FAST -> asked.failFast() || !had.failFast();
           case CANCELLED, ABANDONED, REFUSED -> false;
         };
@@ -254,7 +254,7 @@ final class SubmitRule {
     List<Long> extras =
         Stream.concat(
                 history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
-                Contests.undecidedSeeds(change, commit, book).limit(settings.failedSeeds()))
+                Findings.undecidedSeeds(change, commit, book).limit(settings.failedSeeds()))
             .filter(seed -> range.indexOf(seed) < 0)
             .distinct()
             .toList();
@@ -325,7 +325,7 @@ final class SubmitRule {
       Sharing.offer(change, submission.pipeline(), book.harness(), content, run.plan.commit());
     }
     Rebuilds.note(submission, run);
-    Contests.inherit(change, run);
+    Findings.inherit(change, run);
     change.put(Key.activeRun(run.plan.number()), new byte[0]);
     run.store(change, command.nowMillis());
     effects.runs().add(run);

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** The counts of a run's saved verdicts, kept as they are saved. Every number only rises. */
+/**
+ * The counts of a run's saved verdicts, kept as they are saved. Every number only rises, but for
+ * the alarms when an operator distrusts a machine.
+ */
 @JsonAutoDetect(fieldVisibility = JsonAutoDetect.Visibility.ANY)
 final class Tally {
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Ending;
@@ -83,6 +84,9 @@ final class VerdictRule {
     }
     boolean agrees = before.verdict().agreesWith(verdict);
     Saved after = (agrees ? before : saveBeside(before, verdict, execution)).marked(alarm);
+    if (agrees && before.has(Saved.HAS_RERUNS)) {
+      noteAgreement(seed, execution);
+    }
     boolean elsewhere =
         execution.process() != before.process()
             && (execution.worker() != before.worker() || execution.alone());
@@ -105,10 +109,14 @@ final class VerdictRule {
 
   private Saved saveBeside(Saved saved, Verdict verdict, Command.Execution execution) {
     Reruns reruns = Reruns.load(change, book.number(), verdict.seed());
-    List<Verdict> earlier = new ArrayList<>(List.of(saved.verdict()));
-    reruns.all().forEach(rerun -> earlier.add(rerun.verdict()));
+    if (reruns.all().isEmpty() && Versions.load(change).isAtLeast(ClusterVersion.V0_9)) {
+      // Before its first disagreement, a verdict is rechecked only by one that agrees.
+      reruns = new Reruns(reruns.all(), commit, saved.has(Saved.RECHECKED) ? null : saved.worker());
+    }
+    List<Verdict> earlier = reruns.trusted(saved.verdict(), TrustRule.load(change));
     Verdict whole = verdict.withCoverage(book.namesOf(coverage(execution)));
-    if (reruns.keep(new Reruns.Rerun(whole, execution.difference()))) {
+    Integer machine = reruns.commit() == null ? null : execution.worker();
+    if (reruns.keep(new Reruns.Rerun(whole, execution.difference(), machine))) {
       change.putJson(Key.then(Key.rerunsOf(book.number()), verdict.seed()), reruns);
     }
     boolean alarm =
@@ -118,6 +126,15 @@ final class VerdictRule {
         verdict.outcome() == Outcome.FAIL && saved.verdict().outcome() != Outcome.FAIL;
     return saved.marked(
         Saved.HAS_RERUNS | (alarm ? Saved.ALARM : 0) | (rerunFailed ? Saved.RERUN_FAILED : 0));
+  }
+
+  /** The verdict then stands, and so does its alarm, if its own machine is distrusted. */
+  private void noteAgreement(long seed, Command.Execution execution) {
+    Reruns reruns = Reruns.load(change, book.number(), seed);
+    if (reruns.savedOnlyOn() != null && reruns.savedOnlyOn() != execution.worker()) {
+      change.putJson(
+          Key.then(Key.rerunsOf(book.number()), seed), new Reruns(reruns.all(), commit, null));
+    }
   }
 
   static boolean contradict(Verdict one, Verdict other) {

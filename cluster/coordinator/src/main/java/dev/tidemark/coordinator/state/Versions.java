@@ -32,6 +32,7 @@ final class Versions {
   /** The format's number shuts out the releases that know no cluster version. */
   static void raise(Change change, ClusterVersion version) throws IOException {
     if (!load(change).isAtLeast(version)) {
+      boolean hadFindings = load(change).isAtLeast(ClusterVersion.V0_9);
       boolean hadRevisions = Labels.haveRevisions(change);
       if (version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9)) {
         // Until here a mark also kept the labels that were guessed to be its sizes.
@@ -42,6 +43,9 @@ final class Versions {
       requireSupported(change);
       if (!hadRevisions && Labels.haveRevisions(change)) {
         Sharing.offerOlderFailures(change);
+      }
+      if (!hadFindings && version.isAtLeast(ClusterVersion.V0_9)) {
+        Contests.moveToFindings(change);
       }
     }
   }

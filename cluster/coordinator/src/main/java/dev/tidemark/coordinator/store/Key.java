@@ -36,6 +36,15 @@ public final class Key {
     return new byte[] {'W'};
   }
 
+  public static byte[] trust() {
+    return new byte[] {'X'};
+  }
+
+  /** To how often an operator has lifted alarms. */
+  public static byte[] lifts() {
+    return new byte[] {'Y'};
+  }
+
   public static byte[] stopPermits() {
     return new byte[] {'P'};
   }
@@ -196,9 +205,22 @@ public final class Key {
     return then(new byte[] {'v'}, commitNumber);
   }
 
+  public static byte[] reruns() {
+    return new byte[] {'b'};
+  }
+
   /** Followed by a seed. */
   public static byte[] rerunsOf(long commitNumber) {
-    return then(new byte[] {'b'}, commitNumber);
+    return then(reruns(), commitNumber);
+  }
+
+  public static byte[] findings() {
+    return new byte[] {'w'};
+  }
+
+  /** Followed by a seed whose failure waits for a witness. */
+  public static byte[] findingsOf(long commitNumber) {
+    return then(findings(), commitNumber);
   }
 
   /** Followed by a seed. */
@@ -206,9 +228,13 @@ public final class Key {
     return then(new byte[] {'x'}, commitNumber);
   }
 
+  public static byte[] submissions() {
+    return new byte[] {'q'};
+  }
+
   /** Under it lie the ids of a commit's submissions. */
   public static byte[] submissionsOf(long commitNumber) {
-    return then(new byte[] {'q'}, commitNumber);
+    return then(submissions(), commitNumber);
   }
 
   /** To the id of the run that answered it. */
@@ -231,7 +257,7 @@ public final class Key {
     return submission(commitNumber, '\1' + revision + '\0' + branch);
   }
 
-  /** Likewise. Followed by a seed whose finding waits for a witness. */
+  /** Likewise. It held what {@link #findingsOf} does, until cluster version 0.9. */
   public static byte[] contestsOf(long commitNumber) {
     return submission(commitNumber, "\2");
   }

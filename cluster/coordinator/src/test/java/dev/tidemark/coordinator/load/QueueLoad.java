@@ -2,6 +2,7 @@ package dev.tidemark.coordinator.load;
 
 import dev.tidemark.coordinator.TestCluster;
 import dev.tidemark.coordinator.schedule.NodeClock;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.schedule.Scheduler;
 import dev.tidemark.coordinator.state.LedgerFixture;
 import dev.tidemark.protocol.jar.Folders;
@@ -93,7 +94,7 @@ public final class QueueLoad {
       timed(
           "reports",
           () -> scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())));
-      state.save(trial.commit(), result.verdict(), 1, 1, new Scheduler.Ruling(false, false, false));
+      state.save(trial.commit(), result.verdict(), 1, 1, new Ruling.Save(false, false, false));
       timed("reports", () -> scheduler.landed(List.of(trial)));
     }
     if (worker.poll.isDone()) {

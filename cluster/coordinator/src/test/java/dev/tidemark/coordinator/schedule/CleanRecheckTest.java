@@ -37,7 +37,7 @@ class CleanRecheckTest {
   @ParameterizedTest
   @CsvSource({"1,1,0", "1,300,0", "2,8,0", "2,8,300", "20,300,0", "20,3000,0", "20,3000,300"})
   void aFailureThatTheLeakHidesFailsTheRun(int workers, int trials, int electionAtMillis) {
-    for (Model worker : fleet.add(workers, 2, 100)) {
+    for (Model worker : fleet.addWholeFleet(workers, 2, 100)) {
       worker.cleanVerdict = seed -> Stubs.fail(seed, FindingKind.LOST);
       worker.coldMillis = 2_000;
     }
@@ -66,14 +66,14 @@ class CleanRecheckTest {
 
   @Test
   void aFailureThatRecursInTheOnlyWarmRunnerBarsAPass() {
-    Model worker = fleet.add(1, 1, 100).get(0);
+    Model worker = fleet.addWholeFleet(1, 1, 100).get(0);
     worker.verdict = seed -> seed == 7 ? Stubs.fail(seed, FindingKind.LOST) : Stubs.pass(seed);
     worker.cleanVerdict = Stubs::pass;
 
     RunStatus ended = fleet.finish(fleet.submit("a", 20));
 
     assertThat(ended.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
-    assertThat(ended.reason()).contains("Seed 7", "does not replay");
+    assertThat(ended.reason()).contains("seed 7", "does not replay");
   }
 
   @Test

@@ -1,12 +1,18 @@
 package dev.tidemark.coordinator.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.TestCluster;
 import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
+import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
+import dev.tidemark.protocol.message.Trust;
+import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -21,6 +27,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No finding is saved, or dropped, on one execution's word. Time is simulated. */
 class ConfirmedFindingsTest {
@@ -66,12 +73,46 @@ class ConfirmedFindingsTest {
   }
 
   @Test
-  void aLoneWorkersFindingThatDoesNotRecurIsNotSaved() {
+  void aLoneWorkersFindingThatDoesNotRecurIsAnAlarmAtOnce_andIsNotSaved() {
     Set<Long> tried = new HashSet<>();
-    fleet.add(1, 1, 50).get(0).verdict =
-        seed -> seed % 7 == 3 && tried.add(seed) ? lost(seed) : Stubs.pass(seed);
+    fleet.addWholeFleet(1, 1, 50).get(0).verdict =
+        seed -> seed == 3 && tried.add(seed) ? lost(seed) : Stubs.pass(seed);
 
-    assertThat(fleet.finish(fleet.submit("a", 30)).outcome()).isEqualTo(Result.PASS);
+    RunStatus ended = fleet.finish(fleet.submit("a", 30));
+
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(ended.reason()).contains("Determinism alarm: seed 3", "machine worker-0");
+    assertThat(ended.failed()).isZero();
+    assertThat(fleet.nowMillis).isLessThan(5_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 50})
+  void aWrongJobIsRedAfterTwoExecutions_whichServeAsItsRecheck(int workers) {
+    fleet
+        .addWholeFleet(workers, 1, 1_000)
+        .forEach(worker -> worker.verdict = ConfirmedFindingsTest::lost);
+
+    RunStatus ended = fleet.finish(fleet.state.submit("a", RunOptions.of(1, 0L, 0)));
+
+    assertThat(ended.failed()).isOne();
+    assertThat(ended.rechecksDone()).isOne();
+    assertThat(fleet.executions()).isEqualTo(2);
+  }
+
+  @Test
+  void workersOnOneMachineDoNotConfirmEachOther_untilTheOperatorSaysThatItIsTheOnlyOne() {
+    for (int i = 0; i < 3; i++) {
+      var info = new WorkerInfo("pod-" + i, TestCluster.HARNESS, 1, 0, 0, i, "node");
+      fleet.workers.add(new Model(info, 50));
+    }
+    fleet.workers.forEach(worker -> worker.verdict = ConfirmedFindingsTest::lost);
+    RunStatus run = fleet.submit("a", 6);
+    fleet.runFor(120_000);
+    assertThat(fleet.state.status(run.run()).failed()).isZero();
+
+    fleet.change(Trust.Change.toWitnesses(1));
+    assertThat(fleet.finish(run).failed()).isEqualTo(6);
   }
 
   @Test
@@ -81,41 +122,90 @@ class ConfirmedFindingsTest {
 
     RunStatus tied = fleet.finish(fleet.submit("a", 6));
     assertThat(tied.outcome()).isEqualTo(Result.INCONCLUSIVE);
-    assertThat(tied.reason()).contains("fails on worker-0", "disagree");
+    assertThat(tied.reason()).contains("fails on machine worker-0", "A third machine");
 
     fleet.add(1, 1, 500);
     assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.PASS);
   }
 
-  @Test
-  void aWrongJobWaitsAMinuteForAWorkerThatIsAway_andThenFails() {
-    fleet.add(1, 1, 50).get(0).verdict = ConfirmedFindingsTest::lost;
-    Model away = fleet.add(1, 1, 50).get(0);
-    fleet.runFor(5_000);
-    away.alive = false;
-    RunStatus run = fleet.submit("a", 6);
+  @ParameterizedTest
+  @CsvSource({"true,FAIL", "false,PASS"})
+  void aFailureThatOnlyOneMachineHasSeenIsShownButNeverSaved(boolean isWrong, Result outcome) {
+    Model finder = fleet.add(1, 1, 50).get(0);
+    finder.verdict = ConfirmedFindingsTest::lost;
 
-    fleet.runFor(50_000);
-    assertThat(fleet.scheduler.obstacle(fleet.state.queries.run(run.run())).orElse(""))
-        .contains("fails on worker worker-0");
-    assertThat(fleet.finish(run).failed()).isEqualTo(6);
+    RunStatus ended = fleet.finish(fleet.submit("a", 6));
+
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(ended.saved()).isZero();
+    assertThat(ended.reason()).contains("fails on machine worker-0", "cluster witnesses 1");
+    assertThat(ended.unconfirmed()).isNotEmpty();
+    assertThat(ended.unconfirmed().get(0).example().findings().get(0).kind())
+        .isEqualTo(FindingKind.LOST);
+    assertThat(ended.unconfirmed().get(0).failedOn()).containsExactly("worker-0");
+
+    fleet.add(2, 1, 50).forEach(each -> each.verdict = isWrong ? finder.verdict : Stubs::pass);
+    RunStatus again = fleet.finish(fleet.submit("a", 6));
+    assertThat(again.outcome()).isEqualTo(outcome);
+    assertThat(again.unconfirmed()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 2_000})
+  void theAlarmsOfASickMachinesPassesStayUntilItIsDistrusted(int sickMillis) {
+    fleet.add(1, 1, sickMillis).get(0).verdict = seed -> Stubs.pass(seed, "sick");
+    fleet.add(2, 1, 500);
+    RunStatus ended = fleet.finish(fleet.state.submit("a", RunOptions.of(40, 0L, 1)));
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+
+    fleet.change(Trust.Change.distrusting("worker-0"));
+
+    RunStatus lifted = fleet.state.status(ended.run());
+    assertThat(lifted.outcome()).isEqualTo(Result.PASS);
+    assertThat(lifted.alarmCount()).isZero();
+    assertThat(lifted.revision()).isGreaterThan(ended.revision());
   }
 
   @Test
-  void aSickWorkersPassWithOtherDigestsRaisesAnAlarmThatStays() {
-    fleet.add(1, 1, 50).get(0).verdict = seed -> Stubs.pass(seed, "sick");
-    fleet.add(2, 1, 500);
+  void anAlarmBetweenTwoOtherMachinesOutlastsTheDistrustOfAThird() {
+    for (Model worker : fleet.add(3, 1, 100)) {
+      worker.verdict = seed -> Stubs.pass(seed, worker.info.id());
+    }
+    RunStatus ended = fleet.finish(fleet.state.submit("a", RunOptions.of(60, 0L, 1)));
 
-    assertThat(fleet.finish(fleet.state.submit("a", RunOptions.of(6, 0L, 1))).outcome())
-        .as("expected to fail: sick-machine-is-believed-alone")
-        .isEqualTo(Result.INCONCLUSIVE);
+    fleet.change(Trust.Change.distrusting("worker-0"));
+
+    RunStatus after = fleet.state.status(ended.run());
+    assertThat(after.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(after.alarmCount()).isPositive().isLessThan(ended.alarmCount());
+  }
+
+  @Test
+  void aDistrustedMachineGetsNoTrialsUntilItIsRestored() {
+    Model sick = fleet.add(3, 1, 50).get(0);
+    fleet.state.apply(new Command.ChangeTrust(Trust.Change.distrusting("worker-0"), true, 0));
+    fleet.elect();
+    fleet.finish(fleet.submit("a", 30));
+    assertThat(sick.executions).isZero();
+
+    fleet.change(Trust.Change.restoring("worker-0"));
+    fleet.finish(fleet.submit("b", 30));
+    assertThat(sick.executions).isPositive();
+  }
+
+  @Test
+  void aMachineThatNobodyKnowsCannotBeDistrusted() {
+    assertThatThrownBy(() -> fleet.change(Trust.Change.distrusting("wroker-0")))
+        .isInstanceOf(ApiException.class)
+        .hasMessageContaining("No worker is on machine 'wroker-0'");
+    assertThat(fleet.state.queries.trust().distrusted()).isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"1", "2", "20"})
   void failuresThatAllDifferRaiseAnAlarmThoughTheRecheckAgrees(int workers) {
     AtomicInteger executions = new AtomicInteger();
-    for (Model worker : fleet.add(workers, 1, 50)) {
+    for (Model worker : fleet.addWholeFleet(workers, 1, 50)) {
       worker.verdict =
           seed ->
               seed == 3
@@ -131,9 +221,9 @@ class ConfirmedFindingsTest {
 
   @ParameterizedTest
   @CsvSource({"1", "2", "20"})
-  void aJobThatFailsOnceAndNeverReplaysFailsWithAnAlarm(int workers) {
+  void aJobThatFailsOnceAndNeverReplaysEndsWithAnAlarm(int workers) {
     AtomicInteger executions = new AtomicInteger();
-    for (Model worker : fleet.add(workers, 1, 50)) {
+    for (Model worker : fleet.addWholeFleet(workers, 1, 50)) {
       worker.verdict =
           seed ->
               seed != 3
@@ -145,8 +235,8 @@ class ConfirmedFindingsTest {
 
     RunStatus ended = fleet.finish(fleet.submit("a", 6));
 
-    assertThat(ended.state()).isEqualTo(RunStatus.State.COMPLETE);
-    assertThat(ended.outcome()).isEqualTo(Result.FAIL);
-    assertThat(ended.alarmCount()).isOne();
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(ended.reason()).startsWith("Determinism alarm: seed 3");
+    assertThat(fleet.nowMillis).isLessThan(5_000);
   }
 }

@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.TestCluster;
+import dev.tidemark.coordinator.service.SaveEntry;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.LedgerFixture;
+import dev.tidemark.coordinator.state.VerdictCodec;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.LeaseRequest;
@@ -13,6 +16,7 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Shortcuts;
 import dev.tidemark.verdict.Verdict;
@@ -73,7 +77,6 @@ final class FleetSimulation implements AutoCloseable {
     String handsBack = "";
 
     boolean alive = true;
-    boolean tellsUptime;
     int executions;
     int cleanExecutions;
     CompletableFuture<Lease> poll = CompletableFuture.completedFuture(Lease.of(List.of()));
@@ -105,14 +108,13 @@ final class FleetSimulation implements AutoCloseable {
 
     Heartbeat heartbeat(long nowMillis) {
       return new Heartbeat(
-              info,
-              endsAtMillis.keySet().stream()
-                  .map(
-                      trial ->
-                          new Heartbeat.Running(trial.id(), loops.test(trial.id()) ? 1 : nowMillis))
-                  .toList(),
-              waiting.stream().map(Lease.Trial::id).toList())
-          .after(tellsUptime ? nowMillis : 0);
+          info,
+          endsAtMillis.keySet().stream()
+              .map(
+                  trial ->
+                      new Heartbeat.Running(trial.id(), loops.test(trial.id()) ? 1 : nowMillis))
+              .toList(),
+          waiting.stream().map(Lease.Trial::id).toList());
     }
 
     List<TrialId> holding() {
@@ -126,9 +128,15 @@ final class FleetSimulation implements AutoCloseable {
   final List<Model> workers = new ArrayList<>();
   Scheduler scheduler;
   long nowMillis;
+  private int runners;
 
   FleetSimulation(Path folder) throws IOException {
+    this(folder, ClusterVersion.CURRENT);
+  }
+
+  FleetSimulation(Path folder, ClusterVersion version) throws IOException {
     state = new LedgerFixture(folder);
+    state.apply(new Command.Raise(version));
     state.listeners.add(effects -> scheduler.applied(effects));
     elect();
   }
@@ -139,6 +147,16 @@ final class FleetSimulation implements AutoCloseable {
     }
     scheduler = new Scheduler(state.queries, new NodeClock(() -> nowMillis, () -> nowMillis));
     scheduler.inherit();
+  }
+
+  void change(Trust.Change change) {
+    state.apply(new Command.ChangeTrust(change, false, nowMillis));
+  }
+
+  /** As an operator would, it makes a lone worker its own witness. */
+  List<Model> addWholeFleet(int count, int slots, long trialMillis) {
+    change(Trust.Change.toWitnesses(Math.min(count, Trust.USUAL_WITNESSES)));
+    return add(count, slots, trialMillis);
   }
 
   List<Model> add(int count, int slots, long trialMillis) {
@@ -219,7 +237,7 @@ final class FleetSimulation implements AutoCloseable {
 
   private void report(Model worker, Lease.Trial trial) {
     int process =
-        trial.recheck() == null ? worker.info.id().hashCode() : trial.recheck().avoidProcess() + 1;
+        trial.clean() || trial.recheck() != null ? ++runners : worker.info.id().hashCode();
     LongFunction<Verdict> verdict =
         trial.clean() && worker.cleanVerdict != null ? worker.cleanVerdict : worker.verdict;
     var result =
@@ -235,26 +253,10 @@ final class FleetSimulation implements AutoCloseable {
             worker.cleanVerdict != null && !trial.clean(),
             true,
             null);
-    Scheduler.Ruling ruling =
-        scheduler.reported(new Report(worker.info, List.of(result), List.of(), List.of())).get(0);
-    if (ruling.contest() != null) {
-      state.apply(
-          new Command.Contest(
-              new Command.Save(List.of(), List.of(), List.of(), List.of(), 0),
-              List.of(ruling.contest())));
-    }
-    if (!ruling.withheld()) {
-      state.save(result.commit(), result.verdict(), worker.info.id().hashCode(), process, ruling);
-    }
-    Scheduler.Dissent dissent = ruling.dissent();
-    if (dissent != null) {
-      state.save(
-          result.commit(),
-          dissent.result().verdict(),
-          dissent.worker().hashCode(),
-          dissent.result().process(),
-          ruling);
-    }
+    Report report = new Report(worker.info, List.of(result), List.of(), List.of());
+    SaveEntry entry = new SaveEntry(state.queries.version());
+    entry.add(report, List.of(VerdictCodec.encode(result.verdict())), scheduler.reported(report));
+    state.apply(entry.command(List.of(), 2_000));
     scheduler.landed(List.of(trial.id()));
   }
 

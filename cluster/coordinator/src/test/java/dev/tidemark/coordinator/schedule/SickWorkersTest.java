@@ -10,6 +10,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
 import dev.tidemark.protocol.message.RunStatus.State;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.FindingKind;
@@ -64,7 +65,7 @@ class SickWorkersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1,0.01", "2,0.01", "2,1", "20,0.5"})
+  @CsvSource({"2,0.01", "2,1", "20,0.5"})
   void oneWorkersExceptionFailsNoRightJobEvenInARecheck(int sound, double recheck) {
     fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
     fleet.add(sound, 2, 500);
@@ -76,20 +77,20 @@ class SickWorkersTest {
 
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 1})
-  void aSickWorkerDoesNotConfirmItselfWhileTheSoundOneIsAway(double recheck) {
+  void aSickWorkerDoesNotConfirmItselfWhileTheSoundOnesAreAway(double recheck) {
     Model sick = fleet.add(1, 2, 50).get(0);
-    Model sound = fleet.add(1, 2, 500).get(0);
+    List<Model> sound = fleet.add(2, 2, 500);
     // So the first seeds need only a recheck.
     fleet.finish(fleet.state.submit("a", RunOptions.of(4, 0L, 0)));
     sick.verdict = DISK_ERROR;
-    sound.alive = false;
+    sound.forEach(worker -> worker.alive = false);
     RunStatus run = fleet.state.submit("a", RunOptions.of(200, 0L, recheck));
     fleet.runFor(60_000);
 
     assertThat(fleet.scheduler.obstacle(fleet.state.queries.run(run.run())).orElse(""))
-        .contains("throws on worker worker-0");
+        .contains("throws on machine worker-0");
     assertThat(sick.executions).isLessThan(50);
-    sound.alive = true;
+    sound.forEach(worker -> worker.alive = true);
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 
@@ -98,16 +99,19 @@ class SickWorkersTest {
   void aSickWorkerUnderANewNameIsNotItsOwnSecondWitness(int downMillis, boolean soundIsBusy) {
     Model sick = fleet.add(1, 2, 50).get(0);
     sick.verdict = DISK_ERROR;
-    Model sound = fleet.add(1, 1, 30_000).get(0);
-    sound.alive = soundIsBusy;
+    List<Model> sound = fleet.add(2, 1, 30_000);
+    sound.forEach(worker -> worker.alive = soundIsBusy);
     RunStatus run = fleet.submit("a", 6);
     fleet.runFor(6_000);
     sick.alive = false;
     fleet.runFor(downMillis);
-    fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
+    Model renamed =
+        new Model(new WorkerInfo("renamed", TestCluster.HARNESS, 2, 0, 0, 1, "worker-0"), 50);
+    renamed.verdict = DISK_ERROR;
+    fleet.workers.add(renamed);
     fleet.runFor(10_000);
 
-    sound.alive = true;
+    sound.forEach(worker -> worker.alive = true);
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 
@@ -120,16 +124,16 @@ class SickWorkersTest {
     RunStatus ended = fleet.finish(fleet.submit("a", 1));
 
     assertThat(ended.saved()).isZero();
-    assertThat(ended.reason()).contains("no worker that could confirm");
+    assertThat(ended.reason()).contains("throws on machine worker-0");
   }
 
   @Test
   void aDeadProcessThatIsHeardLateIsNoSecondWitnessForItsMachine() {
-    Model sound = fleet.add(1, 1, 30_000).get(0);
+    Model sound = fleet.add(2, 1, 30_000).get(0);
     for (int life = 0; life < 2; life++) {
-      var start = new WorkerInfo.Start(7, 1_000L * life);
       Model sick =
-          new Model(new WorkerInfo("sick-" + life, sound.info.harness(), 2, 0, 0, life, start), 50);
+          new Model(
+              new WorkerInfo("sick-" + life, sound.info.harness(), 2, 0, 0, life, "sick"), 50);
       sick.verdict = DISK_ERROR;
       fleet.workers.add(sick);
     }
@@ -223,14 +227,14 @@ class SickWorkersTest {
   @ValueSource(ints = {5, 5_000})
   void anExceptionDoesNotOutvoteATrialThatRanToItsEndUndecided(int sickMillis) {
     fleet.add(1, 2, sickMillis).get(0).verdict = DISK_ERROR;
-    Model sound = fleet.add(1, 2, 500).get(0);
-    sound.verdict = endsAs(Ending.Kind.UNASSUMED);
+    List<Model> sound = fleet.add(2, 2, 500);
+    sound.forEach(worker -> worker.verdict = endsAs(Ending.Kind.UNASSUMED));
 
     RunStatus ended = fleet.finish(fleet.submit("a", 12));
 
     assertThat(ended.state()).isEqualTo(State.COMPLETE);
     assertThat(saved(ended, 12)).allMatch(verdict -> verdict.ending() == Ending.Kind.UNASSUMED);
-    assertThat(fleet.scheduler.isSetAside(sound.info.id())).isFalse();
+    assertThat(sound).noneMatch(worker -> fleet.scheduler.isSetAside(worker.info.id()));
   }
 
   @Test
@@ -242,17 +246,23 @@ class SickWorkersTest {
     assertThat(fleet.scheduler.isSetAside(sound.info.id())).isTrue();
     sick.verdict = DISK_ERROR;
     sound.verdict = Stubs::pass;
+    fleet.addWithHeap(256);
 
     assertThat(fleet.finish(fleet.submit("small", 6)).outcome()).isEqualTo(Result.PASS);
   }
 
   @Test
-  void aWrongJobStillFailsIfTheOnlyOtherWorkerIsTooSmallForIt() {
+  void aWrongJobFailsOnTheOnlyMachineThatIsLargeEnoughOnceTheOperatorSaysSo() {
     Model able = fleet.addWithHeap(4_096);
     fleet.addWithHeap(32).verdict = NO_HEAP;
     fleet.finish(fleet.submit("a", 20));
     able.verdict = OWN_BUG;
 
+    RunStatus alone = fleet.finish(fleet.submit("b", 6));
+    assertThat(alone.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(alone.unconfirmed()).isNotEmpty();
+
+    fleet.change(Trust.Change.toWitnesses(1));
     assertThat(fleet.finish(fleet.submit("b", 6)).failed()).isEqualTo(6);
   }
 
@@ -264,7 +274,7 @@ class SickWorkersTest {
     RunStatus run = fleet.submit("a", 6);
     fleet.runFor(15_000);
     older.alive = false;
-    fleet.workers.add(new Model(new WorkerInfo("sound", TestCluster.HARNESS, 1), 100));
+    fleet.add(2, 1, 100);
 
     assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
@@ -283,7 +293,7 @@ class SickWorkersTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 5})
   void anExceptionIsConfirmedOnlyOnceInARun(int workers) {
-    fleet.add(workers, 2, 100).forEach(worker -> worker.verdict = OWN_BUG);
+    fleet.addWholeFleet(workers, 2, 100).forEach(worker -> worker.verdict = OWN_BUG);
 
     RunStatus ended = fleet.finish(fleet.submit("a", 200));
 
@@ -292,11 +302,14 @@ class SickWorkersTest {
   }
 
   @Test
-  void theOnlyWorkersExceptionIsDroppedIfANewRunnerDoesNotSeeIt() {
-    Model only = fleet.add(1, 1, 100).get(0);
+  void theOnlyWorkersExceptionIsAnAlarmIfANewRunnerDoesNotSeeIt() {
+    Model only = fleet.addWholeFleet(1, 1, 100).get(0);
     only.verdict = seed -> only.executions == 3 ? DISK_ERROR.apply(seed) : Stubs.pass(seed);
 
-    assertThat(fleet.finish(fleet.submit("a", 10)).outcome()).isEqualTo(Result.PASS);
+    RunStatus ended = fleet.finish(fleet.submit("a", 10));
+
+    assertThat(ended.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(ended.reason()).startsWith("Determinism alarm");
   }
 
   @ParameterizedTest

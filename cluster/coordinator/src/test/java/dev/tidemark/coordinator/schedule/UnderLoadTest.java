@@ -127,11 +127,7 @@ class UnderLoadTest {
       for (int seed = 0; seed < 4; seed++) {
         int first = fleet.workers.get(seed % 2).info.id().hashCode();
         fleet.state.save(
-            run.commitId(),
-            Stubs.pass(seed),
-            first,
-            first,
-            new Scheduler.Ruling(false, false, false));
+            run.commitId(), Stubs.pass(seed), first, first, new Ruling.Save(false, false, false));
       }
       runs.add(run);
     }

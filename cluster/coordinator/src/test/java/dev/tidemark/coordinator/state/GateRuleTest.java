@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.Stubs;
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Obstacles;
 import dev.tidemark.protocol.message.RunOptions;
@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -26,7 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each defect takes green away, with or without a failure that a list could excuse. */
 class GateRuleTest {
-  private static final Scheduler.Ruling CONFIRMED = new Scheduler.Ruling(true, false, false);
+  private static final Ruling.Save CONFIRMED = new Ruling.Save(true, false, false);
 
   enum Defect {
     NONE,
@@ -106,6 +107,37 @@ class GateRuleTest {
     RunStatus run = runWith(Stubs.fail(0, FindingKind.LOST), defect);
 
     assertThat(requireNonNull(run.obstacles()).doubt() == null).isEqualTo(defect == Defect.NONE);
+  }
+
+  /** The other release reads the same coverage the other way round. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "TARGET_MISSED"})
+  void aRunKeepsTheOutcomeThatAnotherReleaseGaveIt(Defect defect) {
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+    RunStatus own = runWith(Stubs.pass(0), defect);
+    Command.Conclude ownReading = state.queries.toConclude(own.run()).orElseThrow();
+
+    String shortfall = defect == Defect.NONE ? "A later release asks for more" : null;
+    state.apply(new Command.Conclude(own.run(), new Conclusion(null, shortfall)));
+    state.apply(ownReading);
+
+    RunStatus shown = state.status(own.run());
+    assertThat(shown.outcome()).isNotEqualTo(own.outcome());
+    assertThat(shown.reason()).isEqualTo(shortfall);
+    assertThat(state.queries.runs(null, null, 1).runs().get(0).outcome())
+        .isEqualTo(shown.outcome());
+    assertThat(state.queries.toConclude(own.run())).isEmpty();
+  }
+
+  @Test
+  void aLaterFailureTakesAConcludedPassAway() {
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+    RunStatus passed = runWith(Stubs.pass(0), Defect.NONE);
+    state.apply(state.queries.toConclude(passed.run()).orElseThrow());
+
+    save(submit(9, 1), Stubs.fail(9, FindingKind.LOST));
+
+    assertThat(state.status(passed.run()).outcome()).isEqualTo(RunStatus.Result.FAIL);
   }
 
   @ParameterizedTest

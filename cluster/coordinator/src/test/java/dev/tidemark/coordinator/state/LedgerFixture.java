@@ -2,7 +2,7 @@ package dev.tidemark.coordinator.state;
 
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.TestCluster;
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.store.Database;
 import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.protocol.message.ApiException;
@@ -104,11 +104,11 @@ public final class LedgerFixture implements AutoCloseable {
 
   /** By a worker that has one process, of its own number. */
   Receipt.Fate save(RunStatus run, Verdict verdict, int worker) {
-    return save(run.commitId(), verdict, worker, worker, new Scheduler.Ruling(false, false, false));
+    return save(run.commitId(), verdict, worker, worker, new Ruling.Save(false, false, false));
   }
 
   public Receipt.Fate save(
-      String commit, Verdict verdict, int worker, int process, Scheduler.Ruling ruling) {
+      String commit, Verdict verdict, int worker, int process, Ruling.Save ruling) {
     BitSet coverage = new BitSet();
     coverage.set(0, verdict.coverage().size());
     var execution =
@@ -133,7 +133,7 @@ public final class LedgerFixture implements AutoCloseable {
 
   /** By a worker that has yet to find where its trace differs. */
   void forewarn(RunStatus run, Verdict verdict, int worker) {
-    save(run.commitId(), verdict, worker, worker, new Scheduler.Ruling(false, false, true));
+    save(run.commitId(), verdict, worker, worker, new Ruling.Save(false, false, true));
   }
 
   @Override

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt.Fate;
 import dev.tidemark.protocol.message.RunOptions;
@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The promises about commits, runs and verdicts, one command at a time. */
 class LedgerTest {
-  private static final Scheduler.Ruling CONFIRMED = new Scheduler.Ruling(true, false, false);
+  private static final Ruling.Save CONFIRMED = new Ruling.Save(true, false, false);
 
   @TempDir Path folder;
   private LedgerFixture state;
@@ -110,8 +110,8 @@ class LedgerTest {
   void aRunPassesOnlyOnceAnotherProcessOnAnotherWorkerHasRecheckedItsSample() {
     RunStatus run = submit(1, 0.01);
     state.save(run, pass(0), 1);
-    state.save(run.commitId(), pass(0), 1, 1, new Scheduler.Ruling(false, true, false));
-    state.save(run.commitId(), pass(0), 1, 99, new Scheduler.Ruling(false, false, false));
+    state.save(run.commitId(), pass(0), 1, 1, new Ruling.Save(false, true, false));
+    state.save(run.commitId(), pass(0), 1, 99, new Ruling.Save(false, false, false));
     assertThat(now(run).outcome()).isEqualTo(Result.RUNNING);
     state.save(run, pass(0), 2);
     assertThat(now(run).outcome()).isEqualTo(Result.PASS);

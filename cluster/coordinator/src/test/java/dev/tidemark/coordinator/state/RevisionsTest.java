@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Jar;
@@ -263,7 +263,7 @@ class RevisionsTest {
         Verdict.inconclusive(first.firstSeed(), "It exits"),
         1,
         1,
-        new Scheduler.Ruling(true, false, false));
+        new Ruling.Save(true, false, false));
 
     RunStatus anew = gate.apply("c2");
     assertThat(anew.commitId()).isNotEqualTo(first.commitId());

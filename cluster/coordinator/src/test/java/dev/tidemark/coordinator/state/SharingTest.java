@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
-import dev.tidemark.coordinator.schedule.Scheduler;
+import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Label;
@@ -118,7 +118,7 @@ class SharingTest {
         Verdict.inconclusive(0, "No heap"),
         1,
         1,
-        new Scheduler.Ruling(true, false, false));
+        new Ruling.Save(true, false, false));
     age(RETENTION - 1);
     RunStatus anew = passed("anew");
     assertThat(anew.commitId()).isNotEqualTo(first.commitId());
@@ -241,7 +241,7 @@ class SharingTest {
   @Test
   void aNewLabelTriesAgainAfterALackOfHeapUnlessASeedHasFailed() {
     Verdict lack = Verdict.inconclusive(0, new Ending(Ending.Kind.EXHAUSTED, "Out of heap"));
-    var confirmed = new Scheduler.Ruling(true, false, false);
+    var confirmed = new Ruling.Save(true, false, false);
     state.save(submit("first", TWO).commitId(), lack, 1, 1, confirmed);
     RunStatus second = submit("second", TWO);
     assertThat(second.saved()).isZero();

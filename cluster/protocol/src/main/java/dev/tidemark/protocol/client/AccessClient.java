@@ -6,12 +6,13 @@ import dev.tidemark.protocol.http.Failover;
 import dev.tidemark.protocol.message.Issuer;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Token;
+import dev.tidemark.protocol.message.Trust;
 import java.util.List;
 import java.util.UUID;
 
 /**
- * Teams, tokens and authorities. Each call can be repeated, and throws as {@link ClusterClient}
- * does.
+ * Teams, tokens, authorities, and trust in machines. Each call can be repeated, and throws as
+ * {@link ClusterClient} does.
  */
 public final class AccessClient {
   private static final int CHANGE_MILLIS = 30_000;
@@ -56,6 +57,14 @@ public final class AccessClient {
   /** Retires every other authority that signs for the same nodes. */
   public void trustOnly(Issuer issuer) {
     post("/v1/authorities/retire-others", issuer);
+  }
+
+  public Trust machines() {
+    return failover.call(Call.get("/v1/trust")).as(Trust.class);
+  }
+
+  public Trust change(Trust.Change change) {
+    return post("/v1/trust", change).as(Trust.class);
   }
 
   private Answer post(String path, Object body) {

@@ -9,24 +9,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param waiting trials that are leased but not begun, or finished but not acknowledged
  * @param leaving the worker takes no more trials, and has let go of those that it does not list
- * @param upMillis for how long its process has run
  */
 public record Heartbeat(
-    WorkerInfo worker,
-    List<Running> running,
-    List<TrialId> waiting,
-    boolean leaving,
-    long upMillis) {
+    WorkerInfo worker, List<Running> running, List<TrialId> waiting, boolean leaving) {
 
   @JsonCreator
   public Heartbeat {}
 
   public Heartbeat(WorkerInfo worker, List<Running> running, List<TrialId> waiting) {
-    this(worker, running, waiting, false, 0);
-  }
-
-  public Heartbeat after(long millis) {
-    return new Heartbeat(worker, running, waiting, leaving, millis);
+    this(worker, running, waiting, false);
   }
 
   /** A trial under way, and its logical progress. */

@@ -36,6 +36,8 @@ import org.jspecify.annotations.Nullable;
  * @param notChecked what none of its trials put to the test
  * @param sets the {@code --set} flags with which it was submitted
  * @param alarms the first few of {@code alarmCount}
+ * @param unconfirmed the first few failures of its commit that wait for a witness. While there is
+ *     one, the run does not pass
  * @param team the owner of its pipeline
  * @param queue null once it has ended
  * @param obstacles all that keeps it from passing; null unless it has failed
@@ -68,6 +70,7 @@ public record RunStatus(
     List<InconclusiveGroup> inconclusives,
     int alarmCount,
     List<Alarm> alarms,
+    List<Unconfirmed> unconfirmed,
     Map<String, Integer> coverage,
     List<String> notes,
     Timing timing,
@@ -78,6 +81,11 @@ public record RunStatus(
     String team,
     @Nullable Standing queue,
     @Nullable Obstacles obstacles) {
+
+  public RunStatus {
+    // A coordinator of 0.8.0 sends none.
+    unconfirmed = unconfirmed == null ? List.of() : unconfirmed;
+  }
 
   /** Whether the run goes on, and if not, what ended it. */
   public enum State {
@@ -120,6 +128,15 @@ public record RunStatus(
 
   /** The inconclusive trials whose reasons begin alike, with the first one's reason in full. */
   public record InconclusiveGroup(String reason, int trials, List<String> seeds) {}
+
+  /**
+   * A failure that is not saved, since it may be a machine's.
+   *
+   * @param example the first failed execution, without its coverage
+   * @param failedOn machines
+   * @param passedOn machines
+   */
+  public record Unconfirmed(Verdict example, List<String> failedOn, List<String> passedOn) {}
 
   /** Two conclusive executions of one seed that differ. */
   public record Alarm(String seed, String message) {}

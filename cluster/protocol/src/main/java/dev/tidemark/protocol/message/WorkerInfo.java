@@ -1,7 +1,6 @@
 package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Who a worker is. Every message of a worker carries it, so a new leader needs no registration.
@@ -11,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param heapMebibytes the most heap that it gives a trial; 0 if it states no limits
  * @param stallSeconds the CPU time that it lets a trial spend without a step
  * @param process a random number that it draws at each start
- * @param start null if it cannot tell which machine it is on
+ * @param machine outlasts its restarts, and is equal for workers that share a machine. If a worker
+ *     names none, its id stands for it
  */
 public record WorkerInfo(
     String id,
@@ -20,21 +20,16 @@ public record WorkerInfo(
     int heapMebibytes,
     int stallSeconds,
     int process,
-    @Nullable Start start) {
-
-  /**
-   * Where and when the process began.
-   *
-   * @param machine equal for all containers on one running kernel
-   */
-  public record Start(int machine, long epochMillis) {}
+    String machine) {
 
   @JsonCreator
-  public WorkerInfo {}
+  public WorkerInfo {
+    machine = machine == null ? id : machine;
+  }
 
   public WorkerInfo(
       String id, String harness, int slots, int heapMebibytes, int stallSeconds, int process) {
-    this(id, harness, slots, heapMebibytes, stallSeconds, process, null);
+    this(id, harness, slots, heapMebibytes, stallSeconds, process, id);
   }
 
   public WorkerInfo(String id, String harness, int slots, int heapMebibytes, int stallSeconds) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -19,9 +21,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A finding that waits for a witness is not forgotten. Time is simulated. */
-class ContestsTest {
+class OpenFindingsTest {
   private static Verdict lost(long seed) {
     return Stubs.fail(seed, FindingKind.LOST);
   }
@@ -42,7 +45,7 @@ class ContestsTest {
   @CsvSource({"true", "false"})
   void aFindingThatWaitsOutlivesItsLeaderAndItsRun(boolean election) {
     Model finder = fleet.add(1, 1, 50).get(0);
-    finder.verdict = ContestsTest::lost;
+    finder.verdict = OpenFindingsTest::lost;
     Model blind = fleet.add(1, 1, 50).get(0);
     fleet.runFor(5_000);
     blind.alive = false;
@@ -60,9 +63,9 @@ class ContestsTest {
 
     RunStatus tied = fleet.finish(run);
     assertThat(tied.outcome()).isEqualTo(Result.INCONCLUSIVE);
-    assertThat(tied.reason()).contains("fails on worker-0", "disagree");
+    assertThat(tied.reason()).contains("fails on machine worker-0", "A third machine");
 
-    fleet.add(1, 1, 50).get(0).verdict = ContestsTest::lost;
+    fleet.add(1, 1, 50).get(0).verdict = OpenFindingsTest::lost;
     assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.FAIL);
   }
 
@@ -88,7 +91,7 @@ class ContestsTest {
   @Test
   void aFindingThatWasOutvotedTroublesNoLaterRun() {
     Model sick = fleet.add(1, 1, 50).get(0);
-    sick.verdict = ContestsTest::lost;
+    sick.verdict = OpenFindingsTest::lost;
     List<Model> sound = fleet.add(2, 1, 500);
     assertThat(fleet.finish(fleet.submit("a", 6)).outcome()).isEqualTo(Result.PASS);
 
@@ -98,31 +101,88 @@ class ContestsTest {
         .isEqualTo(Result.PASS);
   }
 
-  /** A quick trial is reported before the leader has had a heartbeat. */
-  @ParameterizedTest
-  @CsvSource({"50", "2000"})
-  void electionsDoNotRestartTheWaitForAWorkerThatIsAway(long trialMillis) {
-    Model finder = fleet.add(1, 1, trialMillis).get(0);
-    finder.verdict = ContestsTest::lost;
-    finder.tellsUptime = true;
-    Model away = fleet.add(1, 1, 50).get(0);
-    fleet.runFor(5_000);
-    away.alive = false;
-    RunStatus run = fleet.submit("a", 6);
-    for (int terms = 0; terms < 9; terms++) {
-      if (terms == 6) {
-        assertThat(fleet.state.status(run.run()).failed()).isZero();
-      }
-      fleet.elect();
-      fleet.runFor(10_000);
-      finder.trialMillis = 2_000;
-    }
+  @Test
+  void aFinderThatHasLeftIsConfirmedUnderAnotherLeader() {
+    Model finder = fleet.add(1, 1, 1_000).get(0);
+    finder.verdict = OpenFindingsTest::lost;
+    RunStatus run = fleet.submit("a", 12);
+    fleet.runFor(2_000);
+    finder.alive = false;
+    fleet.elect();
+
+    fleet.add(1, 1, 1_000).get(0).verdict = OpenFindingsTest::lost;
+    fleet.runFor(2_000);
+
     assertThat(fleet.state.status(run.run()).failed()).isPositive();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true,FAIL", "false,PASS"})
+  void aFailureThatComesAfterTheRunHasPassedTakesThePassAway(boolean isWrong, Result outcome) {
+    Model late = fleet.add(1, 1, 500).get(0);
+    RunStatus run = fleet.state.submit("a", RunOptions.of(6, 0L, 0));
+    fleet.runFor(300);
+    long wrong = late.endsAtMillis.keySet().iterator().next().id().seed();
+    late.verdict = seed -> seed == wrong ? lost(seed) : Stubs.pass(seed);
+    late.alive = false;
+    fleet.add(1, 1, 500);
+    RunStatus passed = fleet.finish(run);
+    assertThat(passed.outcome()).isEqualTo(Result.PASS);
+
+    late.alive = true;
+    fleet.runFor(50);
+    RunStatus doubted = fleet.state.status(run.run());
+    assertThat(doubted.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(doubted.revision()).isGreaterThan(passed.revision());
+
+    fleet.add(1, 1, 500).get(0).verdict = isWrong ? late.verdict : Stubs::pass;
+    fleet.workers.get(1).verdict = fleet.workers.get(2).verdict;
+    RunStatus again = fleet.state.submit("a", RunOptions.of(6, 0L, 0));
+    assertThat(again.run()).isNotEqualTo(run.run());
+    assertThat(fleet.finish(again).outcome()).isEqualTo(outcome);
+    assertThat(fleet.state.status(run.run()).outcome()).isEqualTo(outcome);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFindingOfTheLastReleaseOutlivesTheUpgrade(boolean election, @TempDir Path folder)
+      throws IOException {
+    fleet.close();
+    fleet = new FleetSimulation(folder, new ClusterVersion(0, 8));
+    Model finder = fleet.add(1, 1, 50).get(0);
+    finder.verdict = seed -> seed == 0 ? lost(seed) : Stubs.pass(seed);
+    RunStatus run = fleet.submit("a", 1);
+    fleet.runFor(2_000);
+    finder.alive = false;
+
+    fleet.state.apply(new Command.Raise(ClusterVersion.CURRENT));
+    if (election) {
+      fleet.elect();
+    }
+    fleet.add(1, 1, 50);
+    fleet.runFor(30_000);
+    assertThat(fleet.state.status(run.run()).unconfirmed()).hasSize(1);
+
+    fleet.add(1, 1, 50).get(0).verdict = finder.verdict;
+    RunStatus ended = fleet.finish(run);
+    assertThat(ended.state()).isEqualTo(RunStatus.State.COMPLETE);
+    assertThat(ended.failed()).isOne();
+  }
+
+  @Test
+  void aRunThatStopsAtItsFirstFailureLeavesNoWordsBehind() {
+    fleet.add(50, 4, 1_000).forEach(worker -> worker.verdict = OpenFindingsTest::lost);
+    RunStatus run = fleet.state.submit("a", new RunOptions(200, 0L, 0, true, false, null));
+
+    assertThat(fleet.finish(run).state()).isEqualTo(RunStatus.State.FAILED_FAST);
+    fleet.runFor(3_000);
+
+    assertThat(fleet.state.queries.findings(fleet.state.queries.run(run.run()).plan())).isEmpty();
   }
 
   @Test
   void aLoneWorkersTwoExecutionsNeedNotFitInOneTerm() {
-    fleet.add(1, 1, 13_000).get(0).verdict = ContestsTest::lost;
+    fleet.addWholeFleet(1, 1, 13_000).get(0).verdict = OpenFindingsTest::lost;
     RunStatus run = fleet.submit("a", 1);
     for (int terms = 0; terms < 10; terms++) {
       fleet.elect();
@@ -166,7 +226,7 @@ class ContestsTest {
   @CsvSource({"true", "false"})
   void aTieOutlastsAGapInWhichBothWorkersAreSilent(boolean finderIsBackFirst) {
     Model finder = fleet.add(1, 1, 1_000).get(0);
-    finder.verdict = ContestsTest::lost;
+    finder.verdict = OpenFindingsTest::lost;
     Model other = fleet.add(1, 1, 1_000).get(0);
     fleet.runFor(5_000);
     other.alive = false;
@@ -188,7 +248,7 @@ class ContestsTest {
   }
 
   @Test
-  void aDepartedFinderTiesRunsOfOtherSeedsUntilAnotherWorkerComes() {
+  void aDepartedFinderTiesRunsOfOtherSeedsUntilItIsDistrusted() {
     Model sick = fleet.add(1, 1, 50).get(0);
     sick.verdict = seed -> seed == 5 ? lost(seed) : Stubs.pass(seed);
     Model sound = fleet.add(1, 1, 50).get(0);
@@ -201,11 +261,9 @@ class ContestsTest {
     fleet.state.apply(new Command.Stop(run.run(), RunStatus.State.CANCELLED, "Asked", 0));
     sound.alive = true;
 
-    assertThat(fleet.finish(fleet.submit("a", 3)).outcome())
-        .as("expected to fail: departed-sick-finder-blocks-every-run-of-commit")
-        .isEqualTo(Result.INCONCLUSIVE);
+    assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(Result.INCONCLUSIVE);
 
-    fleet.add(1, 1, 50);
+    fleet.change(Trust.Change.distrusting("worker-0"));
     assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(Result.PASS);
   }
 }

@@ -1,0 +1,28 @@
+package dev.tidemark.simulation;
+
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
+
+/**
+ * One execution of a trial, as only the simulation knows it.
+ *
+ * @param warm whether its runner had run another trial
+ * @param wrong whether a sound machine would have given something else
+ */
+record Execution(
+    Pipeline pipeline,
+    Verdict verdict,
+    String machine,
+    int runner,
+    boolean warm,
+    boolean wrong,
+    long atMillis) {
+
+  boolean fails() {
+    return verdict.outcome() == Outcome.FAIL;
+  }
+
+  boolean isConclusive() {
+    return verdict.outcome() != Outcome.INCONCLUSIVE;
+  }
+}

@@ -1,0 +1,120 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Documents;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ApiError;
+import dev.tidemark.protocol.message.ApiException;
+import dev.tidemark.protocol.message.Trust;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+
+/**
+ * Applies what an operator says of the machines. To distrust one drops its words on open {@link
+ * Findings}, and lifts the alarms that rest on it alone. No saved verdict changes.
+ */
+final class TrustRule {
+  private static final int MOST_DISTRUSTED = 1_000;
+
+  private final Change change;
+  private final Effects effects;
+  private final Command.ChangeTrust command;
+
+  TrustRule(Change change, Effects effects, Command.ChangeTrust command) {
+    this.change = change;
+    this.effects = effects;
+    this.command = command;
+  }
+
+  static Trust load(Rows rows) {
+    return Objects.requireNonNullElse(rows.get(Key.trust(), Trust.class), Trust.UNSTATED);
+  }
+
+  static long lifts(Rows rows) {
+    return Objects.requireNonNullElse(rows.get(Key.lifts(), Long.class), 0L);
+  }
+
+  void apply() {
+    Trust was = load(change);
+    Trust.Change asked = command.change();
+    SortedSet<String> distrusted = new TreeSet<>(was.distrusted());
+    if (asked.restore() != null) {
+      distrusted.remove(asked.restore());
+    }
+    String machine = asked.distrust();
+    boolean isNew = machine != null && distrusted.add(machine);
+    if (distrusted.size() > MOST_DISTRUSTED) {
+      throw new ApiException(
+          ApiError.Code.CONFLICT,
+          "At most %d machines can be distrusted. Free the place of one that is gone with --undo."
+              .formatted(MOST_DISTRUSTED));
+    }
+    Trust trust =
+        new Trust(
+            asked.witnesses() != null ? asked.witnesses() : was.stated(), List.copyOf(distrusted));
+    change.putJson(Key.trust(), trust);
+    effects.trust().add(trust);
+    if (machine != null) {
+      boolean hadWords = dropWords(machine);
+      boolean hadAlarms = liftAlarms(trust);
+      if (isNew && !hadWords && !hadAlarms && !command.machineIsHere()) {
+        throw new ApiException(
+            ApiError.Code.NOT_FOUND,
+            "No worker is on machine '%s', and no unconfirmed failure or alarm rests on it"
+                .formatted(machine));
+      }
+    }
+  }
+
+  private boolean dropWords(String machine) {
+    Findings findings = new Findings(change);
+    boolean any = findings.drop(machine);
+    findings.recount();
+    findings.finish(effects, command.nowMillis());
+    return any;
+  }
+
+  private boolean liftAlarms(Trust trust) {
+    Map<String, Set<Long>> lifted = new LinkedHashMap<>();
+    change.scan(
+        Key.reruns(),
+        Key.reruns(),
+        (key, value) -> {
+          Reruns reruns = Documents.read(value, Reruns.class);
+          String commit = reruns.commit();
+          if (commit != null && lift(commit, Key.lastNumber(key), reruns, trust)) {
+            lifted.computeIfAbsent(commit, any -> new HashSet<>()).add(Key.lastNumber(key));
+          }
+          return true;
+        });
+    lifted.forEach(
+        (commit, seeds) -> {
+          for (Run run : Sharing.runsOf(change, commit).toList()) {
+            run.recountAlarms(change, seeds);
+            run.store(change, command.nowMillis());
+            effects.runs().add(run);
+          }
+        });
+    if (!lifted.isEmpty()) {
+      change.putJson(Key.lifts(), lifts(change) + 1);
+    }
+    return !lifted.isEmpty();
+  }
+
+  private boolean lift(String commit, long seed, Reruns reruns, Trust trust) {
+    long number = Objects.requireNonNull(change.get(Key.book(commit), Book.class)).number();
+    Saved saved = Objects.requireNonNull(Saved.load(change, number, seed));
+    boolean lifts = saved.has(Saved.ALARM) && reruns.agreeWithout(saved.verdict(), trust);
+    if (lifts) {
+      change.put(Key.then(Key.verdictsOf(number), seed), saved.without(Saved.ALARM).encode());
+    }
+    return lifts;
+  }
+}
