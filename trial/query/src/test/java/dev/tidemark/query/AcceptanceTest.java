@@ -1,5 +1,6 @@
 package dev.tidemark.query;
 
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -75,11 +76,21 @@ class AcceptanceTest {
           SELECT NO_SUCH(k) AS v FROM t | No match found for function signature NO_SUCH
           SELECT LOCALTIMESTAMP AS v FROM t | LOCALTIMESTAMP does not follow from the events
           SELECT ROUND(price, CAST(n AS INT)) AS v FROM t | ROUND of a decimal needs a constant number of digits
+          SELECT n * (1 / CAST(-1.005 AS FLOAT)) AS v FROM t | / computes with a FLOAT and constants alone
           """)
   void whatNoTestHoldsToFlinkIsRefusedByName(String sql, String reason) {
     assertThatThrownBy(() -> rows(sql))
         .isInstanceOf(BadInputException.class)
         .hasMessageContainingAll("contract.outputs.out.query", reason);
+  }
+
+  @Test
+  void aTimeBefore1970IsTakenApartOnlyAtMidnight() throws SQLException {
+    String year = "SELECT DISTINCT YEAR(TO_TIMESTAMP('1969-12-31 %s')) AS v FROM t";
+
+    assertThat(rows(year.formatted("00:00:00")).toString()).isEqualTo("[{v=1969}]");
+    assertThatThrownBy(() -> rows(year.formatted("23:10:00")))
+        .hasMessageContaining("before 1970 apart wrongly, such as 1969-12-31 23:10:00");
   }
 
   @ParameterizedTest

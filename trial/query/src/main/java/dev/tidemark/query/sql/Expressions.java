@@ -1,5 +1,6 @@
 package dev.tidemark.query.sql;
 
+import java.util.Objects;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Locale;
@@ -59,7 +60,7 @@ final class Expressions extends RexShuttle {
 
   @Override
   public RexNode visitCall(RexCall original) {
-    RexCall call = (RexCall) super.visitCall(original);
+    RexCall call = withDivisibleTime((RexCall) super.visitCall(original));
     RelDataType type = call.getType();
     List<RexNode> operands = call.getOperands();
     String name = call.getOperator().getName();
@@ -107,11 +108,46 @@ final class Expressions extends RexShuttle {
     }
     Integer inASecond =
         call.getKind() == SqlKind.EXTRACT
-            ? PARTS_OF_A_SECOND.get(((RexLiteral) operands.get(0)).getValueAs(TimeUnitRange.class))
+            ? PARTS_OF_A_SECOND.get(unitAt(call, 0))
             : null;
     return inASecond == null
         ? call
         : rex.makeCall(type, SqlStdOperatorTable.MOD, List.of(call, calls.number(inASecond)));
+  }
+
+  /** See {@link Operators#divisible}. */
+  private RexCall withDivisibleTime(RexCall call) {
+    if (!takesATimeApart(call)) {
+      return call;
+    }
+    return call.clone(
+        call.getType(),
+        call.getOperands().stream()
+            .map(
+                each ->
+                    SqlTypeUtil.isTimestamp(each.getType())
+                        ? calls.of(Operators.class, "divisible", each.getType(), each)
+                        : each)
+            .toList());
+  }
+
+  private static boolean takesATimeApart(RexCall call) {
+    RelDataType type = call.getType();
+    return switch (call.getKind()) {
+      case EXTRACT -> unitAt(call, 0) != TimeUnitRange.EPOCH;
+      case FLOOR -> call.getOperands().size() == 2 && unitAt(call, 1).startUnit.yearMonth;
+      case CAST ->
+          SqlTypeUtil.isDatetime(type)
+              && (!SqlTypeUtil.isTimestamp(type)
+                  || type.getPrecision()
+                      < Math.min(3, call.getOperands().get(0).getType().getPrecision()));
+      default -> false;
+    };
+  }
+
+  private static TimeUnitRange unitAt(RexCall call, int place) {
+    return Objects.requireNonNull(
+        ((RexLiteral) call.getOperands().get(place)).getValueAs(TimeUnitRange.class));
   }
 
   private RexNode joined(RexNode separator, List<RexNode> values, RelDataType type) {

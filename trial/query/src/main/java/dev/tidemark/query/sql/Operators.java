@@ -27,6 +27,19 @@ public final class Operators {
     return order(left, right) > 0 ? right : left;
   }
 
+  /**
+   * Flink takes a timestamp apart by dividing towards zero. So before 1970 it has no right answer,
+   * but at midnight. A job with Flink's answer and one with the true one may both be meant.
+   */
+  public static long divisible(long millis) {
+    if (millis % DAY_MILLIS < 0) {
+      throw new IllegalArgumentException(
+          "Flink takes a time before 1970 apart wrongly, such as %s. Use DATE_FORMAT"
+              .formatted(Casts.timestampText(millis, 3)));
+    }
+    return millis;
+  }
+
   /** A month has passed on the same day of the next, or on its last if it has no such day. */
   public static int monthsBetween(long from, long to, int monthsInAUnit) {
     LocalDate start = LocalDate.ofEpochDay(Math.floorDiv(from, DAY_MILLIS));

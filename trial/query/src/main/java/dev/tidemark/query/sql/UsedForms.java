@@ -1,5 +1,7 @@
 package dev.tidemark.query.sql;
 
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlDataTypeSpec;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -81,6 +83,7 @@ final class UsedForms {
         addIf(item.recursive.booleanValue(), "WITH RECURSIVE");
       } else if (!call.isA(PUNCTUATION) && !(call.getOperator() instanceof JobFunction)) {
         function(call, "");
+        refuseFoldedFloats(call);
       }
       parts.forEach(this::visit);
     }
@@ -92,6 +95,24 @@ final class UsedForms {
           function.getName()
               + " does not follow from the events. Leave that column out, and mark its field 'ignored'");
     }
+  }
+
+  /** Flink's planner computes such a call itself, and not in 32 bits as its operators would. */
+  private void refuseFoldedFloats(SqlCall call) {
+    if (call.isA(SqlKind.BINARY_ARITHMETIC)
+        && isConstant(call)
+        && call.getOperandList().stream()
+            .anyMatch(each -> each instanceof SqlCall && kind(each).equals("float"))) {
+      throw new IllegalArgumentException(
+          "%s computes with a FLOAT and constants alone, where Flink's digits vary. Write its result"
+              .formatted(call.getOperator().getName()));
+    }
+  }
+
+  private static boolean isConstant(@Nullable SqlNode node) {
+    return node instanceof SqlCall call
+        ? !call.isA(SqlKind.QUERY) && call.getOperandList().stream().allMatch(UsedForms::isConstant)
+        : node instanceof SqlLiteral || node instanceof SqlDataTypeSpec;
   }
 
   private void clausesOf(SqlSelect select) {

@@ -1,5 +1,6 @@
 package dev.tidemark.query.sql;
 
+import java.time.LocalDateTime;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds an engine to a yardstick. Types and values must be equal, and where one fails so must the
- * other. Only an overflow may stop the engine alone, since Flink wraps around or gives null.
+ * other. Only an overflow or a time before 1970 may stop the engine alone, since Flink has no right value for those.
  */
 final class Differences {
   private static final int COLUMNS_IN_A_QUERY = 24;
@@ -148,6 +149,7 @@ final class Differences {
       String flinksValue = flinksFailure == null ? text(right.get(one.row())) : "a failure";
       if (!value.equals(flinksValue)
           && !isOverflow(ourFailure, one, instance.isNested() || right.get(one.row()) == null)
+          && !isBefore1970(ourFailure, one, instance.isNested())
           && !(instance.isNested() && BAD_VALUE.matcher(ourFailure + " " + flinksFailure).find())
           && !(flinksFailure != null && FLINKS_OWN_FAULTS.matcher(flinksFailure).find())) {
         return "on %s gives %s, and in Flink %s"
@@ -180,6 +182,14 @@ final class Differences {
     return failure != null
         && failure.matches("(?is).*(overflow|out of range).*")
         && (likely || one.values().stream().anyMatch(Operand::isExtreme));
+  }
+
+  private static boolean isBefore1970(@Nullable String failure, Batch.Try one, boolean likely) {
+    return failure != null
+        && failure.contains("before 1970")
+        && (likely
+            || one.values().stream()
+                .anyMatch(each -> each instanceof LocalDateTime time && time.getYear() < 1970));
   }
 
   private static Map<Object, @Nullable Object> byRow(Answer answer, int column) {

@@ -31,7 +31,7 @@ record Instance(
   private static final int MOST_ROWS = 300;
 
   /** Flink computes these in another way if their first operand is a constant. */
-  private static final Pattern NO_CONSTANT = Pattern.compile("AS FLOAT|0.001' SECOND| IN \\(");
+  private static final Pattern NO_CONSTANT = Pattern.compile("0.001' SECOND| IN \\(");
 
   private static final Pattern LISTED = Pattern.compile("\\[\\[(.*)]]");
   private static final Map<String, List<String>> CAST_TO =
@@ -97,9 +97,12 @@ record Instance(
     for (var column : columns.entrySet()) {
       Operand operand = column.getValue();
       Object value = row.get(place++);
-      // SQL has no literal for a FLOAT.
-      if (random.nextBoolean()
-          && !(value instanceof Float)
+      // A query is refused if it computes with a FLOAT and constants alone. And Flink drops a term
+      // of + 0, which changes the sign of a zero.
+      boolean needsAColumn =
+          Float.valueOf(0).equals(value)
+              || (place == row.size() && left.isEmpty() && !template.startsWith("CAST") && row.stream().anyMatch(Float.class::isInstance));
+      if (random.nextBoolean() && !needsAColumn
           && !(place == 1 && NO_CONSTANT.matcher(toString()).find())) {
         literals.set(column.getKey(), operand.literal(value));
       } else {

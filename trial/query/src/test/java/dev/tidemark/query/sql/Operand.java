@@ -43,6 +43,7 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
       "2026-01-31 12:00:56.812|2024-02-29 23:59:59.999|1971-01-01 09:30:00.000|2026-01-01 00:00:00.000"
           + "|2021-01-03 07:05:00.050|2024-12-30 13:30:30.500|2026-03-31 00:00:00.001"
           + "|2026-02-28 12:00:56.812";
+  private static final String OLD_TIMES_TOO = TIMESTAMPS + "|1969-12-31 23:10:56.812|1965-02-28 09:30:00.000|1965-03-31 00:00:00.000";
 
   /** The values of a kind, or of a pool that a form names. */
   private static final Map<String, String> POOLS =
@@ -53,12 +54,13 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
           Map.entry("digits", "0|1|2|5|-1|-2"),
           Map.entry("offsets", "1|2|3"),
           Map.entry("units", "0|3"),
-          Map.entry("epochs", "0|1|59|86399|1500|1769860856|17698608568"),
+          Map.entry("epochs", "0|1|-1|-86401|59|86399|1500|1769860856|17698608568"),
           Map.entry("numbers", "0|7|-12|+3| 42 |1.5|-2.555|.5|5.|1e3|007|2147483648||one|1 2|NaN"),
           Map.entry("truths", "true|FALSE|t|N|yes|1|0|2|| true"),
           Map.entry("dates", "2026-01-31|2024-02-29|1969-12-31|2026-02-30||x"),
           Map.entry("times", "12:00:56|00:00:00|23:59:59.999|07:05:00.05|x"),
           Map.entry("timestamps", TIMESTAMPS + "|2026-01-31 12:00:56|2026-01-31 12:00:56.8|x"),
+          Map.entry("recent", TIMESTAMPS),
           Map.entry("letters", "a|,| |ab|😀|."),
           Map.entry("likes", "%|_|a%|%b|%a%|a_|_😀_|%.%||a|%b%c%|F-__._|a%b|$%"),
           Map.entry("escaped", "!%!_|!%%|%!_|a%"),
@@ -89,7 +91,7 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
   }
 
   private static List<@Nullable Object> valuesOf(String type, String pool) {
-    String texts = POOLS.getOrDefault(pool, type.matches("TIME.*|DATE") ? TIMESTAMPS : NUMBERS);
+    String texts = POOLS.getOrDefault(pool, type.matches("TIME.*|DATE") ? OLD_TIMES_TOO : NUMBERS);
     List<@Nullable Object> values = new ArrayList<>();
     Stream.of(texts.split("\\|", -1))
         .map(text -> value(type, text))
