@@ -23,6 +23,9 @@ class PlantedCausesIT {
 
   private static final long FIRST_SEED = Long.getLong("firstSeed", 1);
 
+  private static final List<String> IN_NO_ONE_OPERATOR =
+      List.of("no-alignment", "shared-transactional-prefix");
+
   @ParameterizedTest(name = "{0}")
   @CsvSource({
     "gap-duplicate, restore-commits-and-resends",
@@ -137,6 +140,9 @@ class PlantedCausesIT {
                 "%s, seed %d: %s%n%s",
                 bug, verdict.seed(), found.shrunk().finding(), found.conclusion())
             .isIn(List.of(causes.split(" ")));
+        if (IN_NO_ONE_OPERATOR.contains(bug)) {
+          assertThat(found.culprit().operators()).as(bug).isEmpty();
+        }
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.tidemark.explain.story;
 
+import java.util.regex.MatchResult;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Finding;
@@ -25,6 +26,7 @@ final class CulpritRules {
   private static final Pattern CHOOSES =
       Pattern.compile("where=|^\\w*(Join|Rank|Deduplicate|Match|Limit)\\(");
 
+  private static final Pattern ROW = Pattern.compile("(?s)\\{.*}");
   private static final Pattern RANKS = Pattern.compile("^\\w*Rank\\(");
   private static final Pattern GROUPS = Pattern.compile("^\\w*(Aggregate|WindowTableFunction)\\(");
 
@@ -121,13 +123,13 @@ final class CulpritRules {
       return ofLoss();
     }
     return ofStage()
-        .or(this::ofValues)
         .or(
             () ->
                 switch (finding.kind()) {
-                  case LOST -> withWhatComputesFor(ofLoss());
+                  case WRONG_TOTAL, WRONG_JOIN -> ofValues();
+                  case LOST -> ofValues().or(() -> withWhatComputesFor(ofLoss()));
+                  case PHANTOM -> ofValues().or(this::ofChoice);
                   case DUPLICATE -> ofSurplus().or(this::ofChoice);
-                  case PHANTOM -> ofChoice();
                   default -> Culprit.UNKNOWN;
                 });
   }
@@ -148,7 +150,7 @@ final class CulpritRules {
   private Culprit ofValues() {
     Set<String> wrong = values(Finding::actual);
     Set<String> right = values(Finding::expected);
-    if (wrong.isEmpty() || right.isEmpty()) {
+    if (right.isEmpty()) {
       return Culprit.UNKNOWN;
     }
     wrong.removeAll(right);
@@ -209,13 +211,17 @@ final class CulpritRules {
         : combines(node) || has(node, CHOOSES);
   }
 
-  /** A wrong row may show as two findings: the right one is lost, and this one is a phantom. */
+  /**
+   * Those of a row, and none of the words around it, such as "no more rows". A wrong row may show as
+   * two findings: the right one is lost, and this one is a phantom.
+   */
   private Set<String> values(Function<Finding, @Nullable String> side) {
     return Flows.valuesIn(
         Stream.concat(Stream.of(finding), observed.history().verdict().findings().stream())
             .filter(each -> Objects.equals(each.output(), finding.output()))
             .map(side)
             .filter(Objects::nonNull)
+            .flatMap(text -> ROW.matcher(text).results().map(MatchResult::group))
             .limit(1)
             .toList());
   }

@@ -32,6 +32,13 @@ import java.util.stream.Collectors;
 public record Explanation(
     Shrunk shrunk, KeyHistory history, Cause cause, List<String> evidence, Culprit culprit) {
 
+  /** No mark is better than a wrong one. A finding about a watermark names its own task. */
+  public Explanation {
+    if (cause.liesOutsideTheRecords() && shrunk.finding().kind() != FindingKind.BAD_WATERMARK) {
+      culprit = Culprit.UNKNOWN;
+    }
+  }
+
   /** Shrinks the spec's trial around one of its findings, and finds the cause in what is left. */
   public static Explanation of(
       Lab lab, Spec whole, Finding finding, Duration patience, Consumer<Shrunk> onProgress) {

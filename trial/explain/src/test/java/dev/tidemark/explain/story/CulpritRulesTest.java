@@ -21,6 +21,10 @@ class CulpritRulesTest {
 
   /** Of a job that is one line of operators, each of which emits the one record that is given. */
   private static List<String> blamed(FindingKind kind, @Nullable String actual, String... emitted) {
+    return blamed("{key=k, sum=12.0}", kind, actual, emitted);
+  }
+
+  private static List<String> blamed(String expected, FindingKind kind, @Nullable String actual, String... emitted) {
     List<Node> nodes = new ArrayList<>();
     List<OperatorLog> logs = new ArrayList<>();
     for (int id = 0; id < NAMES.size(); id++) {
@@ -31,7 +35,7 @@ class CulpritRulesTest {
       logs.add(new OperatorLog(id, NAMES.get(id), id, null, records, List.of(), false, null));
     }
     Finding finding =
-        new Finding(kind, 1, 0, "", "out", "k", null, "{key=k, sum=12.0}", actual, null);
+        new Finding(kind, 1, 0, "", "out", "k", null, expected, actual, null);
     var event =
         new KeyHistory.Input(
             "e", true, true, true, 0, 0, "v1", "{key=k, a=3, b=4}", null, null, 0, true);
@@ -77,6 +81,14 @@ class CulpritRulesTest {
                 "[k, 3, -1294967296]",
                 "[k, 14]"))
         .containsExactly("price", "total");
+  }
+
+  @Test
+  void aRowThatIsNotDueHasNoWrongValue() {
+    for (FindingKind kind : List.of(FindingKind.WINDOW_REOPENED, FindingKind.WRONG_TOTAL)) {
+      assertThat(blamed("no more rows", kind, "{key=k, sum=7} from 1 event", "[k, 3, 4]", "[k, 7]", "[k, 7]"))
+          .isEmpty();
+    }
   }
 
   @Test
