@@ -49,8 +49,9 @@ folds constants by their type, but only in a filter. The generator of jobs found
 | `VAR_SAMP` and `STDDEV` of integers or decimals | Flink 2.3 computes in doubles and cuts the result, so the last digit depends on the order of arrival. Refused: cast to `DOUBLE`, and set a `tolerance`. Under `OVER`, Flink gave NaN for equal values, so that is refused too |
 | A `FLOAT` with a `DOUBLE`, and sums of `FLOAT` | Flink's result type depends on the operands' order, and its sums on the events'. Refused |
 | `CEIL(ts TO MONTH)` | Flink leaves any time on the first day in that month. Refused |
-| Times before 1970 | Flink's `EXTRACT` and casts are wrong there: an hour before 1970 is 0. A query's input has no such times, and the test has none. One that a query computes has its true value |
-| NaN between two constants, and expressions of constants alone with a `FLOAT` | Flink disagrees with itself, by whether it folds them. The test leaves those out |
+| Times before 1970 | Flink's `EXTRACT` and casts are wrong there: an hour before 1970 is 0. Since 0.9.0 the test has three such times. They differed in `EXTRACT`, in `FLOOR` to a month or more, and in casts that drop digits, and never at midnight, since Flink divides towards zero. Those forms now stop the query on such a time, unless it is midnight. Following Flink would have failed a right DataStream job |
+| Arithmetic on a `FLOAT` and constants alone | Flink folds it in other digits: `0.0 + CAST(0.045 AS FLOAT)` is 0.045. Refused since 0.9.0. The test now draws `FLOAT` constants everywhere else |
+| NaN between two constants, and `-0.0 + 0` | Flink disagrees with itself, by whether it folds them. The test leaves those out, and the manual says so |
 
 ## Limits
 

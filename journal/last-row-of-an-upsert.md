@@ -55,3 +55,17 @@ consumer, the replay may be unable to read one. Those are counted too.
 A Flink interval join with an at-least-once sink, 20% late events and four crashes passed 400 of 400 trials without zombies
 (`FlinkHostIT`, `-Dseeds=200`, tumbling and session windows).
 In 350 more trials with zombies pinned to the join, none wrote a stale last row, so that is again only shown at the oracle.
+
+## Without lineage, in 0.9.0
+
+**The problem.** A JDBC sink's rows have no lineage. A zombie that counted an event which its successor found too late leaves the right last row above, but nothing told its count.
+So 4 of 2,000 trials of `flink-jdbc` were inconclusive, and a gate could never pass. With six pinned zombies it was 8 of 24.
+
+| Option | |
+|---|---|
+| Read the row's `count()` field | Only for outputs that have one |
+| Try the subsets of the events that were left out | Exponential |
+| **Ask `UndoneTotals`** | It already replays each rolled-back history, to see that the row is one of its totals. It now keeps the counts of those that fit |
+
+The rule is then the one with lineage. All 24 pass. It also decides the other way: a zombie's older total in a window with a too-late event was inconclusive, and now fails.
+An upsert under `stages` has no such replay, and is still inconclusive there.

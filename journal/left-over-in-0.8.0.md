@@ -17,12 +17,12 @@ Each needs reproducing, and then its own page.
 
 ## A right job may not pass
 
-- A query differs from Flink on computed times before 1970, on folded `FLOAT` constants, and [on one compound each in 1.20 and 2.2](a-query-on-each-flink.md). The tests compare only with Flink 2.3.
+- A query differs from Flink [on one compound of 1.20](a-query-on-each-flink.md), which was not traced. The tests compare only with Flink 2.3.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
 - A run of two trials on a short recording can be inconclusive, with the wrong advice.
 - A total over several keys that reaches its limit only after 100,000 of over 200,000 events is inconclusive. A partner's age of 30 days makes a trial take minutes.
-- A join on a recorded -0.0 can fail, and so can a job's own draft if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided. A saved case respells recorded JSON numbers.
+- A job's own draft can fail if it changes a field only rarely. A text's format behind a filter that all eight control records miss is undecided.
 - `flink-changelog` at the standard size did not end in 8 minutes.
 
 ## Production and the cluster

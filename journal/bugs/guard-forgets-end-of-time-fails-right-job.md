@@ -15,3 +15,5 @@ Status: fixed in 0.6.0.
 **Test.** `EndOfInputIT`. Its seeds failed in those runs, or in the find.
 
 **Left.** The oracle still holds a restored task to a watermark that the guard may rightly give up, as after an upgrade that adds a source. Such a trial can fail with `window-reopened`, which is what would happen in production.
+
+The same happened with the record in keyed state, until [the end of a trial was aligned](../the-end-of-a-trial.md) in 0.9.0.

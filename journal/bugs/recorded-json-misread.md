@@ -13,4 +13,6 @@ Status: fixed.
 
 **Cost.** A dump with such records needs that mark.
 
-**Test.** `RecordedFileTest`, where 5 cases failed before the fix, and `SqlInputsIT.aRecordedMinusZeroIsRefusedOnlyWhereItsSignShows`.
+**Test.** `RecordedFileTest`, where 5 cases failed before the fix, and `SqlInputsIT.aQuerySeesTheSignOfARecordedZero`.
+
+A saved case still wrote such numbers from a `BigDecimal`, until 0.9.0. It now keeps the record's bytes (`RecordedFileTest.aCaseKeepsThatSpelling`).

@@ -8,6 +8,9 @@ Status: fixed.
 
 **Fix.** It is also refused, with its line, for a field in `DISTINCT`, `GROUP BY` or `PARTITION BY`, and plain aliases are followed. Refusing every -0.0 was dropped, since Python prints one for each small loss that it rounds.
 
-**Left.** By the code, a join on such a field, or a text of a value that is computed from it in a subquery, can still fail.
+**That left** a join on such a field, and a text of a value that is computed from it. Each further pattern over the query's text would have been another guess.
 
-**Test.** `UsedFieldsTest.aZerosSignShowsInATextAndInAKey`.
+**Second fix, in 0.9.0.** The patterns are gone. Under a query, a recorded -0.0 is held as the negative double nearest to zero, and the query gets -0.0 for it. Under formulas it is 0, and the file is refused only if the field is a key.
+A recording that really holds -4.9e-324 is thus read as -0.0.
+
+**Test.** `UsedFieldsTest.aQuerySeesAZerosSignAndAFormulaDoesNot`, and `SqlInputsIT.aQuerySeesTheSignOfARecordedZero`.
