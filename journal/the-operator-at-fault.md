@@ -29,12 +29,13 @@ So several operators are often named together. That is less useful than one, but
 A model that tested it with mistakes of its own found two more wrong names. A cast to `int` gave a number of ten digits, which was taken for a time and not followed.
 A `HAVING` was blamed for dropping a row that a `COUNT` before it had got wrong. An operator that computes for the one that drops is now named with it.
 
-## Three more wrong marks, mended in 0.9.0
+## More wrong marks, mended in 0.9.0
 
 | Planted bug of `flink-risk` | Marked | Why | Now |
 |---|---|---|---|
 | `no-alignment` | The guard | Its output is the first that the faults change. The records were doubled in the channel before it | A cause that lies in a setting, in barriers or in watermarks marks nothing, since the operators' logs hold only records |
 | `shared-transactional-prefix` | One sink of three, and the join in its task | It is the one that throws | The same |
 | `lateness-off-by-one` | The window and the join, for a "wrong value" that was right | The finding expects "no more rows", and those words were taken for the right row's values | Only the values of a row are followed, and only for findings about values |
+| `side-output-unguarded`, found while checking these | The window | The fault rightly changed which event was late. The mistake is in the sink | A cause that lies in a sink marks only a sink |
 
 This removes wrong marks, and adds no right one.

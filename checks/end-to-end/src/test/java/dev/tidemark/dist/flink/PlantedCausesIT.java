@@ -140,6 +140,9 @@ class PlantedCausesIT {
                 "%s, seed %d: %s%n%s",
                 bug, verdict.seed(), found.shrunk().finding(), found.conclusion())
             .isIn(List.of(causes.split(" ")));
+        if (bug.equals("side-output-unguarded")) {
+          assertThat(found.culprit().operators()).noneMatch(node -> node.name().equals("window"));
+        }
         if (IN_NO_ONE_OPERATOR.contains(bug)) {
           assertThat(found.culprit().operators()).as(bug).isEmpty();
         }

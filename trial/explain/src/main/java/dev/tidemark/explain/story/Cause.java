@@ -265,31 +265,6 @@ public enum Cause {
     return evidence ? this : UNKNOWN;
   }
 
-  /**
-   * Whether it lies in a setting, in several operators at once, or in barriers and watermarks. The
-   * first operator whose records are wrong is then only where it shows.
-   */
-  boolean liesOutsideTheRecords() {
-    return switch (this) {
-      case NO_ALIGNMENT,
-          RESTARTS_LIMITED,
-          TRANSACTION_ID_CLASH,
-          STATE_UNCLAIMED,
-          GUARD_WITHOUT_TIMELINE,
-          GUARD_OUTDATED,
-          TIMELINE_KEPT,
-          WATERMARK_AHEAD,
-          WATERMARK_AHEAD_OF_INPUTS,
-          SLOWEST_PARTITION_IGNORED,
-          WATERMARK_RESCALED,
-          RECORD_OVERTAKEN,
-          IN_FLIGHT_RESCALED,
-          FALSE_IDLENESS ->
-          true;
-      default -> false;
-    };
-  }
-
   /** The hazard without which this mistake does no harm, if it is named by taking that away. */
   @Nullable Assumption hazard() {
     return hazard;

@@ -1,6 +1,5 @@
 package dev.tidemark.explain.story;
 
-import java.util.regex.MatchResult;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Finding;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -212,8 +212,8 @@ final class CulpritRules {
   }
 
   /**
-   * Those of a row, and none of the words around it, such as "no more rows". A wrong row may show as
-   * two findings: the right one is lost, and this one is a phantom.
+   * Those of a row, and none of the words around it, such as "no more rows". A wrong row may show
+   * as two findings: the right one is lost, and this one is a phantom.
    */
   private Set<String> values(Function<Finding, @Nullable String> side) {
     return Flows.valuesIn(

@@ -32,11 +32,8 @@ import java.util.stream.Collectors;
 public record Explanation(
     Shrunk shrunk, KeyHistory history, Cause cause, List<String> evidence, Culprit culprit) {
 
-  /** No mark is better than a wrong one. A finding about a watermark names its own task. */
   public Explanation {
-    if (cause.liesOutsideTheRecords() && shrunk.finding().kind() != FindingKind.BAD_WATERMARK) {
-      culprit = Culprit.UNKNOWN;
-    }
+    culprit = Marks.fitting(cause, culprit, shrunk.finding().kind(), history);
   }
 
   /** Shrinks the spec's trial around one of its findings, and finds the cause in what is left. */

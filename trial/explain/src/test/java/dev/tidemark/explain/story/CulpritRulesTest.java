@@ -24,7 +24,8 @@ class CulpritRulesTest {
     return blamed("{key=k, sum=12.0}", kind, actual, emitted);
   }
 
-  private static List<String> blamed(String expected, FindingKind kind, @Nullable String actual, String... emitted) {
+  private static List<String> blamed(
+      String expected, FindingKind kind, @Nullable String actual, String... emitted) {
     List<Node> nodes = new ArrayList<>();
     List<OperatorLog> logs = new ArrayList<>();
     for (int id = 0; id < NAMES.size(); id++) {
@@ -34,8 +35,7 @@ class CulpritRulesTest {
       List<String> records = id < emitted.length ? List.of(emitted[id]) : List.of();
       logs.add(new OperatorLog(id, NAMES.get(id), id, null, records, List.of(), false, null));
     }
-    Finding finding =
-        new Finding(kind, 1, 0, "", "out", "k", null, expected, actual, null);
+    Finding finding = new Finding(kind, 1, 0, "", "out", "k", null, expected, actual, null);
     var event =
         new KeyHistory.Input(
             "e", true, true, true, 0, 0, "v1", "{key=k, a=3, b=4}", null, null, 0, true);
@@ -86,7 +86,14 @@ class CulpritRulesTest {
   @Test
   void aRowThatIsNotDueHasNoWrongValue() {
     for (FindingKind kind : List.of(FindingKind.WINDOW_REOPENED, FindingKind.WRONG_TOTAL)) {
-      assertThat(blamed("no more rows", kind, "{key=k, sum=7} from 1 event", "[k, 3, 4]", "[k, 7]", "[k, 7]"))
+      assertThat(
+              blamed(
+                  "no more rows",
+                  kind,
+                  "{key=k, sum=7} from 1 event",
+                  "[k, 3, 4]",
+                  "[k, 7]",
+                  "[k, 7]"))
           .isEmpty();
     }
   }

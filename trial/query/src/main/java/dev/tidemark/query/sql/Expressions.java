@@ -1,10 +1,10 @@
 package dev.tidemark.query.sql;
 
-import java.util.Objects;
 import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.apache.calcite.avatica.util.TimeUnitRange;
@@ -107,9 +107,7 @@ final class Expressions extends RexShuttle {
       return arithmetic(call);
     }
     Integer inASecond =
-        call.getKind() == SqlKind.EXTRACT
-            ? PARTS_OF_A_SECOND.get(unitAt(call, 0))
-            : null;
+        call.getKind() == SqlKind.EXTRACT ? PARTS_OF_A_SECOND.get(unitAt(call, 0)) : null;
     return inASecond == null
         ? call
         : rex.makeCall(type, SqlStdOperatorTable.MOD, List.of(call, calls.number(inASecond)));

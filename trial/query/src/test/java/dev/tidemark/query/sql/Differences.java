@@ -1,11 +1,11 @@
 package dev.tidemark.query.sql;
 
-import java.time.LocalDateTime;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.tidemark.query.sql.Engine.Answer;
+import java.time.LocalDateTime;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds an engine to a yardstick. Types and values must be equal, and where one fails so must the
- * other. Only an overflow or a time before 1970 may stop the engine alone, since Flink has no right value for those.
+ * other. Only an overflow or a time before 1970 may stop the engine alone, since Flink has no right
+ * value for those.
  */
 final class Differences {
   private static final int COLUMNS_IN_A_QUERY = 24;

@@ -101,8 +101,12 @@ record Instance(
       // of + 0, which changes the sign of a zero.
       boolean needsAColumn =
           Float.valueOf(0).equals(value)
-              || (place == row.size() && left.isEmpty() && !template.startsWith("CAST") && row.stream().anyMatch(Float.class::isInstance));
-      if (random.nextBoolean() && !needsAColumn
+              || (place == row.size()
+                  && left.isEmpty()
+                  && !template.startsWith("CAST")
+                  && row.stream().anyMatch(Float.class::isInstance));
+      if (random.nextBoolean()
+          && !needsAColumn
           && !(place == 1 && NO_CONSTANT.matcher(toString()).find())) {
         literals.set(column.getKey(), operand.literal(value));
       } else {

@@ -43,7 +43,8 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
       "2026-01-31 12:00:56.812|2024-02-29 23:59:59.999|1971-01-01 09:30:00.000|2026-01-01 00:00:00.000"
           + "|2021-01-03 07:05:00.050|2024-12-30 13:30:30.500|2026-03-31 00:00:00.001"
           + "|2026-02-28 12:00:56.812";
-  private static final String OLD_TIMES_TOO = TIMESTAMPS + "|1969-12-31 23:10:56.812|1965-02-28 09:30:00.000|1965-03-31 00:00:00.000";
+  private static final String OLD_TIMES_TOO =
+      TIMESTAMPS + "|1969-12-31 23:10:56.812|1965-02-28 09:30:00.000|1965-03-31 00:00:00.000";
 
   /** The values of a kind, or of a pool that a form names. */
   private static final Map<String, String> POOLS =
