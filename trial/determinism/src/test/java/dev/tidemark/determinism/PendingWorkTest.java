@@ -42,6 +42,7 @@ class PendingWorkTest {
       CompletableFuture.runAsync(a); -> |a|several threads
       ForkJoinTask.adapt(() -> ForkJoinTask.adapt(a).fork().join()).fork().join(); -> a|a|several threads
       Executors.newSingleThreadScheduledExecutor().schedule(a, 1, TimeUnit.SECONDS); -> ||sets a timer
+      CompletableFuture.runAsync(a, one).orTimeout(4, TimeUnit.SECONDS); -> |a|sets a timer on another thread within 2000
       one.execute(() -> batch.clear()); batch.add(1); -> ||uses Job.batch
       one.execute(() -> plain++); plain++; -> ||uses Job.plain
       one.execute(() -> shown++); shown++; -> ||uses Job.shown
@@ -125,13 +126,13 @@ class PendingWorkTest {
   }
 
   private static String take(String step, ClassLoader loader) {
-    List<Boolean> stepsAskedFor = new ArrayList<>();
+    List<Long> stepsAskedFor = new ArrayList<>();
     PendingWork pending =
         new PendingWork(
             new PendingWork.Task() {
               @Override
-              public void stepLater() {
-                stepsAskedFor.add(true);
+              public void stepWithin(long mostMillis) {
+                stepsAskedFor.add(mostMillis);
               }
 
               @Override
@@ -154,7 +155,12 @@ class PendingWorkTest {
           + "|"
           + job
           + "|"
-          + String.join("", Sandbox.tamedCalls().pools().values());
+          + String.join("", Sandbox.tamedCalls().pools().values())
+          + stepsAskedFor.stream()
+              .filter(most -> most < Long.MAX_VALUE)
+              .map(most -> " within " + most)
+              .findAny()
+              .orElse("");
     } catch (ReflectiveOperationException e) {
       return "threw|" + e.getCause() + "|";
     }

@@ -14,6 +14,9 @@ import java.util.stream.Stream;
 
 /** Tells of hazards: one paragraph for each key of {@code assume}, with its cure and its line. */
 public final class HazardWords {
+  /** A coordinator cuts a long reason, and must leave the line at its end, which names them all. */
+  private static final int MOST_DETAILS = 20;
+
   private HazardWords() {}
 
   public static String of(List<Hazard> hazards, Assume assume) {
@@ -32,6 +35,7 @@ public final class HazardWords {
         .map(Hazard::detail)
         .filter(detail -> !detail.isEmpty())
         .distinct()
+        .limit(MOST_DETAILS)
         .forEach(detail -> lines.add("  " + detail));
     lines.add("  cure: " + key.cure());
     lines.add("  or, to trust that " + key.trusted() + ", add under assume:");

@@ -9,6 +9,7 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
+import dev.tidemark.verdict.AssumeLines;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
@@ -101,7 +102,9 @@ final class RunView {
             .map(
                 group ->
                     new RunStatus.InconclusiveGroup(
-                        String.valueOf(verdict(group.seeds.get(0)).reason()),
+                        AssumeLines.completed(
+                            String.valueOf(verdict(group.seeds.get(0)).reason()),
+                            coverage.keySet()),
                         group.trials,
                         text(group.seeds)))
             .toList();

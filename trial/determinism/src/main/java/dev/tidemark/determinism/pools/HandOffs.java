@@ -42,8 +42,11 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
   }
 
   @Override
-  public void timerIsSet(String method) {
+  public void timerIsSet(String method, long delayMillis) {
     untested.putIfAbsent(method, "sets a timer on another thread");
+    if (ofTask != null) {
+      ofTask.timerIsSet(delayMillis);
+    }
   }
 
   @Override

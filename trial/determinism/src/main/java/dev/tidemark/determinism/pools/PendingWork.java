@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 public final class PendingWork {
   /** The task, as its engine runs it. */
   public interface Task {
-    /** Calls {@link #runAll} some time from now, as this task, if it is still alive. */
-    void stepLater();
+    /** Calls {@link #runAll} within so long from now, as this task, if it is still alive. */
+    void stepWithin(long mostMillis);
 
     /** Runs the work now, as something that the record in the task's hands has not caused. */
     void runAside(Runnable work);
@@ -71,7 +71,7 @@ public final class PendingWork {
     hasSlept = false;
     if (!awaitsStep) {
       awaitsStep = true;
-      task.stepLater();
+      task.stepWithin(Long.MAX_VALUE);
     }
   }
 
@@ -88,6 +88,13 @@ public final class PendingWork {
     return pool;
   }
 
+  /** The timer may be the work's time-out, which a stall that the trial makes up must not reach. */
+  void timerIsSet(long delayMillis) {
+    if (!isEmpty()) {
+      task.stepWithin(Math.max(1, delayMillis / 2));
+    }
+  }
+
   /** The later step. What this work hands on waits for the next. */
   public void runAll() {
     awaitsStep = false;
@@ -96,7 +103,7 @@ public final class PendingWork {
     }
     if (!entries.isEmpty() && !awaitsStep) {
       awaitsStep = true;
-      task.stepLater();
+      task.stepWithin(Long.MAX_VALUE);
     }
   }
 

@@ -40,7 +40,7 @@ public final class Pools {
     /** Returns false if the work is to run at once. */
     boolean takes(Work work, String method);
 
-    void timerIsSet(String method);
+    void timerIsSet(String method, long delayMillis);
 
     /** Returns whether work was done that may have ended the wait. */
     boolean callerWaits();
@@ -120,7 +120,7 @@ public final class Pools {
     } else {
       timers.add(work);
       if (work.method != null && later != null) {
-        later.timerIsSet(work.method);
+        later.timerIsSet(work.method, task.getDelay(TimeUnit.MILLISECONDS));
       }
     }
     return true;

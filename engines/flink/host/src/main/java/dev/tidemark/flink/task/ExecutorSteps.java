@@ -31,9 +31,10 @@ final class ExecutorSteps implements PendingWork.Task {
   }
 
   @Override
-  public void stepLater() {
-    long mostMillis = random.nextInt(4) == 0 ? LONGEST_DELAY_MILLIS : LONGEST_STALL_MILLIS;
-    host.schedule(1 + random.nextLong(mostMillis), () -> caller.call(pending::runAll));
+  public void stepWithin(long mostMillis) {
+    long drawnMillis = random.nextInt(4) == 0 ? LONGEST_DELAY_MILLIS : LONGEST_STALL_MILLIS;
+    host.schedule(
+        1 + random.nextLong(Math.min(mostMillis, drawnMillis)), () -> caller.call(pending::runAll));
   }
 
   @Override
