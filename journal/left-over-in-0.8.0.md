@@ -5,15 +5,12 @@ Each needs reproducing, and then its own page.
 
 ## A wrong job may pass
 
-- [Some twins cannot be told apart](what-the-oracle-cannot-decide.md) under `summed` or `compare`, or without lineage.
 - An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
-- Sources, lookups and custom partitioners with their own parallelism are never rescaled.
 - Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
 - A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
-- A short recording can miss a join's wrong bound. A chain compares topics only between two scripts.
+- A short recording can miss a join's wrong bound.
 - MySQL's gap locks outside prepared transactions, a null set to null, Debezium's truncates and snapshots, torn lines, and refused commits of offsets are not modelled.
-- Under a changed contract, state that moves to an operator with another name and other states is taken for removed.
 
 ## A right job may not pass
 

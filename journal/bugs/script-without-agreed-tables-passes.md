@@ -1,6 +1,6 @@
 # A script without agreed tables follows its own mistakes
 
-Status: open.
+Status: mended in 0.9.0. Such a run is inconclusive until it has the file, or assumes `script-tables`. The look at topics' names is deleted. `GapsIT` shows it. See [the decision](../the-spec-says-it.md). What follows describes 0.8.0.
 
 **Found by** a model, while it [held scripts to their tables](../a-script-is-held-to-its-tables.md).
 
@@ -13,5 +13,3 @@ That costs a right spec whose table `pay` reads `prod.pay`: it must get the file
 
 **Why the rest is open.** Nothing in such a spec can decide it. Barring every such run would stop each right spec that was written by hand. Holding the script to `pipeline.previous` would stop each upgrade that adds a column.
 `init` always writes the file. To get one, draft a spec with `init` and keep its `ddl` line.
-
-**Test.** `AgreedTablesTest.withoutTheFileAnyPathPasses`, and for the mended part `withoutTheFileATopicNeedsTheNameOfItsTableOrOfAnEnd`.

@@ -1,6 +1,6 @@
 # Skipping or filtering rows fails if only an ignored field could show a mistake
 
-Status: open.
+Status: mended in 0.9.0. Both twins are now inconclusive, until the output says `writes: on-change` or `each-update`. So is a window that filters in its function, until a sum or a count is compared. `UnchangedRowsTest.ifNoUpdateOfTheTrialDoes_theSpecDecides` shows it. See [the decision](../the-spec-says-it.md). What follows describes 0.8.0.
 
 **Found by** a model, mending [a wider case](ignored-field-fails-other-habits.md). An upsert has `breached: sum(x) > 1000000` and `written_at: ignored`, and writes a row only if it changes.
 It fails as `lost` in a trial in which no update crosses the limit. So does a window that filters in its function, if no sum or count is compared.
@@ -16,5 +16,3 @@ It fails as `lost` in a trial in which no update crosses the limit. So does a wi
 | Let another trial of the run show that updates are written | It mends a limit that is seldom crossed, and not one that never is. It needs a new kind of target in both judges, and was not built |
 
 **Until then.** Write every update, or give a formula to a field that each event changes.
-
-**Test.** `UnchangedRowsTest.butNotIfNoUpdateOfTheTrialDoes` is expected to fail.

@@ -42,7 +42,7 @@ class KeptHarnessIT {
       tidemark.run("cluster", "add-harness", "--cluster=c/admin.yaml", other).expect(0);
 
       String submit =
-          "other/bin/tidemark run '%s' %s %s --trials=2 --seed=1 --json --set pipeline.options.bug=late-dropped";
+          "other/bin/tidemark run '%s' %s %s --trials=2 --seed=1 --no-extra-seed --json --set pipeline.options.bug=late-dropped";
       // The worker ends with its input, which is the command's output.
       String worker =
           "other/bin/tidemark worker --cluster=c/worker.yaml --data=w --runners=2 --heap=512 --no-warm-up --stop-with-input";

@@ -33,7 +33,8 @@ class LocalRunIT {
     JsonNode run = tidemark.run("run", SPEC, SMALL, FEW, "--json").expect(0).json();
 
     assertThat(run.get("outcome").asText()).isEqualTo("pass");
-    assertThat(run.get("passed").asInt()).isEqualTo(6);
+    assertThat(run.get("passed").asInt()).isEqualTo(7);
+    assertThat(run.get("extraSeeds")).as("for a rescale and an outage").hasSize(1);
     assertThat(run.fieldNames())
         .toIterable()
         .contains("run", "trials", "failed", "inconclusive", "findings");

@@ -52,6 +52,7 @@ class LogsIT {
         "prices.yaml",
         """
         pipeline: {name: prices, engine: flink, jars: '%s', entry-point: com.example.prices.PriceJob, options: {brokers: 'kafka:9092'}}
+        assume: {mirrored-topics: [trades]}
         contract:
           inputs: {trades: {from: 'copy.yaml#copies', %s, watermarks: {disorder: 5s, idleness: 1m}}}
           window: {tumbling: 1m, late: dropped}
@@ -87,7 +88,9 @@ class LogsIT {
   void aChainFromARecordingIsOneCommitAndReplaysWithNothingElseAtHand() throws Exception {
     tidemark.startSmallCluster();
     try {
-      List<String> run = List.of("run", "prices.yaml", CLUSTER, "--seed=1", "--trials=4", "--json");
+      List<String> run =
+          List.of(
+              "run", "prices.yaml", CLUSTER, "--seed=1", "--trials=4", "--no-extra-seed", "--json");
       String id = tidemark.run(run, "--commit=one").expect(0).json().path("run").asText();
       writeTrades("1");
       assertThat(tidemark.run(run, "--commit=one").expect(3).err()).contains("new label");
@@ -114,7 +117,11 @@ class LogsIT {
     String copy = Files.readString(tidemark.folder.resolve("copy.yaml"));
     write("copy.yaml", copy.replace("name: copy,", "name: copy, options: {lose: ':777'},"));
 
-    assertThat(tidemark.run("run", "prices.yaml", "--seed=1", "--trials=1").expect(1).out())
+    assertThat(
+            tidemark
+                .run("run", "prices.yaml", "--seed=1", "--trials=1", "--no-extra-seed")
+                .expect(1)
+                .out())
         .contains("In the job copy: ", "the chain ended before the job prices ran");
     JsonNode shrunk =
         tidemark
@@ -134,7 +141,11 @@ class LogsIT {
   void aJobIsNotBlamedForCopyingDigitsThatNoContractCanState() throws Exception {
     writeTrades("0.25");
 
-    assertThat(tidemark.run("run", "copy.yaml", "--seed=1", "--trials=1").expect(2).out())
+    assertThat(
+            tidemark
+                .run("run", "copy.yaml", "--seed=1", "--trials=1", "--no-extra-seed")
+                .expect(2)
+                .out())
         .contains("digits below a millisecond");
   }
 
@@ -179,6 +190,7 @@ class LogsIT {
         "sums.yaml",
         """
         pipeline: {sql: sums.sql, parallelism: 2}
+        assume: {script-tables: true}
         workload: {inputs: {trades: {recorded: trades.jsonl}}}
         contract: {outputs: {sums: {query: "%s"}}}
         faults: {search: none, checkpoints: 20, pinned: [{kind: kill, point: after-commit, role: sink, checkpoint: 10}]}
@@ -196,7 +208,7 @@ class LogsIT {
 
     assertThat(
             tidemark
-                .run("run", "sums.yaml", "--seed=1", "--trials=1")
+                .run("run", "sums.yaml", "--seed=1", "--trials=1", "--no-extra-seed")
                 .expect(2)
                 .out()
                 .replaceAll("\\s+", " "))
@@ -266,7 +278,7 @@ class LogsIT {
         Files.readString(tidemark.folder.resolve("copy.yaml"))
             .replace("1..100", "1..9_000_000")
             .replace("FROM events", "FROM events WHERE quantity <> 7777777");
-    List<String> run = List.of("run", "copy.yaml", "--seed=1", "--trials=1");
+    List<String> run = List.of("run", "copy.yaml", "--seed=1", "--trials=1", "--no-extra-seed");
 
     write("copy.yaml", wrong.replace("name: copy,", "name: copy, options: {lose: ':7777777'},"));
     assertThat(tidemark.run(run).expect(0).out()).contains("copies: values");

@@ -84,6 +84,8 @@ class ManyPipelinesIT {
       String listed = known(three.at("/runs/1"));
       List<String> known = List.of("--size=pr", "--commit=three", "--known=known.yaml");
       Files.writeString(tidemark.folder.resolve("known.yaml"), listed);
+      assertThat(tidemark.run(GATE, known).expect(1).err()).contains("has no entry");
+
       assertThat(each(tidemark.run(GATE, known).expect(4).json(), "outcome"))
           .containsExactly("pass", "fail");
       write("c", ", workload.evnts: 1");

@@ -23,7 +23,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MemoryIT {
   private static final boolean FULL = Boolean.getBoolean("fullSize");
   private static final List<String> ONE_TRIAL =
-      List.of("--trials=1", "--seed=1", "--runners=1", "--json", "--heap=" + (FULL ? 512 : 128));
+      List.of(
+          "--trials=1",
+          "--seed=1",
+          "--no-extra-seed",
+          "--runners=1",
+          "--json",
+          "--heap=" + (FULL ? 512 : 128));
   private static final List<String> LARGE =
       FULL
           ? List.of("--set=workload.events=20000000", "--set=workload.keys=500000")

@@ -89,7 +89,13 @@ class RunawayIT {
             .run(
                 "run",
                 Unruly.arguments(tidemark.folder, "drift"),
-                List.of("--runners=1", "--seed=1", "--trials=3", "--explain", "--json"))
+                List.of(
+                    "--runners=1",
+                    "--seed=1",
+                    "--trials=3",
+                    "--no-extra-seed",
+                    "--explain",
+                    "--json"))
             .expect(1)
             .json();
 

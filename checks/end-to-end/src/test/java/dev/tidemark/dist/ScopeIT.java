@@ -14,7 +14,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** What a pass covers stands next to it, and what was never put to the test is no pass. */
 class ScopeIT {
-  private static final List<String> FEW = List.of("--trials", "2", "--seed", "1", "--runners", "1");
+  private static final List<String> FEW =
+      List.of("--trials", "2", "--seed", "1", "--no-extra-seed", "--runners", "1");
 
   private Tidemark tidemark;
 

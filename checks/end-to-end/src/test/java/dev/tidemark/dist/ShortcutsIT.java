@@ -28,6 +28,6 @@ class ShortcutsIT {
                 .run("run", SPEC, SMALL, "--trials", 1, "--seed", -1)
                 .expect(0)
                 .out())
-        .contains("with-shortcuts 1", WARNING);
+        .contains("with-shortcuts 2", WARNING);
   }
 }

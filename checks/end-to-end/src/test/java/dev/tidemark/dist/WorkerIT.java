@@ -77,6 +77,7 @@ class WorkerIT {
             CLUSTER,
             "--trials=1",
             "--seed=1",
+            "--no-extra-seed",
             "--set=run.recheck=0",
             "--json");
 

@@ -34,6 +34,7 @@ class ParquetScriptIT {
     String yaml =
         """
         pipeline: {sql: job.sql, flink-version: '1.20', jars: ['%s/*.jar']}
+        assume: {script-tables: true, source-rewinds: [payments]}
         workload: {events: 500, keys: 20}
         contract: {outputs: {results: {query: "%s"}}}
         """

@@ -9,7 +9,6 @@ import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
@@ -74,7 +73,7 @@ record BareRestore(Executor own, FormerTerms terms) {
     Set<String> trouble = new TreeSet<>();
     verdict.notChecked().stream()
         .map(Scope.Gap::what)
-        .filter(what -> what.startsWith("hazard ") || what.startsWith(RestoreCells.LOSS_OF))
+        .filter(what -> what.startsWith("hazard "))
         .forEach(trouble::add);
     if (!SOUND.contains(verdict.ending())) {
       trouble.add(verdict.ending().toString());

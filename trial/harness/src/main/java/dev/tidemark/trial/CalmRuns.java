@@ -1,31 +1,35 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.logs.chain.Drops;
 import dev.tidemark.logs.chain.JobRun;
 import dev.tidemark.logs.chain.RowSink;
+import dev.tidemark.oracle.RouteListener;
+import dev.tidemark.oracle.model.Route;
 import dev.tidemark.taps.JobTimers;
+import dev.tidemark.taps.Rows;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.InputLogs;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** Executes one job of a chain without faults, for its rows alone. */
+/** Executes one job of a chain without faults. */
 record CalmRuns(Harness job, long seed, Progress progress) implements JobRun.Calm {
+  private static final Plan PLAN = Plan.FIRST.with(Plan.Twist.ASIDE, Plan.Twist.NO_FAULTS);
+
   @Override
   public @Nullable JobTimers run(Map<String, InputLog> chained, JobRun.Input input, RowSink rows) {
-    Map<String, InputLog> logs = job.writers.recorded.of(job.spec());
-    logs.putAll(chained);
-    Commit commit = job.commit.reading(new InputLogs(logs, List.of()));
-    Plan plan = Plan.FIRST.with(Plan.Twist.ASIDE, Plan.Twist.NO_FAULTS);
+    Commit commit = reading(chained);
     Executor executor = job.executor(commit, seed, progress);
     commit.sandbox().use(Machines.plain(commit.spec()));
     Unjudged judge = new Unjudged();
     Execution.Setup setup =
         new Execution.Setup(
-            plan,
-            plan.appliedTo(commit.spec()),
+            PLAN,
+            PLAN.appliedTo(commit.spec()),
             seed,
             code -> input.of(commit.scenarios(), some -> some.create(seed, code)));
     Verdict end =
@@ -36,6 +40,38 @@ record CalmRuns(Harness job, long seed, Progress progress) implements JobRun.Cal
       throw new CutShort(end);
     }
     return end.ending().ranToEnd() ? judge.timers() : null;
+  }
+
+  @Override
+  public long dropped(Map<String, InputLog> chained, String input) {
+    Drops drops = new Drops(job.spec().contract(), input);
+    Recording counting =
+        new Recording() {
+          @Override
+          public RouteListener routes() {
+            return (event, route, task, watermark) -> {
+              if (route.isLate() && route != Route.UPDATE) {
+                drops.missed(EventIds.input(event.id), route == Route.LATE_PARTNER);
+              }
+            };
+          }
+
+          @Override
+          public void committed(Rows rows) {
+            drops.committed(rows.output(), rows.size());
+          }
+        };
+    Verdict end = job.executor(reading(chained), seed, progress).of(PLAN, counting).verdict();
+    if (!end.ending().repeatable()) {
+      throw new CutShort(end);
+    }
+    return drops.count();
+  }
+
+  private Commit reading(Map<String, InputLog> chained) {
+    Map<String, InputLog> logs = job.writers.recorded.of(job.spec());
+    logs.putAll(chained);
+    return logs.isEmpty() ? job.commit : job.commit.reading(new InputLogs(logs, List.of()));
   }
 
   /** A run without faults was stopped by its machine, so another might get further. */

@@ -1,6 +1,7 @@
 package dev.tidemark.trial;
 
 import dev.tidemark.logs.Unreached;
+import dev.tidemark.logs.chain.Backlog;
 import dev.tidemark.logs.chain.ChainVerdicts;
 import dev.tidemark.logs.chain.ChainWords;
 import dev.tidemark.logs.chain.JobRun;
@@ -87,7 +88,28 @@ final class ChainTrial implements AutoCloseable {
         mayBlameATopic(job, isUpstream, inputs, verdict, progress)
             ? heldToTheChainWithoutFaults(run)
             : verdict;
-    return run.with(withWhatAFailureHides(judged, spec, inputs));
+    Verdict whole = withItsBacklog(run.with(judged));
+    return run.with(withWhatAFailureHides(whole, spec, inputs));
+  }
+
+  private Verdict withItsBacklog(JobRun run) {
+    Verdict own = run.verdict();
+    if (own.outcome() == Outcome.FAIL
+        || !own.ending().ranToEnd()
+        || run.spec().workload().cutDown()) {
+      return own;
+    }
+    try {
+      Backlog.Result result = Backlog.of(run, pages);
+      if (!result.findings().isEmpty()) {
+        return blamingATopic(own, result.findings(), Ending.FINISHED);
+      }
+      return result.doubt() == null || own.outcome() != Outcome.PASS
+          ? own
+          : blamingATopic(own, List.of(), new Ending(Ending.Kind.UNDECIDED, result.doubt()));
+    } catch (CalmRuns.CutShort stopped) {
+      return stopped.verdict;
+    }
   }
 
   private static Verdict withWhatAFailureHides(Verdict verdict, Spec job, Inputs inputs) {

@@ -254,7 +254,7 @@ final class Execution {
           progress.checkWanted();
         });
     Machines.report(spec, simulation.hazards());
-    Unassumed.reportDraft(spec, simulation.hazards());
+    Unassumed.reportSpec(spec, simulation.hazards());
     engine.report(simulation.hazards());
     recording.hazards(simulation.hazards());
     Ending ending;

@@ -56,6 +56,14 @@ public final class HazardWords {
                 .filter(old -> added.contains(old) || !names.contains(old)),
             added.stream())
         .distinct()
+        .map(HazardWords::inYaml)
         .collect(Collectors.joining(", ", "[", "]"));
+  }
+
+  /** An operator's name may hold signs that mean something in a list. */
+  private static String inYaml(String subject) {
+    return subject.matches("[\\w$][\\w$./%@ -]*")
+        ? subject
+        : "'" + subject.replace("'", "''") + "'";
   }
 }

@@ -80,7 +80,9 @@ record Parts(
     Machines.reportTamed(hazards);
     Scope scope = VersionGaps.add(TrialScope.of(spec, hazards, seen()), spec, coverage);
     coverage.addAll(scope.cells());
-    coverage.addAll(new Proofs(spec.contract(), scope, seen().written()).cells());
+    coverage.addAll(
+        new Proofs(spec.contract(), scope, seen().written(), Proofs.replacedSinks(hazards))
+            .cells());
     RareCases rare = new RareCases(spec);
     rare.hazards(hazards);
     rare.add(oracle.targets());

@@ -1,32 +1,79 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.sim.spi.Hazard;
+import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.verdict.Check;
+import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Proof.Aspect;
+import dev.tidemark.verdict.Proof.Bound;
 import dev.tidemark.verdict.Scope;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** What one trial put to the test of each output. */
-record Proofs(Contract contract, Scope scope, Set<String> written) {
+/**
+ * What one trial put to the test of each output.
+ *
+ * @param replaced the outputs whose rows a stand-in has taken in the place of their sink
+ */
+record Proofs(Contract contract, Scope scope, Set<String> written, Set<String> replaced) {
+  static Set<String> replacedSinks(Hazards hazards) {
+    return hazards.all().stream()
+        .filter(hazard -> hazard.assumption() == Assumption.SINK_GUARANTEE)
+        .map(Hazard::subject)
+        .filter(Objects::nonNull)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  static List<Scope.Gap> gapsOfAReplacedSink(String output) {
+    return Stream.of(Check.NOTHING_WRITTEN_TWICE, Check.NOTHING_LOST)
+        .map(check -> GapKind.REPLACED_SINK.of(check, "the sink of " + output + " is replaced"))
+        .toList();
+  }
+
   /** Whether even a trial with every fault, and a row in each output, would prove nothing. */
   static boolean impossibleUnder(Contract contract) {
-    Proofs best =
-        new Proofs(contract, new Scope(List.of(), List.of(), null), contract.outputs().keySet());
+    Scope whole = new Scope(List.of(), List.of(), null);
+    return new Proofs(contract, whole, contract.outputs().keySet(), Set.of()).areEmpty();
+  }
+
+  boolean areEmpty() {
     return contract.outputs().entrySet().stream()
-        .allMatch(each -> best.of(each.getKey(), each.getValue()).isEmpty());
+        .allMatch(each -> of(each.getKey(), each.getValue()).isEmpty());
   }
 
   List<String> cells() {
     return contract.outputs().entrySet().stream()
-        .map(each -> Proof.cell(each.getKey(), of(each.getKey(), each.getValue())))
+        .map(
+            each ->
+                Proof.cell(
+                    each.getKey(),
+                    of(each.getKey(), each.getValue()),
+                    boundsOf(each.getKey(), each.getValue())))
         .toList();
+  }
+
+  private Set<Bound> boundsOf(String name, Contract.Output output) {
+    Set<Bound> bounds = EnumSet.noneOf(Bound.class);
+    if (output.summed() != null) {
+      bounds.add(Bound.IN_SUMS_ONLY);
+    } else if (!checked(Check.LINEAGE_RECONCILES)) {
+      bounds.add(Bound.UP_TO_EQUAL_ROWS);
+    }
+    if (replaced.contains(name)) {
+      bounds.add(Bound.BEFORE_THE_SINK);
+    }
+    return bounds;
   }
 
   private Set<Aspect> of(String name, Contract.Output output) {
@@ -67,7 +114,12 @@ record Proofs(Contract contract, Scope scope, Set<String> written) {
   }
 
   private boolean checked(Check check) {
-    return scope.whyNotChecked(check).isEmpty();
+    // A stand-in still shows the rows that reach it.
+    Set<Scope.Gap> ofSinks =
+        replaced.stream()
+            .flatMap(output -> gapsOfAReplacedSink(output).stream())
+            .collect(Collectors.toSet());
+    return scope.gapsIn(check).allMatch(ofSinks::contains);
   }
 
   private boolean predictsValues(Contract.Output output, Set<Stage> before) {

@@ -10,6 +10,7 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Gap;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,7 +32,7 @@ record Succession(
     BiFunction<Commit, Recording, Verdict> judged) {
   private static final Gap ROWS =
       GapKind.ROWS_ACROSS_UPGRADE.of(
-          "rows across the upgrade",
+          Subject.ROWS_ACROSS_THE_UPGRADE,
           "they are judged only where the deployed commit runs, and keeps this contract");
 
   Verdict run(BareRestore restore, Recording recording) {

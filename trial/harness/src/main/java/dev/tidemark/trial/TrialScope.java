@@ -79,6 +79,7 @@ final class TrialScope {
     LateGaps.of(spec, seen.lateByStage).forEach(scope::add);
     scope.rows(seen);
     scope.faults(seen);
+    scope.proofs(hazards, seen);
     List<Long> only = spec.workload().only();
     if (only != null) {
       scope.gaps.add(
@@ -133,12 +134,7 @@ final class TrialScope {
   }
 
   private void leftOutByContract() {
-    if (Proofs.impossibleUnder(contract)) {
-      add(
-          GapKind.NOTHING_PROVED,
-          "every output",
-          "the contract can prove nothing of any; give a rule to an output or a stage that is unchecked");
-    }
+
     if (spec.assume().isCopied()) {
       add(
           GapKind.COPIED_CONTRACT,
@@ -180,18 +176,20 @@ final class TrialScope {
                 }
               });
     }
-    for (String table : AgreedTables.lackingAmong(spec.pipeline().files())) {
-      add(
-          GapKind.SCRIPTED_TABLE,
-          "the column types of " + table,
-          "they follow the script, since contract.ddl does not have the table");
-    }
-    AgreedTables.gapsAmong(spec.pipeline().files(), spec.pipeline().environment())
+    PipelineSpec pipeline = spec.pipeline();
+    AgreedTables.gapsAmong(pipeline.files(), pipeline.environment(), pipeline.configuration())
         .forEach(this::add);
-    AgreedTables.gapsWithoutFile(
-            spec.pipeline().files(),
-            name -> contract.inputs().containsKey(name) || contract.outputs().containsKey(name))
-        .forEach(this::add);
+    spec.logsOrNone()
+        .chained()
+        .forEach(
+            (name, link) -> {
+              if (link.dropsBacklog()) {
+                add(
+                    GapKind.DROPPED_BACKLOG,
+                    "events of " + name + " that a fault upstream makes late",
+                    "the input says backlog: dropped");
+              }
+            });
     contract.outputs().forEach(this::leftOutOf);
     if (contract.outputs().values().stream()
         .allMatch(
@@ -297,6 +295,8 @@ final class TrialScope {
 
   private void reported(Hazards hazards) {
     hazards.gaps().forEach(this::add);
+    Proofs.replacedSinks(hazards)
+        .forEach(output -> Proofs.gapsOfAReplacedSink(output).forEach(this::add));
     for (Hazard hazard : Unassumed.among(hazards, spec.assume())) {
       add(GapKind.HAZARD, "hazard " + hazard.name(), "it is neither simulated nor assumed");
     }
@@ -394,6 +394,22 @@ final class TrialScope {
       String why =
           "%s at %s never struck a task of role %s".formatted(pin.kind(), pin.point(), pin.role());
       add(GapKind.PINNED_FAULT, new Subject(Subject.Kind.PINNED, String.valueOf(place)), why);
+    }
+  }
+
+  private void proofs(Hazards hazards, Seen seen) {
+    Scope soFar = new Scope(List.of(), gaps, null);
+    if (Proofs.impossibleUnder(contract)) {
+      add(
+          GapKind.NOTHING_PROVED,
+          "every output",
+          "the contract can prove nothing of any; give a rule to an output or a stage that is unchecked");
+    } else if (new Proofs(contract, soFar, seen.written, Proofs.replacedSinks(hazards))
+        .areEmpty()) {
+      add(
+          GapKind.NOTHING_PROVED,
+          "every output",
+          "nothing was proved of any; let faults restart the job, or say what its rows must be");
     }
   }
 

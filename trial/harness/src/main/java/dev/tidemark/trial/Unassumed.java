@@ -4,7 +4,9 @@ import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.LinkedTopics;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.sql.AgreedTables;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,9 +14,17 @@ import org.jspecify.annotations.Nullable;
 final class Unassumed {
   private Unassumed() {}
 
-  /** A case stands for one failure, and its pass says nothing of the contract. */
-  static void reportDraft(Spec spec, Hazards hazards) {
-    if (spec.assume().isDraft() && !spec.isACase()) {
+  /** Reports what the spec itself leaves open. A case's pass says nothing of the contract. */
+  static void reportSpec(Spec spec, Hazards hazards) {
+    if (spec.isACase()) {
+      return;
+    }
+    if (AgreedTables.areLackingAmong(spec.pipeline().files())) {
+      hazards.notModelled(Assumption.SCRIPT_TABLES, "");
+    }
+    LinkedTopics.differences(spec)
+        .forEach((input, how) -> hazards.notModelled(Assumption.MIRRORED_TOPICS, input, how));
+    if (spec.assume().isDraft()) {
       hazards.notModelled(Assumption.UNCONFIRMED_DRAFT, "The spec still has such marks.");
     }
   }

@@ -37,7 +37,8 @@ class ProofsTest {
   void whatAStageLeavesToTheJobIsNotProved(String stage, String proved) {
     Contract contract = SpecFile.parse(SPEC.formatted(stage), Path.of("."), List.of()).contract();
     Scope whole = new Scope(List.of(), List.of(), null);
-    List<Proof> proofs = Proof.of(whole, new Proofs(contract, whole, Set.of("out")).cells());
+    List<Proof> proofs =
+        Proof.of(whole, new Proofs(contract, whole, Set.of("out"), Set.of()).cells());
     assertThat(proofs.get(0).aspects()).hasToString(proved);
   }
 }

@@ -17,6 +17,7 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Scope;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -203,6 +204,31 @@ class TrialScopeTest {
         .contains("The job sets it.", Assumption.SETTINGS.cure(), "settings: [c, a/b%2F]");
     assertThat(run(scope(ALL, "assume.settings=c")).shortfall()).contains("hazard settings a/b%2F");
     assertThat(Unassumed.reason(hazards, spec("assume.settings=[c, a/b%2F]").assume())).isNull();
+  }
+
+  @Test
+  void aStandInStillProvesWhatReachesIt() {
+    hazards.notModelled(Assumption.SINK_GUARANTEE, "results", "");
+    Spec spec = spec("assume.sink-guarantee=results");
+    Scope scope = TrialScope.of(spec, hazards, ALL);
+
+    assertThat(checks(scope).nothingLost()).isEqualTo(Outcome.INCONCLUSIVE);
+    assertThat(
+            Proof.of(
+                scope,
+                new Proofs(spec.contract(), scope, BOTH, Proofs.replacedSinks(hazards)).cells()))
+        .allMatch(proof -> proof.aspects().contains(Proof.Aspect.LOSS))
+        .map(Proof::bounds)
+        .containsExactly(Set.of(), Set.of(Proof.Bound.BEFORE_THE_SINK));
+  }
+
+  @Test
+  void theLineThatAHazardAsksForCanBePasted() {
+    hazards.notModelled(Assumption.FIXED_PARALLELISM, "Source: a[1] -> b's, c", "");
+    String reason = String.valueOf(Unassumed.reason(hazards, Assume.DEFAULT));
+    String line = reason.lines().reduce("", (before, last) -> last).strip();
+
+    assertThat(Unassumed.reason(hazards, spec("assume={" + line + "}").assume())).isNull();
   }
 
   @Test

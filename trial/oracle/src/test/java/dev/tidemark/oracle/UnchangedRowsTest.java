@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.oracle.ScriptedJob.Fact;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Outcome;
 import dev.tidemark.workload.Event;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -53,16 +54,35 @@ class UnchangedRowsTest {
   void besideAnIgnoredFieldARowMayBeSkipped_ifUpdatesShowInTheOthers(String contract) {
     assertThat(ofWindows(contract, 1_500, false)).isEmpty();
     assertThat(ofWindows(contract, 1_500, true)).containsExactly(LOST);
-    assertThat(ofWindows(contract, NEVER_REACHED, true)).containsExactly(LOST);
   }
 
-  /** This job skips only rows whose compared fields stay as they are. */
+  /** With such a limit, a job that skips unchanged rows is just like one that loses its updates. */
   @ParameterizedTest
   @ValueSource(strings = {WINDOW, STAGES})
-  void butNotIfNoUpdateOfTheTrialDoes(String contract) {
-    assertThat(ofWindows(contract, NEVER_REACHED, false))
-        .as("expected to fail: skipping-fails-if-only-ignored-fields-change")
+  void ifNoUpdateOfTheTrialDoes_theSpecDecides(String contract) {
+    assertThat(outcomeOf(contract, NEVER_REACHED, false)).isEqualTo(Outcome.INCONCLUSIVE);
+    assertThat(outcomeOf(writing("on-change", contract), NEVER_REACHED, false))
+        .isEqualTo(Outcome.PASS);
+    assertThat(ofWindows(writing("each-update", contract), NEVER_REACHED, false))
         .containsExactly(LOST);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {WINDOW, STAGES})
+  void whatTheSpecSaysHoldsWhereUpdatesShowToo(String contract) {
+    assertThat(outcomeOf(contract, 1_500, false)).isEqualTo(Outcome.PASS);
+    assertThat(ofWindows(writing("on-change", contract), 1_500, true)).containsExactly(LOST);
+    assertThat(ofWindows(writing("each-update", contract), 1_500, false)).containsExactly(LOST);
+  }
+
+  private static String writing(String which, String contract) {
+    return contract.replace("guarantee: upsert", "guarantee: upsert, writes: " + which);
+  }
+
+  private static Outcome outcomeOf(String contract, long limit, boolean skipsAll) {
+    ScriptedJob job = summed(contract, limit, skipsAll);
+    job.finish();
+    return job.outcome();
   }
 
   @Test
@@ -123,6 +143,10 @@ class UnchangedRowsTest {
   }
 
   private static List<FindingKind> ofWindows(String contract, long limit, boolean skipsAll) {
+    return summed(contract, limit, skipsAll).finish();
+  }
+
+  private static ScriptedJob summed(String contract, long limit, boolean skipsAll) {
     ScriptedJob job =
         new ScriptedJob(INPUT.formatted(600, 8, "25%") + contract.formatted(limit), 1);
     Map<Object, Boolean> shown = new HashMap<>();
@@ -142,7 +166,7 @@ class UnchangedRowsTest {
             });
     summing.crashes = false;
     summing.run();
-    return job.finish();
+    return job;
   }
 
   private static List<FindingKind> ofASession(boolean skipsAll, boolean deletesParts) {

@@ -109,9 +109,10 @@ final class Recoveries {
     }
     for (Dataflow.Stage stage : world.job.engine().dataflow().stages()) {
       if (!stage.rescalable() && !stage.autoscaled() && stage.parallelism() > 1) {
-        hazards.untested(
-            GapKind.UNDRAWN_WORLD.of(
-                RESCALE + " of " + stage.name(), "it has a parallelism of its own"));
+        hazards.notModelled(
+            Assumption.FIXED_PARALLELISM,
+            stage.name(),
+            "%s has a parallelism of its own.".formatted(stage.name()));
       }
     }
   }

@@ -86,13 +86,6 @@ class RecoveriesTest {
   }
 
   @Test
-  void aRunOwesNoRescaleAndNoOutage() {
-    assertThat(owed(new ScriptedWorld(1, RecoverySettings.NONE)))
-        .as("expected to fail: few-trials-miss-a-fault")
-        .doesNotContain("a rescale", "an outage");
-  }
-
-  @Test
   void anUpgradeCountsOnlyIfTheOlderVersionWroteTheCheckpoint() {
     ScriptedWorld job =
         new ScriptedWorld(

@@ -67,9 +67,14 @@ public enum Assumption {
       "Make each write conditional on what the store holds. An idempotent write is enough only if no later one replaces it."),
   SOURCE_REWINDS(
       "input",
-      "after a restore, the real source reads on from exactly where its checkpoint was",
-      "The source is replaced by a stand-in that can always go back, so no trial shows whether the real one loses or repeats a record.",
-      "Read through a connector of Flink's that keeps its position in checkpoints, such as `KafkaSource`."),
+      "the real source starts where it should, and after a restart reads on from exactly where its checkpoint was, or from the same start if there is none",
+      "The source is replaced by a stand-in that can always go back, so no trial shows whether the real one loses or repeats a record. One that starts from the latest record loses some if it restarts before its first checkpoint.",
+      "Read through a source that is run as it is, such as `KafkaSource`."),
+  MIRRORED_TOPICS(
+      "input",
+      "its topic gets all that the job upstream writes to a topic of another name",
+      "A trial feeds one job's output to the next, but in production a job that reads another topic gets none of it.",
+      "Give both jobs the same topic. If `pipeline.bindings` names a source or a sink, name its topic there instead."),
   SINK_GUARANTEE(
       "output",
       "the real sink keeps the guarantee that the contract gives it",
@@ -80,6 +85,11 @@ public enum Assumption {
       "no event beyond the allowed lateness comes just after a restore",
       "Flink does not restore watermarks, so an event that is too late can reopen a purged window just after a restore.",
       "Each window needs a `WatermarkGuard` whose timeline has a name, as docs/guard.md shows. In SQL, write `FROM TABLE(TUMBLE(...))`, and join by columns that have no `WATERMARK`. In place of `windowAll`, key the stream by a constant."),
+  FIXED_PARALLELISM(
+      "operator",
+      "its parallelism is never changed",
+      "An operator's parallelism may be changed, which deals out its state and its partitions anew. No trial does that to a source, a lookup or a partitioner's target that sets its own.",
+      "Leave it at the job's parallelism."),
   RESUBMITTED_AFTER_FAILURE(
       "a job whose restart strategy gives up is submitted again from its last checkpoint",
       "A job whose restart strategy gives up stays down, and its results never come.",
@@ -102,6 +112,11 @@ public enum Assumption {
       "no result is wrong once its bounds have passed, or a timer or a time to live of at least the length that is named, as in `seen after 24h` (a name alone trusts a day, and no other length)",
       "In production a time to live runs out and a timer fires, however long that takes. A trial may be over before.",
       "Remove the time to live, or test with one so short that keys come back after it. A longer `workload.span` with more keys does that too."),
+  UNNEEDED_STATE(
+      "operator or state",
+      "this commit needs nothing that the deployed release has kept in it",
+      "An upgrade leaves state behind if its name or its operator's uid has changed. Where the contract has changed too, no row can show whether it was needed.",
+      "Keep the state's name, and its operator's uid."),
   UTC_TIME_ZONE(
       "every machine's default time zone is UTC",
       "A machine's default time zone may be any.",
@@ -124,6 +139,10 @@ public enum Assumption {
       "what the job does is what it should do, wherever the spec is still marked CONFIRM",
       "`init` copies windows and watermarks from the job, and a job that is wrong there passes its own copy.",
       "Hold each line that is marked `# CONFIRM` against your requirements, and then run `tidemark confirm`."),
+  SCRIPT_TABLES(
+      "the script's tables and settings are as production has them",
+      "With no `contract.ddl`, records are written and read by the script's own tables, so a script with a wrong topic, format or type passes.",
+      "Put production's `CREATE TABLE` and `SET` statements into a file, and name it under `contract.ddl`. `init` writes such a file."),
   HARMLESS_PARALLEL_STREAMS(
       "method",
       "the results are the same whether its stream runs on one thread or many",

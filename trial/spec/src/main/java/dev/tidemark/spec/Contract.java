@@ -468,6 +468,7 @@ public record Contract(
    * @param headers the formula of each of its headers
    * @param order null for the default, as in {@link #ordersKeys}
    * @param maxDelayMillis how far event time may pass a row before it is written, if that is stated
+   * @param writes null if the spec does not say
    */
   public record Output(
       Holds holds,
@@ -484,7 +485,8 @@ public record Contract(
       @Nullable Order order,
       @Nullable Long maxDelayMillis,
       @Nullable RowSpelling spelling,
-      @Nullable List<String> summed) {
+      @Nullable List<String> summed,
+      @Nullable Writes writes) {
 
     /** One that states neither an order nor a delay. */
     public Output(
@@ -501,7 +503,7 @@ public record Contract(
         @Nullable String query) {
       this(
           holds, guarantee, wire, fields, let, tolerance, key, filter, recordKey, headers, query,
-          null, null, null, null);
+          null, null, null, null, null);
     }
 
     public RowSpelling spellingOrUsual() {
@@ -538,7 +540,8 @@ public record Contract(
           order,
           maxDelayMillis,
           spelling,
-          summed);
+          summed,
+          writes);
     }
   }
 
@@ -548,6 +551,12 @@ public record Contract(
     LATE,
     UNREADABLE,
     UNCHECKED
+  }
+
+  /** Whether an upsert writes an update that leaves its compared fields as they are. */
+  public enum Writes {
+    EACH_UPDATE,
+    ON_CHANGE
   }
 
   /** Which of an output's rows must be committed in the order in which they were made. */

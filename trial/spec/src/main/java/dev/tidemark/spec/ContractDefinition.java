@@ -165,6 +165,10 @@ final class ContractDefinition {
               TEXT,
               "`SPEC#OUTPUT`: its records are what [another job](logs.md#chains) commits under the same seed."),
           optional(
+              "backlog",
+              choice(Logs.Backlog.class),
+              "With `from`: whether the job may drop [the events that a fault upstream makes late](logs.md#a-backlog-that-comes-late). By default `kept`."),
+          optional(
               "deduplicate-by",
               TEXT,
               "An `id` or `uuid` field. A record that is [sent again](workloads.md#records-that-are-sent-twice) must not count."),
@@ -308,6 +312,10 @@ final class ContractDefinition {
               "order",
               choice(Contract.Order.class),
               "Whether a record key's rows must be committed [in order](checks.md#order). By default `by-key` with a `record-key`, and otherwise `any`."),
+          optional(
+              "writes",
+              choice(Contract.Writes.class),
+              "Whether an upsert must write [an update that changes no compared field](checks.md#updates-that-change-nothing). By default it need not, if some other update shows in those fields."),
           optional(
               "max-delay",
               DURATION,

@@ -114,6 +114,7 @@ public record FormerTerms(
                 null,
                 null,
                 output.spelling(),
+                null,
                 null));
     return all;
   }

@@ -2,6 +2,7 @@ package dev.tidemark.spec;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.verdict.BadInputException;
@@ -62,8 +63,19 @@ public record Logs(Map<String, Recorded> recorded, Map<String, Chained> chained,
    * Another job's output.
    *
    * @param job its place in {@link Logs#jobs}
+   * @param dropsBacklog whether the reader may drop the events that a fault upstream makes late
    */
-  public record Chained(int job, String output, boolean routesUnreadable) {}
+  public record Chained(
+      int job,
+      String output,
+      boolean routesUnreadable,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean dropsBacklog) {}
+
+  /** What becomes of the events that a fault upstream makes late. */
+  public enum Backlog {
+    KEPT,
+    DROPPED
+  }
 
   /**
    * A job upstream.

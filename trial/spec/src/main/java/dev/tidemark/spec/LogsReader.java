@@ -93,6 +93,10 @@ final class LogsReader {
     Node feed = root.at("workload").at("inputs").entries().get(name);
     Node from = terms.at("from");
     Node origin = feed == null ? from : feed.at("recorded").or(from);
+    Node backlog = terms.at("backlog");
+    if (backlog.given() && !from.given()) {
+      throw backlog.error("only an input that comes 'from' another job has one");
+    }
     if (!origin.given()) {
       return;
     }
@@ -101,7 +105,8 @@ final class LogsReader {
     }
     boolean routes = terms.at("unreadable").given();
     if (feed == null || origin.equals(from)) {
-      chained.put(name, from.attempt(() -> chain(from, name, input, routes)));
+      boolean drops = backlog.given() && backlog.as(Logs.Backlog.class) == Logs.Backlog.DROPPED;
+      chained.put(name, from.attempt(() -> chain(from, name, input, routes, drops)));
     } else if (from.given()) {
       throw origin.error("the input comes 'from' another job, so it cannot be recorded too");
     } else {
@@ -123,7 +128,8 @@ final class LogsReader {
         String.valueOf(file.getFileName()), archives.size(), partitions, routes, null);
   }
 
-  private Logs.Chained chain(Node from, String name, Contract.Input input, boolean routes) {
+  private Logs.Chained chain(
+      Node from, String name, Contract.Input input, boolean routes, boolean dropsBacklog) {
     int hash = from.text().lastIndexOf('#');
     if (hash <= 0) {
       throw new Mistake(
@@ -146,6 +152,6 @@ final class LogsReader {
     ChainRules.checkTopic(upstream, output, input);
     ChainRules.checkTables(upstream.pipeline(), output, spec.pipeline(), name);
     guessedEvents = Math.max(guessedEvents, upstream.workload().events());
-    return new Logs.Chained(List.copyOf(jobs.keySet()).indexOf(real), output, routes);
+    return new Logs.Chained(List.copyOf(jobs.keySet()).indexOf(real), output, routes, dropsBacklog);
   }
 }

@@ -191,7 +191,22 @@ final class OutputReader {
         order(node.at("order"), read),
         maxDelay(node),
         spelling(node),
-        summed(node));
+        summed(node),
+        writes(node));
+  }
+
+  private Contract.@Nullable Writes writes(Node output) {
+    Node stated = output.at("writes");
+    if (!stated.given()) {
+      return null;
+    }
+    if (output.at("guarantee").as(Contract.Guarantee.class) != Contract.Guarantee.UPSERT
+        || contract.at("compare").given()
+        || contract.at("model").given()) {
+      throw stated.error(
+          "only an upsert under 'window' or 'stages' is told which updates to write");
+    }
+    return stated.as(Contract.Writes.class);
   }
 
   private @Nullable List<String> summed(Node output) {

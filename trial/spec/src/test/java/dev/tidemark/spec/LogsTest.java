@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -88,6 +90,28 @@ class LogsTest {
         .hasMessageContaining("another year");
     assertThatThrownBy(() -> SpecFile.load(last, List.of("workload.inputs.one.recorded=two.jsonl")))
         .hasMessageContaining("cannot be recorded too");
+  }
+
+  @Test
+  void twoJarsMustAgreeOnTheTopic() throws IOException {
+    Path writer = job("a", "in: {key: k}");
+    Path last = job("last", from("in", "a.yaml#rows"));
+    Files.writeString(
+        writer,
+        Files.readString(writer)
+            .replace("pipeline: {", "pipeline: {engine: flink, bindings: {prod.mid: rows}, "));
+    Function<String, Map<String, String>> reading =
+        topic ->
+            LinkedTopics.differences(
+                SpecFile.load(
+                        last,
+                        List.of(
+                            "pipeline.engine=flink", "pipeline.bindings={%s: in}".formatted(topic)))
+                    .spec());
+
+    assertThat(reading.apply("prod.mid")).isEmpty();
+    assertThat(reading.apply("staging.mid"))
+        .containsEntry("in", "a writes prod.mid, and last reads staging.mid.");
   }
 
   /** Copies the table {@code a} to {@code b}, each of which has these options too. */

@@ -11,8 +11,7 @@ public enum GapKind {
   // The contract, and what it rests on.
   NOTHING_PROVED(Effect.BARS, "a rule for an output or a stage"),
   HAZARD(Effect.BARS, "its key of assume"),
-  TABLE(Effect.BARS, "its CREATE TABLE in contract.ddl"),
-  LOST_STATE(Effect.BARS, "the state's old name"),
+  TABLE(Effect.BARS, "its CREATE TABLE or SET in contract.ddl"),
   UNCOMPARED_FORMULA(Effect.BARS, "the field in an output"),
 
   // The cases that the inputs must reach.
@@ -20,13 +19,13 @@ public enum GapKind {
   LATE_EVENT(Effect.BARS, "workload.late: 0"),
   EMPTY_OUTPUT(Effect.BARS, "holds: unchecked"),
   ROWS_BEFORE_THE_END(Effect.BARS, "pipeline.bounded"),
-  STILL_EVENT_TIME(Effect.BARS, "more workload.events"),
+  STILL_EVENT_TIME(Effect.BARS, "idleness, or more workload.events"),
   PRODUCER_VERSION(Effect.BARS, "a share of 0 in the input's versions"),
   BOUNDARY(Effect.BARS, "assume.unreached-boundaries"),
   LAST_DELETE(Effect.BARS, "more workload.events"),
   FIELD_OF_A_LOG(Effect.BARS, "the input's fields without it"),
   OWN_SPAN(Effect.BARS, "more run.trials"),
-  FINE_TIMES(Effect.BARS, "assume.whole-milliseconds"),
+  FINE_TIMES(Effect.BARS, "more run.trials"),
 
   // The faults that must strike.
   FAULT(Effect.BARS, "faults.search: none"),
@@ -49,6 +48,7 @@ public enum GapKind {
   NO_DEADLINE(Effect.STATED, "an output with no max-delay"),
   NO_UNREADABLE_RECORDS(Effect.STATED, "corrupt: 0"),
   LOGGED_INPUT(Effect.STATED, "an input's recorded or from"),
+  DROPPED_BACKLOG(Effect.STATED, "backlog: dropped"),
   FIXED_LOOKUP(Effect.STATED, "the rows of pipeline.tables"),
   REPLACED_SINK(Effect.STATED, "assume.sink-guarantee"),
   NO_PREVIOUS_RELEASE(Effect.STATED, "a spec with no pipeline.previous"),
@@ -56,7 +56,6 @@ public enum GapKind {
   NEW_TIMELINE(Effect.STATED, "another name in tidemark.guard.timeline"),
   MANIFEST_STAMPS(Effect.STATED, "a pipeline.keep without the manifest"),
   NO_REWIND(Effect.STATED, "faults that do not include rewind"),
-  SCRIPTED_TABLE(Effect.STATED, "a spec with no contract.ddl"),
 
   // What a result only reports.
   UNAIMED_BOUNDARY(Effect.LIMIT, "no input may exist that meets it"),

@@ -12,9 +12,11 @@ import java.util.stream.Stream;
 /**
  * What trials put to the test of one output's rows. A verdict stores it as a cell of its coverage.
  *
+ * @param bounds how far {@link Aspect#DUPLICATES} and {@link Aspect#LOSS} were ruled out
  * @param uncheckedFields those that are left out of {@link Aspect#VALUES}
  */
-public record Proof(String output, Set<Aspect> aspects, List<String> uncheckedFields) {
+public record Proof(
+    String output, Set<Aspect> aspects, Set<Bound> bounds, List<String> uncheckedFields) {
   private static final String GROUP = "proved/";
 
   /** A way in which an output can be wrong. */
@@ -31,10 +33,26 @@ public record Proof(String output, Set<Aspect> aspects, List<String> uncheckedFi
     }
   }
 
-  public static String cell(String output, Set<Aspect> aspects) {
-    return aspects.stream()
-        .sorted()
-        .map(Aspect::toString)
+  /** What could hide a lost or a repeated row from a trial. */
+  public enum Bound {
+    /**
+     * Only the rows that reached a stand-in were seen, and not what the real sink does with them.
+     */
+    BEFORE_THE_SINK,
+    /** Rows were added up before they were compared. */
+    IN_SUMS_ONLY,
+    /** Rows were told apart only by their values, so a repeat of one hides the loss of its like. */
+    UP_TO_EQUAL_ROWS;
+
+    @Override
+    public String toString() {
+      return Names.of(this);
+    }
+  }
+
+  public static String cell(String output, Set<Aspect> aspects, Set<Bound> bounds) {
+    return Stream.concat(aspects.stream().sorted(), bounds.stream().sorted())
+        .map(Object::toString)
         .collect(Collectors.joining(",", GROUP, "/" + output));
   }
 
@@ -50,6 +68,7 @@ public record Proof(String output, Set<Aspect> aspects, List<String> uncheckedFi
   /** For each output, what any trial with one of these cells tested. */
   public static List<Proof> of(Scope scope, Collection<String> cells) {
     Map<String, Set<Aspect>> byOutput = new TreeMap<>();
+    Map<String, Set<Bound>> bounds = new TreeMap<>();
     for (String cell : cells) {
       String[] parts = cell.split("/", 3);
       if (isCell(cell) && parts.length == 3) {
@@ -58,12 +77,25 @@ public record Proof(String output, Set<Aspect> aspects, List<String> uncheckedFi
         Stream.of(Aspect.values())
             .filter(each -> parts[1].contains(each.toString()))
             .forEach(aspects::add);
+        Set<Bound> own =
+            Stream.of(Bound.values())
+                .filter(each -> parts[1].contains(each.toString()))
+                .collect(Collectors.toCollection(() -> EnumSet.noneOf(Bound.class)));
+        if (parts[1].contains(Aspect.DUPLICATES.toString())
+            || parts[1].contains(Aspect.LOSS.toString())) {
+          // One trial that has no such bound is enough to lift it.
+          bounds.computeIfAbsent(parts[2], first -> own).retainAll(Set.copyOf(own));
+        }
       }
     }
     return byOutput.entrySet().stream()
         .map(
             each ->
-                new Proof(each.getKey(), each.getValue(), uncheckedFields(scope, each.getKey())))
+                new Proof(
+                    each.getKey(),
+                    each.getValue(),
+                    bounds.getOrDefault(each.getKey(), Set.of()),
+                    uncheckedFields(scope, each.getKey())))
         .toList();
   }
 

@@ -12,8 +12,5 @@ public final class RestoreCells {
   public static final String RECORDS_IN_FLIGHT = "hosting/with-records-in-flight";
   public static final String DROPPED_STATE = "hosting/with-dropped-state";
 
-  /** How a gap begins that names state which an upgrade has left behind. */
-  public static final String LOSS_OF = "the loss of ";
-
   private RestoreCells() {}
 }

@@ -115,7 +115,16 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
 
   /** Why this answer was not put to the test; empty if it was. */
   public List<String> whyNotChecked(Check check) {
-    return about(new Subject(Subject.Kind.OTHER, check.toString())).map(Gap::why).toList();
+    return gapsIn(check).map(Gap::why).toList();
+  }
+
+  public Stream<Gap> gapsIn(Check check) {
+    return about(new Subject(Subject.Kind.OTHER, check.toString()));
+  }
+
+  /** Whether the upgrade from the deployed release was only restored, with no row judged. */
+  public boolean leavesOutRowsAcrossTheUpgrade() {
+    return about(Subject.ROWS_ACROSS_THE_UPGRADE).findAny().isPresent();
   }
 
   /** The name of the gap that a field leaves if it is not compared. */

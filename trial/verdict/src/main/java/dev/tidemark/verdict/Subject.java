@@ -2,6 +2,9 @@ package dev.tidemark.verdict;
 
 /** What a gap or a target is about. A decision goes by its kind, and never by its words. */
 public record Subject(Kind kind, String name) {
+  public static final Subject ROWS_ACROSS_THE_UPGRADE =
+      new Subject(Kind.OTHER, "rows across the upgrade");
+
   /** Each has the words that stand before a name. */
   public enum Kind {
     OUTPUT("output "),

@@ -10,10 +10,12 @@ import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.report.text.VerdictText;
+import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.PlannedSeeds;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 
 /**
@@ -100,14 +103,18 @@ public final class EmbeddedTrials implements AutoCloseable {
   }
 
   /**
-   * As {@link #requireTested()}, once those of these seeds have run that had not. If one has
-   * already gone wrong, its own test says so.
+   * As {@link #requireTested()}, once those of these seeds have run that had not, and one more if
+   * they lack a rescale or an outage. If one has already gone wrong, its own test says so.
    */
   public synchronized void requireTested(long firstSeed, int count)
       throws IOException, InterruptedException {
     if (passed.containsAll(tried)) {
       for (int i = 0; i < count; i++) {
         runSeed(firstSeed + i);
+      }
+      OptionalLong extra = PlannedSeeds.extraFor(firstSeed, count);
+      if (extra.isPresent() && loaded.spec().faults().search() != FaultSpec.Search.NONE) {
+        runSeed(extra.getAsLong());
       }
       requireTested();
     }

@@ -25,7 +25,7 @@ final class Extents {
 
   private final Path file;
   private final Map<String, Extent> byName = new TreeMap<>();
-  private boolean grown;
+  private final Map<String, Extent> added = new TreeMap<>();
 
   Extents(Path knownProblems) {
     file = knownProblems.resolveSibling(knownProblems.getFileName() + ".lock");
@@ -48,17 +48,26 @@ final class Extents {
                     .formatted(now.name(), run, how, file));
   }
 
-  synchronized void addIfNew(Extent.Sample sample) {
-    if (!sample.counts().isEmpty()) {
-      grown |= byName.putIfAbsent(sample.name(), sample.extent()) == null;
+  /**
+   * Notes a problem that the file lacks, and returns a sentence on that. This gate cannot excuse
+   * it, since nothing says whether a second bug has joined it.
+   */
+  synchronized Optional<String> addIfNew(Extent.Sample sample) {
+    if (sample.counts().isEmpty() || byName.containsKey(sample.name())) {
+      return Optional.empty();
     }
+    added.putIfAbsent(sample.name(), sample.extent());
+    return Optional.of(
+        "UNMEASURED: %s has no entry in %s. If this run shows only the listed problem, commit that file and run again."
+            .formatted(sample.name(), file));
   }
 
   /** Keeps what another command has added meanwhile. */
   synchronized void save() {
-    if (!grown) {
+    if (added.isEmpty()) {
       return;
     }
+    byName.putAll(added);
     read();
     try {
       Path partial = file.resolveSibling(file.getFileName() + "." + ProcessHandle.current().pid());

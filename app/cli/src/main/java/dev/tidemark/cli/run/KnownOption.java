@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -78,7 +79,10 @@ final class KnownOption {
       all.stream()
           .flatMap(seen -> seen.signs().stream().map(seen::sample))
           .sorted(Comparator.comparingInt(Extent.Sample::trials).reversed())
-          .forEach(extents::addIfNew);
+          .map(extents::addIfNew)
+          .flatMap(Optional::stream)
+          .distinct()
+          .forEach(note -> found.add(new Remark(true, note)));
     }
     remarks.addAll(found);
   }

@@ -25,6 +25,7 @@ import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.RunReport;
+import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
@@ -74,6 +75,12 @@ public final class RunCommand implements Callable<Integer> {
       paramLabel = "FIRST",
       description = "The seeds are FIRST, FIRST+1, and so on. Default: a hash of the commit.")
   @Nullable Long firstSeed;
+
+  @Option(
+      names = "--no-extra-seed",
+      description =
+          "Takes no further seed, though under seven chosen ones may lack a rescale or an outage.")
+  boolean noExtraSeed;
 
   @Option(
       names = "--commit",
@@ -336,10 +343,13 @@ public final class RunCommand implements Callable<Integer> {
 
   private RunOptions options(Spec loaded) {
     int count = trials == null ? loaded.run().trials() : trials;
-    return new RunOptions(
-            count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
-        .withSets(changes.sets())
-        .inBackground(background);
+    RunOptions options =
+        new RunOptions(count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
+            .withSets(changes.sets())
+            .inBackground(background);
+    return noExtraSeed || loaded.faults().search() == FaultSpec.Search.NONE
+        ? options
+        : options.withEveryFault();
   }
 
   private static void refuseIf(boolean wrong, String message) {

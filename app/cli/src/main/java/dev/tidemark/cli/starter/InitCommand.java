@@ -227,7 +227,8 @@ public final class InitCommand implements Callable<Integer> {
     Path tables = ScriptSpec.tablesBeside(out);
     String yaml = pipeline + ScriptSpec.contract(implied, tables);
     write(StarterSpec.heading(schema()) + yaml);
-    Files.writeString(tables, ScriptSpec.tables(script, planned));
+    Files.writeString(
+        tables, ScriptSpec.tables(script, implied.pipeline().configuration(), planned));
     Console.OUT.println(hazards(slot, yaml, job.folder, job.jars));
     advise(false);
   }

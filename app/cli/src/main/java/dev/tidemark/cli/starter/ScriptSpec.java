@@ -32,10 +32,11 @@ final class ScriptSpec {
     return file;
   }
 
-  static String tables(Script script, Map<String, String> planned) {
-    return "-- The tables as their producers and consumers have them. Trials write and read records by these,\n"
+  static String tables(
+      Script script, Map<String, String> configuration, Map<String, String> planned) {
+    return "-- The settings and tables as production has them. Trials write and read records by these,\n"
         + "-- so change them when production changes, and not when the script does.\n\n"
-        + AgreedTables.copiedFrom(script, planned);
+        + AgreedTables.copiedFrom(script, configuration, planned);
   }
 
   /** Takes the spec that the script alone implies. */

@@ -105,7 +105,18 @@ class KnownOptionTest {
   }
 
   @Test
+  void aProblemWithNoEntryInTheLockIsNotExcused() throws IOException {
+    assertThat(gate(losses(0, 0.5, 20))).isEqualTo(1);
+    assertThat(gate(losses(1, 0.5, 20))).isEqualTo(4);
+
+    Files.delete(folder.resolve("known.yaml.lock"));
+    assertThat(gate(losses(1, 0.5, 20))).isEqualTo(1);
+  }
+
+  @Test
   void aKnownProblemDoesNotHideWhatWouldMakeTheRunInconclusive() throws IOException {
+    gate(List.of(listed()));
+
     assertThat(gate(List.of(listed()), List.of(), false, null)).isEqualTo(4);
     assertThat(gate(List.of(listed()), List.of(), false, "It never struck")).isEqualTo(1);
   }
@@ -113,6 +124,8 @@ class KnownOptionTest {
   @ParameterizedTest
   @EnumSource
   void onlyATrialThatFinishedIsExcused(Ending.Kind ending) throws IOException {
+    gate(List.of(listed()));
+
     assertThat(gate(List.of(listed().endedBy(new Ending(ending, "So")))))
         .isEqualTo(Set.of(Ending.Kind.FINISHED, Ending.Kind.UNRESOLVED).contains(ending) ? 4 : 1)
         .isEqualTo(
@@ -121,6 +134,8 @@ class KnownOptionTest {
 
   @Test
   void anotherRunsFindingsCountAsItsOwn() throws IOException {
+    gate(List.of(listed()));
+
     assertThat(gate(List.of(), List.of(listed()), false, null)).isEqualTo(4);
     assertThat(gate(List.of(listed()), List.of(verdict(0, FindingKind.PHANTOM, 1)), false, null))
         .isEqualTo(1);
@@ -128,6 +143,8 @@ class KnownOptionTest {
 
   @Test
   void ofAnotherUpgradeOnlyTheTrialsWithoutTheOldReleaseCount() throws IOException {
+    gate(List.of(listed()));
+
     Verdict alone = verdict(0, FindingKind.PHANTOM, 1, RestoreCells.WITHOUT_PREVIOUS);
 
     assertThat(gate(List.of(listed()), List.of(verdict(0, FindingKind.PHANTOM, 1)), true, null))
@@ -137,20 +154,20 @@ class KnownOptionTest {
 
   @Test
   void anEntryCoversOneJobOfAChain() throws IOException {
+    gate(List.of(listed()));
+
     assertThat(gate(List.of(listed("hosting/job-at-fault/risk")))).isEqualTo(4);
     assertThat(gate(List.of(listed("hosting/job-at-fault/upstream")))).isEqualTo(1);
   }
 
   @Test
   void aProblemStaysKnownUnderAnySeedsUntilItStrikesMoreOftenOrHarder() throws IOException {
+    gate(losses(0, 0.1, 20));
     for (long seed = 0; seed < 200; seed++) {
       assertThat(gate(losses(seed, 0.1, 20))).as("seed " + seed).isEqualTo(4);
       assertThat(gate(losses(seed, 0.5, 20))).as("more often").isEqualTo(1);
       assertThat(gate(losses(seed, 0.1, 2_000))).as("harder").isEqualTo(1);
     }
-
-    Files.delete(folder.resolve("known.yaml.lock"));
-    assertThat(gate(losses(0, 0.5, 20))).isEqualTo(4);
   }
 
   @Test
@@ -158,7 +175,7 @@ class KnownOptionTest {
     for (long seed = 0; seed < 50; seed++) {
       for (int struck = 1; struck < 8; struck++) {
         Files.deleteIfExists(folder.resolve("known.yaml.lock"));
-        assertThat(gate(rareLosses(seed, struck, 1))).isEqualTo(4);
+        assertThat(gate(rareLosses(seed, struck, 1))).isEqualTo(1);
         assertThat(gate(rareLosses(seed + 50, struck, 1))).isEqualTo(4);
         assertThat(gate(rareLosses(seed, struck, 100))).isEqualTo(1);
       }
@@ -179,14 +196,5 @@ class KnownOptionTest {
             each ->
                 verdict(each, FindingKind.LOST, each < struck ? times * random.nextLong(1, 20) : 0))
         .toList();
-  }
-
-  @Test
-  void aRareNewBugHidesBehindACommonOneOfItsKind() throws IOException {
-    gate(losses(0, 0.5, 20));
-
-    assertThat(gate(losses(1, 0.52, 20)))
-        .as("expected to fail: rare-bug-hides-behind-listed-one")
-        .isEqualTo(4);
   }
 }

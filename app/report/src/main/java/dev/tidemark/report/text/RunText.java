@@ -193,7 +193,10 @@ public final class RunText {
 
   private static String extras(RunStatus run) {
     List<String> parts = new ArrayList<>();
-    addIfAny(parts, run.extraSeeds().size(), "more that failed in earlier runs");
+    addIfAny(
+        parts,
+        run.extraSeeds().size(),
+        "more, which failed in earlier runs or bring a rescale and an outage");
     addIfAny(parts, run.reused(), "already had a verdict");
     return parts.isEmpty() ? "" : " (" + String.join("; ", parts) + ")";
   }

@@ -30,7 +30,6 @@ class BindingsIT {
   private static final String ONCE = " contract.outputs.averages.guarantee=exactly-once";
   private static final String TRUSTED = " assume.sink-guarantee=[averages]";
 
-  /** No trial can see into a source function. */
   private static final String REWINDS = " assume.source-rewinds=[trades]";
 
   private static final String PER_TASK = " contract.inputs.trades.watermarks.per-partition=false";
@@ -56,7 +55,7 @@ class BindingsIT {
         "source=function" + FEED + STAMPED + REWINDS,
         "source=function pipeline.bindings.Queue=trades" + STAMPED + REWINDS,
         "source=text-then-stamp" + FEED + PER_TASK + REWINDS,
-        "source=generator" + FEED,
+        "source=generator" + FEED + REWINDS,
         "sink=EXACTLY_ONCE" + ONCE,
         "producer=acks:1 assume.settings=[acks]",
         "source=never-idle" + SPARE_READERS,
@@ -74,10 +73,10 @@ class BindingsIT {
         "step=broadcast",
         "source=stamp-elsewhere" + PER_TASK,
         "source=stamp-elsewhere-by-record" + PER_TASK + STAMPED,
-        "source=file" + FEED + PER_TASK,
-        "source=aligned" + FEED,
+        "source=file" + FEED + PER_TASK + REWINDS,
+        "source=aligned" + FEED + REWINDS,
         "step=rules" + RULES,
-        "step=rules-fixed pipeline.bindings.fixed=rules" + PRELOADED,
+        "step=rules-fixed pipeline.bindings.fixed=rules assume.source-rewinds=[rules]" + PRELOADED,
         "step=rules-timeless pipeline.bounded=[rules]" + PRELOADED
       })
   void whenABoundJobKeepsItsContract_everySeedPasses(String sets) {
@@ -177,8 +176,8 @@ class BindingsIT {
         "step=pattern assume.no-too-late-after-restore=true",
         "source=kafka-time" + STAMPED,
         "source=consumer-then-stamp" + PER_TASK,
-        "source=file" + FEED + PER_TASK,
-        "source=aligned" + FEED,
+        "source=file" + FEED + PER_TASK + REWINDS,
+        "source=aligned" + FEED + REWINDS,
         "source=no-watermarks pipeline.bounded=[trades]"
       })
   void whenNoContractFitsAJob_itPassesAComparison(String sets) {
@@ -227,9 +226,10 @@ class BindingsIT {
     }
   }
 
-  @Test
-  void whenTheJobsOwnSourceIsReplaced_noSeedPassesUntilItIsAssumedToRewind() {
-    try (Harness harness = open("source=function" + FEED + STAMPED)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"source=function" + FEED + STAMPED, "source=file" + FEED + PER_TASK})
+  void whenASourceIsReplaced_noSeedPassesUntilItIsAssumedToRewind(String sets) {
+    try (Harness harness = open(sets)) {
       assertInconclusive(harness, "source-rewinds: [trades]");
     }
   }

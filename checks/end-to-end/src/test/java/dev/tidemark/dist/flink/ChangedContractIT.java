@@ -58,16 +58,25 @@ class ChangedContractIT {
 
   @ParameterizedTest
   @CsvSource({
-    "first, doubled-uid, by-minute",
-    "first, doubled-sink-uid, by-card",
-    "map, doubled-renamed-map, noted"
+    "first, doubled-uid",
+    "first, doubled-sink-uid",
+    "map, doubled-renamed-map",
+    "map, doubled"
   })
-  void stateThatStartsAgainUnderAnotherNameBarsAPass(String deployed, String next, String name)
+  void stateThatIsLeftBehindBarsAPassUntilTheSpecNamesIt(String deployed, String next)
       throws Exception {
-    assertThat(run(load(deployed), load(next, SKIP_UNCLAIMED, DOUBLED)))
-        .anyMatch(
-            verdict ->
-                verdict.outcome() != PASS && String.valueOf(verdict.reason()).contains(name));
+    String line =
+        run(load(deployed), load(next, SKIP_UNCLAIMED, DOUBLED)).stream()
+            .filter(verdict -> verdict.outcome() != PASS)
+            .flatMap(verdict -> String.valueOf(verdict.reason()).lines())
+            .filter(each -> each.contains("unneeded-state: ["))
+            .findFirst()
+            .orElseThrow();
+
+    assertUpgrades(
+        run(
+            load(deployed),
+            load(next, SKIP_UNCLAIMED, DOUBLED, "assume." + line.strip().replaceFirst(": ", "="))));
   }
 
   @Test
@@ -77,7 +86,13 @@ class ChangedContractIT {
     LoadedSpec deployed = load("relaying-coded", RELAYING[0], RELAYING[1], codec);
 
     assertFails(run(deployed, load("first")), "holds state");
-    assertUpgrades(run(deployed, load("first", SKIP_UNCLAIMED)));
+    assertUpgrades(
+        run(
+            deployed,
+            load(
+                "first",
+                SKIP_UNCLAIMED,
+                "assume.unneeded-state=[notes, copies, 'Sink Committer: copies']")));
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Outcome;
@@ -162,7 +161,7 @@ class ChangelogScriptIT {
         """
             .formatted(query);
     LoadedSpec loaded =
-        SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), spec), List.of(sets));
+        Scripts.loadTrusting(Files.writeString(folder.resolve("tidemark.yaml"), spec), sets);
     try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
       return Examples.verdicts(harness, Integer.getInteger("seeds", seeds)).toList();
     }

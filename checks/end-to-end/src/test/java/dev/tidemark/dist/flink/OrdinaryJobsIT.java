@@ -117,6 +117,8 @@ class OrdinaryJobsIT {
   void aSpecChoosesAmongTheJobsOfOneMainMethod() throws Exception {
     assertThatThrownBy(() -> summed("does=tumbling", "errand=job", "pipeline.job=3"))
         .hasMessageContaining("fewer jobs");
+    assertThatThrownBy(() -> summed("does=tumbling", "errand=job"))
+        .hasMessageContaining("second job");
     summed("does=tumbling", "errand=job", "pipeline.job=2").assertEachTrialPasses();
   }
 

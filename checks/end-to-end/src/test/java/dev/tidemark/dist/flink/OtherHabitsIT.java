@@ -66,6 +66,15 @@ class OtherHabitsIT {
         .contains(Outcome.FAIL);
   }
 
+  @Test
+  void butAFunctionThatFiltersIsThenOnlyUndecided() throws Exception {
+    assertThat(
+            run("filters", false, Basis.WINDOW, FILTER, fields("window.start", "ignored"))
+                .verdicts())
+        .allSatisfy(
+            verdict -> assertThat(verdict.reason()).contains("Give a sum or a count its formula"));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"WINDOW", "STAGES"})
   void anUpsertMaySkipARowThatHasNotChanged(Basis basis) throws Exception {

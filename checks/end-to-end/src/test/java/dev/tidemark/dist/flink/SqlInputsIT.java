@@ -3,14 +3,12 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -106,7 +104,7 @@ class SqlInputsIT {
         contract: {inputs: {pay: {key: id}}, outputs: {o: {query: "%s"}}}
         """;
     Path file = Files.writeString(folder.resolve("tidemark.yaml"), yaml.formatted(query));
-    LoadedSpec spec = SpecFile.load(file, List.of(sets));
+    LoadedSpec spec = Scripts.loadTrusting(file, sets);
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
       Verdict verdict = Examples.verdicts(harness, 1).findFirst().orElseThrow();
       assertThat(verdict.outcome())

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.dist.Tidemark;
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
@@ -65,7 +64,7 @@ class SqlScriptIT {
   void aSavedPlanGivesTheVerdictOfANewOne() throws IOException {
     Files.writeString(folder.resolve("job.sql"), SCRIPT);
     LoadedSpec spec =
-        SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), SPEC), List.of());
+        Scripts.loadTrusting(Files.writeString(folder.resolve("tidemark.yaml"), SPEC));
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
       List<Verdict> planned = Examples.verdicts(harness, 4).toList();
       assertThat(Examples.verdicts(harness, 4)).isEqualTo(planned);
@@ -261,9 +260,9 @@ class SqlScriptIT {
         .contains("cents BIGINT")
         .doesNotContain("kafka:9092");
     Files.writeString(spec, draft.replaceAll("# CONFIRM.*", ""));
-    tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(0);
+    tidemark.run("run", spec, "--trials=1", "--seed=1", "--no-extra-seed", "--runners=1").expect(0);
     Files.writeString(folder.resolve("job.sql"), SCRIPT.replace("prod.tiers", "staging.tiers"));
-    tidemark.run("run", spec, "--trials=1", "--seed=1", "--runners=1").expect(2);
+    tidemark.run("run", spec, "--trials=1", "--seed=1", "--no-extra-seed", "--runners=1").expect(2);
   }
 
   @Test
@@ -333,7 +332,7 @@ class SqlScriptIT {
   private List<Verdict> verdicts(String script, String... sets) throws IOException {
     Files.writeString(folder.resolve("job.sql"), script);
     LoadedSpec loaded =
-        SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), SPEC), List.of(sets));
+        Scripts.loadTrusting(Files.writeString(folder.resolve("tidemark.yaml"), SPEC), sets);
     try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
       return Examples.verdicts(harness, 2).toList();
     }

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -138,7 +136,7 @@ class SqlTablesIT {
     Path file =
         Files.writeString(
             folder.resolve("tidemark.yaml"), yaml.formatted(insert + query.replace('\n', ' ')));
-    LoadedSpec spec = SpecFile.load(file, List.of(sets));
+    LoadedSpec spec = Scripts.loadTrusting(file, sets);
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
       return Examples.verdicts(harness, 1).findFirst().orElseThrow();
     }

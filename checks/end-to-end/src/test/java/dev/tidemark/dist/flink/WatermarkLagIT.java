@@ -95,6 +95,7 @@ class WatermarkLagIT {
     String spec =
         """
         pipeline: {sql: job.sql, flink-version: '2.3'}
+        assume: {script-tables: true}
         workload: {events: 1500, keys: 10, span: 1h}
         contract: {inputs: {pay: {key: card, time: ts}}}
         """;

@@ -55,6 +55,7 @@ public final class ChangelogScript {
         ddl: right.sql
         inputs: {orders: {fields: {side: [BUY, SELL], qty: int 1..5}%s}}
         outputs: {results: {query: "%s"}}
+      assume: {source-rewinds: [orders, buyers]}
       """;
 
   private ChangelogScript() {}

@@ -33,7 +33,7 @@ public final class TableScript {
       pipeline: {sql: right.sql, flink-version: '%s'}
       workload: {events: 1_000, keys: 40, span: 30m}
       contract: {ddl: right.sql, outputs: {results: {query: "%s"}}}
-      assume: {reliable-lookups: true, harmless-expiry: [table.exec.state.ttl after 30d]}
+      assume: {reliable-lookups: true, source-rewinds: [payments], harmless-expiry: [table.exec.state.ttl after 30d]}
       """;
 
   /** A folder's name must escape two of these cities, and CSV must quote one. */

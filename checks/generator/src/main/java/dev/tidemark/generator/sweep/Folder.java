@@ -61,8 +61,12 @@ public final class Folder {
       String ending = ".relay-" + next + ".yaml";
       Files.writeString(
           path.resolve(each.name() + ending), YAML.writeValueAsString(chain.get(next - 1)));
-      Relay.at(chain.get(next), "contract", "inputs", "trades")
-          .put("from", each.kind() + ending + "#rows");
+      Map<String, Object> input = Relay.at(chain.get(next), "contract", "inputs", "trades");
+      input.put("from", each.kind() + ending + "#rows");
+      // A drawn job allows as much lateness as its own input has, and not that of a relay's
+      // backlog.
+      input.put("backlog", "dropped");
+      Relay.at(chain.get(next), "assume").put("mirrored-topics", List.of("trades"));
     }
     return spec;
   }

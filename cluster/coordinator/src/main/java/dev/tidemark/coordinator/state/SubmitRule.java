@@ -243,6 +243,7 @@ final class SubmitRule {
         && soonEnough
         && run.plan.seeds().first() == firstSeed
         && had.trials() == asked.trials()
+        && Objects.equals(had.extraSeed(), asked.extraSeed())
         && had.failedSeedsFirst() == asked.failedSeedsFirst()
         && had.recheck() >= asked.recheck();
   }
@@ -252,9 +253,11 @@ final class SubmitRule {
     History history = History.load(change, submission.pipeline());
     Seeds range = new Seeds(firstSeed, options.trials(), List.of());
     List<Long> extras =
-        Stream.concat(
+        Stream.of(
+                Stream.ofNullable(options.extraSeed()),
                 history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
                 Findings.undecidedSeeds(change, commit, book).limit(settings.failedSeeds()))
+            .flatMap(seeds -> seeds)
             .filter(seed -> range.indexOf(seed) < 0)
             .distinct()
             .toList();

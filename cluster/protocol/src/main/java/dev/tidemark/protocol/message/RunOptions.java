@@ -2,8 +2,10 @@ package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.tidemark.verdict.PlannedSeeds;
 import dev.tidemark.verdict.Texts;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  *     commits that gave the same name
  * @param sets the {@code --set} flags that made its spec, to be shown next to its outcome
  * @param background take only the cores that no other run wants
+ * @param extraSeed one more seed, which gives a short run the faults that its own may lack
  */
 public record RunOptions(
     int trials,
@@ -26,7 +29,9 @@ public record RunOptions(
     boolean failedSeedsFirst,
     @Nullable String supersedes,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sets,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean background) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean background,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonFormat(shape = JsonFormat.Shape.STRING)
+        @Nullable Long extraSeed) {
 
   public RunOptions {
     sets = sets == null ? List.of() : sets;
@@ -39,7 +44,8 @@ public record RunOptions(
       boolean failFast,
       boolean failedSeedsFirst,
       @Nullable String supersedes) {
-    this(trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, List.of(), false);
+    this(
+        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, List.of(), false, null);
   }
 
   /** A long value is cut, since the spec has all of it. */
@@ -50,12 +56,46 @@ public record RunOptions(
             .map(set -> set.length() <= most ? set : Texts.start(set, most - 3) + "...")
             .toList();
     return new RunOptions(
-        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, shown, background);
+        trials,
+        firstSeed,
+        recheck,
+        failFast,
+        failedSeedsFirst,
+        supersedes,
+        shown,
+        background,
+        extraSeed);
   }
 
   public RunOptions inBackground(boolean idleCoresOnly) {
     return new RunOptions(
-        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, sets, idleCoresOnly);
+        trials,
+        firstSeed,
+        recheck,
+        failFast,
+        failedSeedsFirst,
+        supersedes,
+        sets,
+        idleCoresOnly,
+        extraSeed);
+  }
+
+  /** With one more seed, if the chosen ones may plan no rescale or no outage. */
+  public RunOptions withEveryFault() {
+    OptionalLong extra =
+        firstSeed == null ? OptionalLong.empty() : PlannedSeeds.extraFor(firstSeed, trials);
+    return extra.isEmpty()
+        ? this
+        : new RunOptions(
+            trials,
+            firstSeed,
+            recheck,
+            failFast,
+            failedSeedsFirst,
+            supersedes,
+            sets,
+            background,
+            extra.getAsLong());
   }
 
   public static RunOptions of(int trials, @Nullable Long firstSeed, double recheck) {

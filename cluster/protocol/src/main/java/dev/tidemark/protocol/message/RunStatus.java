@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param waitingFor what holds a running run up, if it is something that a person can mend
  * @param trials the requested seeds and the extra ones
  * @param extraSeeds seeds that failed on earlier commits of the pipeline, or whose finding in
- *     another run still waits for a witness
+ *     another run still waits for a witness, and {@link RunOptions#extraSeed}
  * @param reused verdicts that were saved before this run was accepted
  * @param failedReruns seeds whose saved verdict is not a fail, but which have one beside it
  * @param findings trials for each kind of finding

@@ -160,7 +160,9 @@ final class FlinkEngine implements Engine {
     AgreedTables.gapsInPlan(
             pipeline.files(), pipeline.environment(), versions.own().names().sinkColumns)
         .forEach(hazards::untested);
-    trial.renamedState().report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
+    trial
+        .abandonedState()
+        .report(versions().stream().map(JobPlan::operatorNames).toList(), hazards);
     hazards.untested(GapKind.THREADS.of("races between threads", "a trial has one thread"));
     hazards.untested(
         GapKind.THREADS.of("static fields of libraries", "only the job's own are watched"));
@@ -317,7 +319,7 @@ final class FlinkEngine implements Engine {
         job.own().dropsUnclaimedState()
             ? new RestoredOperators(stored, versions::nameOf).unclaimedBy(job)
             : List.of();
-    trial.renamedState().dropped(dropped);
+    trial.abandonedState().restored(consumer, dropped);
     return dropped;
   }
 }

@@ -8,11 +8,11 @@ import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.plan.UnboundGraph;
 import dev.tidemark.flink.plan.UnusedNames;
 import dev.tidemark.flink.sketch.Sketcher;
+import dev.tidemark.flink.state.AbandonedState;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
-import dev.tidemark.flink.state.RenamedState;
 import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
@@ -91,7 +91,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new Doubts(spec.contract().basis() != Contract.Basis.FAULT_FREE),
             new LostWatermarks(spec),
             new Expiries(spec),
-            new RenamedState(spec),
+            new AbandonedState(spec),
             new EventTimers(spec.contract()),
             new WatermarkGroups(),
             new GuardAggregates(),

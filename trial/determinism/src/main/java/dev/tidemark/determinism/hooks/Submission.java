@@ -33,6 +33,11 @@ public final class Submission {
     submitted = true;
   }
 
+  /** The main method goes on as if its job had ended. An action that is refused only unwinds it. */
+  public static void ended() {
+    unwinding = true;
+  }
+
   /** In production no handler would run now, so nothing that one tries is the job's doing. */
   public static Done unwind() {
     unwinding = true;

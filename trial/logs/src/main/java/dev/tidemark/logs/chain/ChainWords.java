@@ -48,6 +48,25 @@ public final class ChainWords {
         cause + effect + cure);
   }
 
+  static Finding lostBacklog(Link link, JobRun reader, String input, long count, String effect) {
+    return about(
+        link.topic,
+        FindingKind.LOST,
+        count,
+        "After a fault upstream, the backlog of %s comes late in the topic '%s'. So the job %s %s, which it does not when no job has a fault. Allow more disorder, lateness or idleness, give late events an output, or keep the topic in the order of time. %s"
+            .formatted(
+                link.writer.name(), link.topic.name, reader.name(), effect, allowance(input)));
+  }
+
+  static String backlogInDoubt(Link link, JobRun reader, String input, String why) {
+    return "events of the topic '%s' came late to %s, and it is unknown whether a fault upstream lost them, as %s. %s"
+        .formatted(link.topic.name, reader.name(), why, allowance(input));
+  }
+
+  private static String allowance(String input) {
+    return "To accept that loss, give the input %s 'backlog: dropped'.".formatted(input);
+  }
+
   /** Why a reader's contract has no true values for a row of a topic. */
   public static String misfit(Link link, Spec reader, Misfit misfit) {
     return "%s wrote a row to '%s' that the contract of %s cannot take: %s."
@@ -59,7 +78,7 @@ public final class ChainWords {
     return about(link.topic, FindingKind.MALFORMED_OUTPUT, 1, message);
   }
 
-  private static Finding about(Topic topic, FindingKind kind, int count, String message) {
+  private static Finding about(Topic topic, FindingKind kind, long count, String message) {
     return new Finding(
         kind,
         count,

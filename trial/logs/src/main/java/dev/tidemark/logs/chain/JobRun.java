@@ -20,13 +20,18 @@ import org.jspecify.annotations.Nullable;
  */
 public record JobRun(Spec spec, Verdict verdict, Map<String, Link> links, Calm calm) {
 
-  /** Executes the job once more, with no fault and no judge. */
+  /** Executes the job once more, with no fault. */
   public interface Calm {
     /**
+     * No judge is shown it.
+     *
      * @param logs its chained inputs
      * @return null unless it ran to its end
      */
     @Nullable JobTimers run(Map<String, InputLog> logs, Input input, RowSink rows);
+
+    /** Executes it with no fault but with its judge, and returns the count of {@link Drops}. */
+    long dropped(Map<String, InputLog> logs, String input);
   }
 
   /** Makes an execution's scenario. */
@@ -40,6 +45,10 @@ public record JobRun(Spec spec, Verdict verdict, Map<String, Link> links, Calm c
 
   String name() {
     return spec.pipeline().name();
+  }
+
+  Stream<JobRun> withUpstream() {
+    return Stream.concat(Stream.of(this), allLinks().stream().map(link -> link.writer));
   }
 
   /** Those of this job and of all upstream, the earliest first. */

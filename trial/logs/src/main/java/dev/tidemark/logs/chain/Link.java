@@ -16,6 +16,8 @@ import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.format.Misfit;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.avro.Schema;
@@ -52,6 +55,13 @@ public final class Link {
 
   private @Nullable InputLog committed;
   private final Map<Integer, Readers> readers = new HashMap<>();
+
+  /**
+   * A topic's events, each known by its key and time.
+   *
+   * @param behind those that come after their own partition's watermark has passed them
+   */
+  record Times(LongSet all, LongSet behind) {}
 
   /** The versions that may read the records of one schema. */
   private record Readers(@Nullable Schema writer, List<Integer> versions) {}
@@ -157,6 +167,39 @@ public final class Link {
    * @param from the topic, or the same output in another execution of its writer
    */
   InputLog log(Topic from, Set<Flaw> kept) {
+    return log(from, kept, row -> true);
+  }
+
+  /** Some of a topic's events, each once, in the order in which they were written. */
+  InputLog logOf(Topic from, LongSet events) {
+    return log(from, EnumSet.of(Flaw.DISORDER), row -> events.contains(identityOf(row)));
+  }
+
+  /** Lists a topic's events for {@link #logOf}. A repeat of one that was on time is not behind. */
+  Times timesIn(Topic from) {
+    Layout layout = Layout.of(from, EnumSet.of(Flaw.DISORDER), keysIn(from));
+    Times times = new Times(new LongOpenHashSet(), new LongOpenHashSet());
+    Map<Integer, Long> onTimeFrom = new HashMap<>();
+    for (int next = 0; next < layout.slots().length; next++) {
+      long row = from.isCommitted(layout.slots()[next]) ? rowIn(from, layout.rows()[next]) : 0;
+      if (row != 0 && rows.isReadable(row) && times.all.add(identityOf(row))) {
+        long time = rows.time(row);
+        if (time
+            < onTimeFrom.merge(
+                layout.partitions()[next], time - input.watermarks().disorderMillis(), Math::max)) {
+          times.behind.add(identityOf(row));
+        }
+      }
+    }
+    return times;
+  }
+
+  /** Its other values may rightly differ between two executions of the writer. */
+  private long identityOf(long row) {
+    return rows.isReadable(row) ? HashCommon.murmurHash3(rows.time(row)) + rows.key(row) : 0;
+  }
+
+  private InputLog log(Topic from, Set<Flaw> kept, LongPredicate wanted) {
     if (from.bypassesKafka) {
       throw new Misfit(
           Misfit.Kind.UNJUDGED,
@@ -174,6 +217,9 @@ public final class Link {
       int partition = layout.partitions()[next];
       long record = from.records.get(layout.rows()[next]);
       if (from.isCommitted(slot)) {
+        if (!wanted.test(rowIn(from, layout.rows()[next]))) {
+          continue;
+        }
         if (transactions[partition] != null
             && !transactions[partition].equals(from.transaction(slot))) {
           log.mark(partition);

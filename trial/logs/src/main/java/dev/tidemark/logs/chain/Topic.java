@@ -169,6 +169,15 @@ final class Topic {
         .reduce(epochMillis, Math::max);
   }
 
+  /** The longest time between two commits. */
+  long longestSilenceMillis() {
+    long[] commits =
+        batches.stream().filter(Batch::committed).mapToLong(Batch::atMillis).sorted().toArray();
+    return IntStream.range(1, commits.length)
+        .mapToLong(next -> commits[next] - commits[next - 1])
+        .reduce(0, Math::max);
+  }
+
   private Batch batchOf(int row) {
     return batches.get((int) batchOfRow.get(row));
   }

@@ -9,6 +9,7 @@ import dev.tidemark.logs.store.Pages;
 import dev.tidemark.spec.Logs;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.taps.JobTimers;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.Scope;
@@ -39,6 +40,19 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LinkTest {
+  private static final JobRun.Calm NEVER_RUN =
+      new JobRun.Calm() {
+        @Override
+        public JobTimers run(Map<String, InputLog> logs, JobRun.Input input, RowSink rows) {
+          throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public long dropped(Map<String, InputLog> logs, String input) {
+          throw new UnsupportedOperationException();
+        }
+      };
+
   @TempDir Path folder;
 
   private final Pages pages = new Pages();
@@ -90,14 +104,13 @@ class LinkTest {
   }
 
   private static Link link(Spec spec, Topics topics) {
-    JobRun writer =
-        new JobRun(spec, Verdict.inconclusive(1, "unused"), Map.of(), (logs, input, rows) -> null);
+    JobRun writer = new JobRun(spec, Verdict.inconclusive(1, "unused"), Map.of(), NEVER_RUN);
     return new Link(writer, topics, chained(spec), "in");
   }
 
   private static Spec chained(Spec spec) {
     return spec.withLogs(
-        new Logs(Map.of(), Map.of("in", new Logs.Chained(0, "rows", false)), List.of()));
+        new Logs(Map.of(), Map.of("in", new Logs.Chained(0, "rows", false, false)), List.of()));
   }
 
   private static List<Object> read(Spec spec, InputLog log) {

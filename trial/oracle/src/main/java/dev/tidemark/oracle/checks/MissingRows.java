@@ -5,6 +5,7 @@ import static dev.tidemark.verdict.FindingKind.LINEAGE_MISMATCH;
 import dev.tidemark.oracle.checks.ResultCheck.Place;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Counts;
+import dev.tidemark.oracle.ledger.SkippedUpdates;
 import dev.tidemark.oracle.model.Pane;
 import dev.tidemark.oracle.model.Partners.Partner;
 import dev.tidemark.oracle.model.Total;
@@ -22,13 +23,17 @@ final class MissingRows {
   private final Windows windows;
   private final Pairing pairing;
   private final Map<Place, String> strandedIn = new HashMap<>();
-  private boolean maySkipUnchanged;
+  private final SkippedUpdates skipped;
+  private boolean updatesShow;
 
   MissingRows(CheckContext context, ResultRow row, Windows windows, Pairing pairing) {
     this.context = context;
     this.row = row;
     this.windows = windows;
     this.pairing = pairing;
+    skipped =
+        new SkippedUpdates(
+            context.outputNames.get(row.output), context.outputs.get(row.output).writes());
   }
 
   /** Surviving rows of a transaction that was never committed. */
@@ -56,9 +61,10 @@ final class MissingRows {
     Total due = pane.total(place);
     boolean fired = context.hindsight.mayHaveFired(due.lineage());
     if (fired
-        && maySkipUnchanged
+        && context.contract.upserts()
         && !strandedIn.containsKey(new Place(pane))
-        && lastRowLooksLike(pane, due, partner)) {
+        && lastRowLooksLike(pane, due, partner)
+        && skipped.excuses(updatesShow)) {
       return;
     }
     if (!fired && lastRowLooksLike(pane, due, partner)) {
@@ -83,21 +89,22 @@ final class MissingRows {
     }
   }
 
-  /**
-   * An upsert need not write a row again. If a field is ignored, some update must have changed one
-   * that is compared. Otherwise the ignored one may be the total, and no lost update would show.
-   */
+  /** Finds out whether some update has changed a field that is compared. */
   void beginTheEnd() {
-    maySkipUnchanged = context.contract.upserts() && !row.ignoresFields;
+    updatesShow = !row.ignoresFields;
     if (context.contract.upserts() && row.ignoresFields) {
       windows.forEachUnsettled(
-          pane -> maySkipUnchanged || pane.totals() == 1,
+          pane -> updatesShow || pane.totals() == 1,
           pane -> {
             Partner any = pairing.anyCandidate(pane);
-            maySkipUnchanged |=
+            updatesShow |=
                 !row.fields(pane, pane.total(0), any).equals(row.fields(pane, pane, any));
           });
     }
+  }
+
+  @Nullable String doubt() {
+    return skipped.doubt();
   }
 
   private boolean lastRowLooksLike(Pane pane, Total due, Partner partner) {

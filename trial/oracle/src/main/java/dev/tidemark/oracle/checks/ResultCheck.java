@@ -27,6 +27,8 @@ import dev.tidemark.taps.Stretch;
 import dev.tidemark.verdict.FindingKind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -375,7 +377,10 @@ public final class ResultCheck implements RowCheck {
 
   /** Why a row could not be judged, or null. */
   public @Nullable String doubt() {
-    return lastTotals.doubt();
+    return Stream.of(lastTotals.doubt(), missing.doubt(), row.doubt())
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
   }
 
   private void report(FindingKind kind, Rows rows, int index, String message) {

@@ -39,6 +39,7 @@ final class ResultRow {
   private @Nullable Rows ahead;
   private int aheadFrom;
   private int aheadTo;
+  private boolean mayHaveCountedPassengers;
 
   ResultRow(CheckContext context, Pairing pairing) {
     this.pairing = pairing;
@@ -103,9 +104,18 @@ final class ResultRow {
    * a count: a maximum is the same with a resend, while an ignored count beside it is not.
    */
   private long withoutPassengers(long lineage, Pane pane) {
-    return ignoresFields && context.scenario.aggregates().onlyExtremes()
-        ? lineage
-        : context.passengers.takenFrom(lineage, pane);
+    long rest = context.passengers.takenFrom(lineage, pane);
+    mayHaveCountedPassengers |=
+        rest != lineage && ignoresFields && context.scenario.aggregates().onlyExtremes();
+    return rest;
+  }
+
+  /** Why the trial cannot pass, or null. */
+  @Nullable String doubt() {
+    return mayHaveCountedPassengers
+        ? "a row of '%s' was made from events that the contract filters out or deduplicates, and only an ignored field could show whether they were counted. Give a sum or a count its formula, or drop those events before the window"
+            .formatted(context.outputNames.get(output))
+        : null;
   }
 
   long slot(Partner partner) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * itself is named as the stage.
  */
 final class OutputFindings {
-  private final String name;
+  final String name;
   private final Holds holds;
   private final String sender;
   private final Layout layout;
@@ -177,6 +177,10 @@ final class OutputFindings {
   /** Of what a reader is left with, and so of no one commit. */
   void ofTheTable(FindingKind kind, Supplier<Evidence> evidence) {
     reports.add(kind, name, () -> evidence.get().output(name));
+  }
+
+  void undecided(String why) {
+    reports.undecided(why);
   }
 
   void cannotTell(String key, String why) {

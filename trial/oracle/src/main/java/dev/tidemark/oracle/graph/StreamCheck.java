@@ -7,6 +7,7 @@ import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.ledger.OpenRows;
 import dev.tidemark.oracle.ledger.Predictions;
+import dev.tidemark.oracle.ledger.SkippedUpdates;
 import dev.tidemark.oracle.model.Foresight;
 import dev.tidemark.oracle.records.UpsertTopic;
 import dev.tidemark.spec.Contract;
@@ -14,6 +15,7 @@ import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,13 +79,16 @@ final class StreamCheck implements Predictions, Reader {
                 ofSessions,
                 ofFiltered,
                 awaited.columns,
+                new SkippedUpdates(findings.name, output.writes()),
                 wiring.spill);
     undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
   }
 
   @Override
   public boolean wants(TrueRecord record) {
-    return upserts == null || !upserts.unchanged.changesNothing(record);
+    return upserts == null
+        || upserts.unchanged.skipped.areLost()
+        || !upserts.unchanged.changesNothing(record);
   }
 
   @Override
@@ -232,6 +237,7 @@ final class StreamCheck implements Predictions, Reader {
   public void reportMissing(int entry, @Nullable String transaction) {
     TrueRecord record = awaited.record(entry);
     if (transaction == null && upserts != null && upserts.unchanged.standsFor(record)) {
+      Optional.ofNullable(upserts.unchanged.skipped.doubt()).ifPresent(findings::undecided);
       return;
     }
     // An upsert's key says which row replaces which.

@@ -1,15 +1,15 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.ledger.SkippedUpdates;
 import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.workload.StreamRows;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rule that an upsert need not write a row again. If the output ignores a field, some update
- * must have changed one that is compared. Otherwise the ignored one may be the total, and no lost
- * update would show. And a session's row must still be there, since a merge may have deleted it.
+ * Finds the records that leave an upsert's row as it is, which are {@link SkippedUpdates} if they
+ * are not written. A session's row must still be there, since a merge may have deleted it.
  */
 final class UnchangedRows {
   /** A hash of the row that a reader is sure to be left with so far, or 0. */
@@ -25,6 +25,8 @@ final class UnchangedRows {
   /** Whether only the end of the trial shows that a row was not needed. */
   final boolean waitsForTheEnd;
 
+  final SkippedUpdates skipped;
+
   private final StreamRows fields;
   private final @Nullable StageSessions sessions;
   private final KeyedRows byPredictedKey;
@@ -33,12 +35,14 @@ final class UnchangedRows {
   /** Whether a copied list has changed alone, so that a job which overlooks that would show. */
   private boolean listsShow;
 
-  UnchangedRows(StreamRows fields, @Nullable StageSessions sessions, Spill spill) {
+  UnchangedRows(
+      StreamRows fields, @Nullable StageSessions sessions, SkippedUpdates skipped, Spill spill) {
+    this.skipped = skipped;
     this.fields = fields;
     this.sessions = sessions;
     updatesShow = fields.formula().opaque().keySet().containsAll(fields.formula().ignored());
     listsShow = fields.formula().opaque().isEmpty();
-    waitsForTheEnd = sessions != null || !updatesShow || !listsShow;
+    waitsForTheEnd = skipped.areLost() || sessions != null || !updatesShow || !listsShow;
     byPredictedKey = new KeyedRows(1, (waitsForTheEnd ? FORMULAS : OWED) + 1, spill);
   }
 
@@ -87,10 +91,10 @@ final class UnchangedRows {
 
   /** In the end: whether an earlier record's row stands for one that has none. */
   boolean standsFor(TrueRecord missing) {
-    int kept =
-        waitsForTheEnd && updatesShow && listsShow ? rowWith(WRITTEN, missing) : KeyedRows.NONE;
+    int kept = waitsForTheEnd ? rowWith(WRITTEN, missing) : KeyedRows.NONE;
     return kept != KeyedRows.NONE
         && (sessions == null
-            || rowWith(WRITTEN, sessions.standingAt(byPredictedKey.get(kept, RECORD_KEY))) == kept);
+            || rowWith(WRITTEN, sessions.standingAt(byPredictedKey.get(kept, RECORD_KEY))) == kept)
+        && skipped.excuses(updatesShow && listsShow);
   }
 }

@@ -5,6 +5,7 @@ import dev.tidemark.oracle.ledger.FilteredRows;
 import dev.tidemark.oracle.ledger.FilteredRows.Course;
 import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
+import dev.tidemark.oracle.ledger.SkippedUpdates;
 import dev.tidemark.oracle.model.KeyedRows;
 import dev.tidemark.oracle.model.ListedSet;
 import dev.tidemark.oracle.model.Lookups;
@@ -75,6 +76,7 @@ final class UpsertRecords implements LastRows.Keys {
       boolean ofSessions,
       boolean ofFiltered,
       RecordColumns columns,
+      SkippedUpdates skipped,
       Spill spill) {
     this.columns = columns;
     withdrawn = new WithdrawnTotals(spill);
@@ -89,7 +91,7 @@ final class UpsertRecords implements LastRows.Keys {
     fields = Objects.requireNonNull(row.fields);
     this.findings = findings;
     sessions = ofSessions ? new StageSessions(key, fields, findings) : null;
-    unchanged = new UnchangedRows(fields, sessions, spill);
+    unchanged = new UnchangedRows(fields, sessions, skipped, spill);
   }
 
   /** As {@link Reader#withdraw}. */

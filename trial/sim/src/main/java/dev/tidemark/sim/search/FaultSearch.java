@@ -6,6 +6,7 @@ import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
+import dev.tidemark.verdict.PlannedSeeds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
@@ -39,9 +40,7 @@ public final class FaultSearch {
   private static final double ON_BOUNDARY_SHARE = 0.6;
   private static final int SEEDS_PER_FALSE_START = 16;
   private static final int FALSE_START_SEED = 5;
-  private static final int SEEDS_PER_RUN_START = 16;
-  private static final int SEEDS_PER_RESCALE = 4;
-  private static final int SEEDS_PER_OUTAGE = 4;
+
   private static final int OUTAGE_SEED = 3;
   private static final double IN_COMMIT_SHARE = 0.25;
   private static final double LASTING_SHARE = 0.3;
@@ -128,7 +127,8 @@ public final class FaultSearch {
       List<Fault> plan, FaultSpec spec, long seed, long durationMillis) {
     if (spec.search() == FaultSpec.Search.NONE
         || !kinds(spec).contains(FaultKind.CALL_REFUSED)
-        || (Math.floorMod(seed, SEEDS_PER_OUTAGE) != OUTAGE_SEED && !mayStartARun(seed))) {
+        || (Math.floorMod(seed, PlannedSeeds.GROUP) != OUTAGE_SEED
+            && !PlannedSeeds.hasBoth(seed))) {
       return plan;
     }
     Draws draws = new Draws(seed, "system-outage");
@@ -157,26 +157,18 @@ public final class FaultSearch {
     List<Fault> faults = new ArrayList<>(plans.apply(seed));
     if (spec.search() != FaultSpec.Search.NONE
         && kinds(spec).contains(FaultKind.RESCALE)
-        && (mayStartARun(seed) || endsFourWithNoRescale(plans, seed))) {
+        && (PlannedSeeds.hasBoth(seed) || endsFourWithNoRescale(plans, seed))) {
       faults.add(midway(FaultKind.RESCALE, new Draws(seed, "rescale"), durationMillis));
     }
     return faults;
   }
 
   private static boolean endsFourWithNoRescale(LongFunction<List<Fault>> plans, long seed) {
-    return Math.floorMod(seed + 1, SEEDS_PER_RESCALE) == 0
-        && LongStream.range(0, SEEDS_PER_RESCALE)
+    return Math.floorMod(seed + 1, PlannedSeeds.GROUP) == 0
+        && LongStream.range(0, PlannedSeeds.GROUP)
             .mapToObj(back -> plans.apply(seed - back))
             .flatMap(List::stream)
             .noneMatch(fault -> fault.kind() == FaultKind.RESCALE);
-  }
-
-  /**
-   * A run that names no seed starts at a hash that is lowered to such a one, and may have no other
-   * trial. Seed 0 is only ever chosen.
-   */
-  private static boolean mayStartARun(long seed) {
-    return seed != 0 && Math.floorMod(seed, SEEDS_PER_RUN_START) == 0;
   }
 
   private static Fault midway(FaultKind kind, Draws draws, long durationMillis) {

@@ -8,14 +8,17 @@ import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.FaultSpec.Search;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
+import dev.tidemark.verdict.PlannedSeeds;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
+import net.jqwik.api.constraints.IntRange;
 import org.junit.jupiter.api.Test;
 
 class FaultSearchTest {
@@ -88,6 +91,31 @@ class FaultSearchTest {
           .anyMatch(
               fault -> fault.kind() == FaultKind.CALL_REFUSED && FaultSearch.lasts(fault.salt()));
     }
+  }
+
+  @Property
+  void everyRunPlansARescaleAndAnOutage(
+      @ForAll long first, @ForAll @IntRange(min = 1, max = 9) int count) {
+    FaultSpec spec = spec(Search.TARGETED, 2);
+    OptionalLong extra = PlannedSeeds.extraFor(first, count);
+
+    assertThat(
+            LongStream.concat(
+                    LongStream.range(0, count).map(index -> first + index), extra.stream())
+                .boxed()
+                .flatMap(
+                    seed ->
+                        FaultSearch.withOutage(
+                            FaultSearch.withRescale(
+                                each -> plan(spec, each), spec, seed, DURATION_MILLIS),
+                            spec,
+                            seed,
+                            DURATION_MILLIS)
+                            .stream()))
+        .anyMatch(fault -> fault.kind() == FaultKind.RESCALE)
+        .anyMatch(
+            fault -> fault.kind() == FaultKind.CALL_REFUSED && FaultSearch.lasts(fault.salt()));
+    assertThat(count >= 7 && extra.isPresent()).isFalse();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.tidemark.spec.sql;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +13,7 @@ import java.util.StringJoiner;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A script's tables as their producers and consumers have them, from {@code contract.ddl}. Records
@@ -31,8 +33,14 @@ public final class AgreedTables {
 
   private final Definitions definitions;
 
+  /** What its SET statements say. */
+  private final Map<String, String> settings = new HashMap<>();
+
+  private final boolean isGiven;
+
   AgreedTables(Script ddl) {
     definitions = new Definitions(ddl);
+    isGiven = !ddl.name().isEmpty();
     for (Statement statement : ddl.statements()) {
       Token verb = statement.cursor().peek();
       if (statement.kind() == Statement.Kind.OTHER
@@ -41,7 +49,23 @@ public final class AgreedTables {
             statement.line(), verb.text() + " is not read here. Put this in a CREATE TABLE");
       }
       definitions.apply(statement);
+      if (statement.kind() == Statement.Kind.SET && statement.operands().size() == 2) {
+        settings.put(statement.operands().get(0), statement.operands().get(1));
+      }
     }
+  }
+
+  /** Whether the spec has such a file. If not, the script stands for production. */
+  boolean isGiven() {
+    return isGiven;
+  }
+
+  Optional<String> setting(AgreedSetting setting) {
+    return Optional.ofNullable(settings.get(setting.key));
+  }
+
+  Optional<String> option(Table table, String key) {
+    return counterpartOf(table).map(agreed -> agreed.options.get(key));
   }
 
   /** Those among a job's files. */
@@ -56,14 +80,21 @@ public final class AgreedTables {
   }
 
   /**
-   * The text of such a file, for the tables as a script has them today.
+   * The text of such a file, for the tables and settings as a script has them today.
    *
+   * @param configuration the settings of the cluster
    * @param planned each sink's columns in SQL, if {@link #needPlanOf} the script
    */
-  public static String copiedFrom(Script script, Map<String, String> planned) {
-    return used(new Catalog(script, Map.of(), NONE), planned).stream()
+  public static String copiedFrom(
+      Script script, Map<String, String> configuration, Map<String, String> planned) {
+    Catalog catalog = new Catalog(script, configuration, NONE);
+    String settings =
+        Stream.of(AgreedSetting.values())
+            .map(each -> each.statement(each.in(catalog.settings)) + "\n")
+            .collect(Collectors.joining());
+    return used(catalog, planned).stream()
         .map(AgreedTables::declaration)
-        .collect(Collectors.joining("\n"));
+        .collect(Collectors.joining("\n", settings + "\n", ""));
   }
 
   private static List<Table> used(Catalog catalog, Map<String, String> planned) {
@@ -77,45 +108,45 @@ public final class AgreedTables {
     return used;
   }
 
-  /** The sources of a job's script if it has no such file. They follow the script. */
-  public static List<String> lackingAmong(Map<String, String> files) {
-    return Script.among(files).filter(any -> !files.containsKey(FILE)).stream()
-        .flatMap(script -> new Catalog(script, Map.of(), NONE).sources().stream())
-        .map(table -> table.name)
-        .toList();
-  }
-
-  /**
-   * With no such file, only names say where production's data is. As for a job in a jar, a topic
-   * that they do not vouch for keeps a run from passing.
-   *
-   * @param isEnd whether the contract has an input or output of a name
-   */
-  public static List<Gap> gapsWithoutFile(Map<String, String> files, Predicate<String> isEnd) {
-    Script script = Script.among(files).orElse(null);
-    if (script == null || files.containsKey(FILE)) {
-      return List.of();
-    }
-    List<Gap> gaps = new ArrayList<>();
-    for (Table table : new Catalog(script, Map.of(), NONE).usedWithHints()) {
-      String topic = table.options.getOrDefault("topic", table.name);
-      boolean invents = table.connector().equals("datagen");
-      if (invents || !(topic.equals(table.name) || isEnd.test(topic))) {
-        String why =
-            "nothing says that production has it on %s. Put production's CREATE TABLEs in a file, and name that under contract.ddl"
-                .formatted(invents ? "datagen" : "the topic " + topic);
-        gaps.add(GapKind.TABLE.of("the table " + table.name, why));
-      }
-    }
-    return gaps;
+  /** Whether a job is a script with no such file, so that its contract follows the script. */
+  public static boolean areLackingAmong(Map<String, String> files) {
+    return Script.among(files).isPresent() && !files.containsKey(FILE);
   }
 
   /**
    * Where a job's script differs from its file, if it has one. Each of these keeps a run from
    * passing, since no data may happen to show the difference.
    */
-  public static List<Gap> gapsAmong(Map<String, String> files, Map<String, String> environment) {
-    return gaps(files, environment, Map.of(), table -> !table.filledAtOnce);
+  public static List<Gap> gapsAmong(
+      Map<String, String> files,
+      Map<String, String> environment,
+      Map<String, String> configuration) {
+    List<Gap> gaps =
+        new ArrayList<>(gaps(files, environment, Map.of(), table -> !table.filledAtOnce));
+    Script.among(files)
+        .ifPresent(
+            script ->
+                gaps.addAll(
+                    among(files, environment)
+                        .gapsInSettings(new Catalog(script, configuration, NONE).settings)));
+    return gaps;
+  }
+
+  private List<Gap> gapsInSettings(Map<String, String> scripted) {
+    List<Gap> gaps = new ArrayList<>();
+    for (AgreedSetting each : AgreedSetting.values()) {
+      String own = each.in(scripted);
+      setting(each)
+          .filter(agreed -> !each.isSame(agreed, own))
+          .ifPresent(
+              agreed ->
+                  gaps.add(
+                      GapKind.TABLE.of(
+                          "the setting " + each.key,
+                          "the script has %s, and contract.ddl has %s. Mend the script, or that file if production is as the script says"
+                              .formatted(Lookup.literal(own), Lookup.literal(agreed)))));
+    }
+    return gaps;
   }
 
   /** The rest of those gaps, which the engine reports once it has each sink's columns. */

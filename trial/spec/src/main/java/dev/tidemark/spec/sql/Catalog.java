@@ -8,12 +8,17 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
 /** The tables that a script reads and writes, and its settings. */
 final class Catalog {
+  private static final String OWN_IDLE_TIMEOUT = "scan.watermark.idle-timeout";
+
   final Script script;
+
+  /** As the job has them. A contract must ask {@link #agreed} for its own. */
   final Map<String, String> settings;
 
   /** The statements that write, and the views that they read. */
@@ -25,19 +30,23 @@ final class Catalog {
   /** Those that it uses, in the order of their declarations. */
   private final List<Table> tables = new ArrayList<>();
 
+  private final Map<String, String> clusterSettings;
+  private final AgreedTables agreed;
   private final Definitions definitions;
   private final Set<String> read = new HashSet<>();
   private final Set<String> written = new HashSet<>();
 
   Catalog(Script script, Map<String, String> clusterSettings, AgreedTables agreed) {
     this.script = script;
+    this.clusterSettings = clusterSettings;
+    this.agreed = agreed;
     settings = new HashMap<>(clusterSettings);
     definitions = new Definitions(script);
     List<Statement> statements = script.statements();
     OneJob.require(script, statements);
     for (Statement statement : statements) {
       switch (statement.kind()) {
-        case SET, RESET -> configure(statement, clusterSettings);
+        case SET, RESET -> configure(statement);
         case INSERT -> write(statement.target(), statement);
 
         default -> define(statement);
@@ -51,7 +60,7 @@ final class Catalog {
   }
 
   /** A setting that follows the job comes too late for it. */
-  private void configure(Statement statement, Map<String, String> clusterSettings) {
+  private void configure(Statement statement) {
     List<String> operands = statement.operands();
     if (statement.kind() == Statement.Kind.SET && !operands.isEmpty() && operands.size() != 2) {
       throw script.error(statement.line(), "write SET 'key' = 'value';");
@@ -62,6 +71,32 @@ final class Catalog {
     } else if (written.isEmpty() && operands.size() == 2) {
       settings.put(operands.get(0), operands.get(1));
     }
+  }
+
+  /** What a contract takes a setting to be. It is refused if only the script speaks of it. */
+  String agreed(AgreedSetting setting) {
+    String own = setting.in(settings);
+    Optional<String> stated = agreed.isGiven() ? agreed.setting(setting) : Optional.of(own);
+    if (stated.isEmpty() && !setting.isSame(own, setting.in(clusterSettings))) {
+      throw new BadInputException(
+          "%s sets %s, which decides what rows are right, and contract.ddl does not. If production has it so, add to that file: %s"
+              .formatted(script.name(), setting.key, setting.statement(own)));
+    }
+    return stated.orElseGet(() -> setting.in(clusterSettings));
+  }
+
+  /** The same for a table's idle time-out, which an option of its own overrides. */
+  String agreedIdleTimeout(Table table) {
+    String own = table.options.get(OWN_IDLE_TIMEOUT);
+    Optional<String> stated =
+        agreed.isGiven() ? agreed.option(table, OWN_IDLE_TIMEOUT) : Optional.ofNullable(own);
+    if (stated.isEmpty() && own != null) {
+      throw refusal(
+          table,
+          "only the script says when it goes idle. If production has it so, give the input 'watermarks: {idleness: %dms}'"
+              .formatted(AgreedSetting.millis(own)));
+    }
+    return stated.orElseGet(() -> agreed(AgreedSetting.IDLE_TIMEOUT));
   }
 
   private void define(Statement statement) {

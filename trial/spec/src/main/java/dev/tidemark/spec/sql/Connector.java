@@ -24,11 +24,6 @@ public final class Connector {
     return connector.endsWith("-cdc");
   }
 
-  /** Whether such a source is known to go back to a checkpoint, as its stand-in does. */
-  public static boolean rewinds(String connector) {
-    return isCdc(connector) || Set.of("datagen", "filesystem").contains(connector);
-  }
-
   /** These merge rows by rules of their own, so a stand-in would not show what they hold. */
   static boolean isRefused(String connector) {
     return Set.of("paimon", "hudi").contains(connector);

@@ -9,7 +9,7 @@ import java.util.Map;
  * What a script's DDL adds to the meaning of a query. It is the query's last line, as a comment, so
  * a stored query needs no script.
  *
- * @param zone the script's {@code table.local-time-zone}
+ * @param zone the agreed {@code table.local-time-zone}
  * @param inputs each one's columns, in their table's order
  * @param sink the columns of the query's own table
  * @param nullTexts for some of those, the text that the sink writes just as it writes a null

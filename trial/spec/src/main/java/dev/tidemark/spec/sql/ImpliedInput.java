@@ -3,9 +3,9 @@ package dev.tidemark.spec.sql;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.spec.yaml.Draft;
-import java.util.Locale;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Supplier;
 
 /** Fills in what a source's table says of its input. */
 record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
@@ -155,27 +155,18 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
     if (stated > 0 && stated + 1 != delay.orElse(0)) {
       disorder.replace((stated - 1) + "ms");
     }
-    String idleness = catalog.settings.getOrDefault("table.exec.source.idle-timeout", "");
-    duration(
-        rule.at("idleness"), table.options.getOrDefault("scan.watermark.idle-timeout", idleness));
-    duration(
-        rule.at("interval"), catalog.settings.getOrDefault("pipeline.auto-watermark-interval", ""));
+    duration(rule.at("idleness"), () -> catalog.agreedIdleTimeout(table));
+    duration(rule.at("interval"), () -> catalog.agreed(AgreedSetting.WATERMARK_INTERVAL));
   }
 
-  private static void duration(Draft setting, String asFlinkSpellsIt) {
-    long millis =
-        millis(
-            asFlinkSpellsIt
-                .toLowerCase(Locale.ROOT)
-                .replace(" ", "")
-                .replaceFirst("(\\d)(milli\\w*)?$", "$1ms")
-                .replaceFirst("(\\d)(?!ms)([smhd])[a-z]*$", "$1$2"));
+  private static void duration(Draft setting, Supplier<String> asFlinkSpellsIt) {
+    long millis = setting.given() ? 0 : AgreedSetting.millis(asFlinkSpellsIt.get());
     if (millis > 0) {
       setting.fill(millis + "ms");
     }
   }
 
-  /** Zero for what is no duration, which the spec's reader or Flink then rejects. */
+  /** Zero for what is no duration, which the spec's reader then rejects. */
   private static long millis(String duration) {
     try {
       return Quantities.durationMillis(duration);

@@ -116,7 +116,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
     Map<String, List<Declared.Column>> columns = new TreeMap<>();
     sources.forEach(source -> columns.put(source.input().key(), source.declared()));
     return new Declared(
-        catalog.settings.getOrDefault("table.local-time-zone", "UTC"),
+        catalog.agreed(AgreedSetting.TIME_ZONE),
         columns,
         sink.leaves().entrySet().stream()
             .map(leaf -> new Declared.Column(leaf.getKey(), leaf.getValue().name(), 0, 0))

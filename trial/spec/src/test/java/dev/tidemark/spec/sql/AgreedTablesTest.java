@@ -50,7 +50,7 @@ class AgreedTablesTest {
       """;
 
   private static final String COPY =
-      AgreedTables.copiedFrom(new Script("job.sql", SCRIPT), Map.of());
+      AgreedTables.copiedFrom(new Script("job.sql", SCRIPT), Map.of(), Map.of());
   private static final Map<String, List<String>> WORSE_TYPES =
       Map.of(
           "STRING", List.of("VARCHAR(9)", "BIGINT"),
@@ -194,7 +194,7 @@ class AgreedTablesTest {
       })
   void ofAJdbcAddressOnlyTheFreePartsMayChange(String address) {
     String right = source("INT", "'connector' = 'jdbc', 'url' = 'jdbc:" + address + "'");
-    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of());
+    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of(), Map.of());
     assertThat(copy).doesNotContain("free");
     assertThat(agrees(right.replace("free", "other"), copy)).isTrue();
     assertThat(agrees(right.replace("prod", "staging"), copy)).isFalse();
@@ -288,7 +288,7 @@ class AgreedTablesTest {
     Map<String, String> files = new HashMap<>();
     new Script("job.sql", script).addTo(files);
     files.put(AgreedTables.FILE, Base64.getEncoder().encodeToString(ddl.getBytes(UTF_8)));
-    return AgreedTables.gapsAmong(files, Map.of()).isEmpty();
+    return AgreedTables.gapsAmong(files, Map.of(), Map.of()).isEmpty();
   }
 
   @Test
@@ -317,32 +317,6 @@ class AgreedTablesTest {
     assertThat(Lookup.among(fewer.files()).get(0).valuesOf("rate")).containsExactly("0.0125");
   }
 
-  @Test
-  void withoutTheFileATopicNeedsTheNameOfItsTableOrOfAnEnd() {
-    assertThat(gapsWithoutFile(ON_KAFKA)).isEmpty();
-    assertThat(gapsWithoutFile(ON_KAFKA.replace("'t'", "'md.t'"))).isEmpty();
-    for (String wrong :
-        List.of(ON_KAFKA.replace("'t'", "'staging.t'"), "'connector' = 'datagen'")) {
-      assertThat(gapsWithoutFile(wrong))
-          .filteredOn(Gap::required)
-          .map(Gap::what)
-          .containsExactly("the table t");
-    }
-  }
-
-  @Test
-  void withoutTheFileAnyPathPasses() {
-    assertThat(gapsWithoutFile("'connector' = 'filesystem', 'path' = 's3://lake/staging'"))
-        .as("expected to fail: script-without-agreed-tables-passes")
-        .isEmpty();
-  }
-
-  private static List<Gap> gapsWithoutFile(String options) {
-    Map<String, String> files = new HashMap<>();
-    new Script("job.sql", source("INT", options)).addTo(files);
-    return AgreedTables.gapsWithoutFile(files, "md.t"::equals);
-  }
-
   private boolean mayPass(String script) throws IOException {
     try {
       return gapsOf(script, COPY).stream().noneMatch(Gap::required);
@@ -353,7 +327,8 @@ class AgreedTablesTest {
 
   private List<Gap> gapsOf(String script, String ddl) throws IOException {
     PipelineSpec pipeline = load(script, ddl);
-    return AgreedTables.gapsAmong(pipeline.files(), pipeline.environment());
+    return AgreedTables.gapsAmong(
+        pipeline.files(), pipeline.environment(), pipeline.configuration());
   }
 
   private PipelineSpec load(String script, String ddl) throws IOException {
@@ -378,7 +353,7 @@ class AgreedTablesTest {
   })
   void ofAnotherAddressThePathMayNotChange(String option, String address) {
     String right = source("INT", "'connector' = 'http', '%s' = '%s'".formatted(option, address));
-    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of());
+    String copy = AgreedTables.copiedFrom(new Script("job.sql", right), Map.of(), Map.of());
     assertThat(copy).doesNotContain("free");
     assertThat(agrees(right.replace("free", "other").replace("http:", "https:"), copy)).isTrue();
     assertThat(agrees(right.replace("prod", "staging"), copy)).isFalse();

@@ -55,6 +55,9 @@ public final class TimeJob {
     } else {
       Topics.write(totals, "results");
     }
+    if (options.has("silent")) {
+      Topics.write(events.filter(row -> row.amount < 0), options.get("silent", ""));
+    }
     if (options.has("weekly")) {
       Topics.write(
           keyed
@@ -124,6 +127,9 @@ public final class TimeJob {
                   marks.withTimestampAssigner((row, unused) -> row.time - 5 * 3_600_000));
           default -> Topics.read(flink, options.get("topics", "events"), start, marks);
         };
+    if (options.has("readers")) {
+      events.getTransformation().setParallelism(Integer.parseInt(options.get("readers", "")));
+    }
     if (!options.has("rules")) {
       return events;
     }

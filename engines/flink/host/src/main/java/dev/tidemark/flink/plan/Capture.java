@@ -46,9 +46,9 @@ import org.apache.flink.streaming.api.transformations.SinkTransformation;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets a job's graph as Flink's own client does: it installs an environment, calls the main method,
- * and stops it at {@code execute}. The Table API and {@code executeAsync} do not wait for a job, so
- * there the method goes on until it does, or ends, or plans a second job.
+ * Gets a job's graph as Flink's own client does: it installs an environment, and calls the main
+ * method. A job seems to end at once, so the method goes on until it ends too, or plans a second
+ * job. If the spec has chosen a job, the method is stopped where it waits for that one.
  */
 final class Capture {
   private final Connectors connectors;
@@ -63,12 +63,24 @@ final class Capture {
   private boolean chosen;
 
   private int earlierJobs;
+
+  /** Whether the main method goes on once it has waited for the job, and whether it has. */
+  private boolean looksForLaterJobs;
+
+  private boolean wentOn;
+  private boolean sawSecondJob;
   private boolean onlySaves;
   private Optional<SavedSteps> saved = Optional.empty();
 
   Capture(Connectors connectors, Blockers blockers) {
     this.connectors = connectors;
     this.blockers = blockers;
+  }
+
+  /** Refuses a main method that submits another job after this one has ended. */
+  Capture lookingForLaterJobs(boolean looks) {
+    looksForLaterJobs = looks;
+    return this;
   }
 
   StreamGraph run(PipelineSpec pipeline, PipelineSpec.Consumer consumer, ClassLoader userCode) {
@@ -93,6 +105,14 @@ final class Capture {
               EngineProvider.SUBMITTED_LATE_AT_EPOCH_MILLIS - earlyMillis,
               () -> Optional.ofNullable(callMain(pipeline, consumer, userCode)));
       thrown = prepared ? later.orElse(null) : thrown;
+    }
+    if (wentOn) {
+      // Nothing follows a job that never ends, so there it is no matter how the method ended.
+      if (thrown != null && !sawSecondJob && connectors.allAreBounded()) {
+        blockers.add(
+            "The job's input ends, and the main method then does something that no trial can follow, so it may submit more jobs. Give the number of the one to test, such as 1, as pipeline.job.");
+      }
+      thrown = null;
     }
     if (graph == null || rejectsSql(thrown)) {
       if (thrown != null) {
@@ -316,6 +336,7 @@ final class Capture {
       if (capture.chosen) {
         return Submission.unwind();
       }
+      capture.sawSecondJob = true;
       capture.blockers.add(
           "The main method submits a second job, and a trial runs one. Submit all of it at once, in SQL as one StatementSet, or give each a spec, with its number as pipeline.job.");
       return Submission.unwind();
@@ -327,10 +348,13 @@ final class Capture {
       return result();
     }
 
-    /** A job before the chosen one ends at once. */
     private JobExecutionResult result() {
       if (capture.graph != null) {
-        throw Submission.unwind();
+        if (capture.chosen || !capture.looksForLaterJobs || capture.wentOn) {
+          throw Submission.unwind();
+        }
+        capture.wentOn = true;
+        Submission.ended();
       }
       return new JobExecutionResult(new JobID(0, 1), 0, Map.of());
     }

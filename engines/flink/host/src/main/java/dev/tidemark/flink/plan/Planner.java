@@ -93,7 +93,10 @@ public final class Planner {
       Blockers blockers) {
     List<String> notes = new ArrayList<>();
     Connectors connectors = new Connectors(bindings, blockers);
-    Capture capture = new Capture(connectors, blockers);
+    // Neither a saved case nor a deployed release can be given a line that chooses its job.
+    Capture capture =
+        new Capture(connectors, blockers)
+            .lookingForLaterJobs(!spec.isACase() && !spec.pipeline().runsPreviousRelease(consumer));
     StreamGraph operators = capture.run(spec.pipeline(), consumer, userCode);
     connectors.names().missedByMain.addAll(capture.missed());
     Stubs stubs =

@@ -26,7 +26,7 @@ public interface StateSite {
 
   Expiries expiries();
 
-  RenamedState renamedState();
+  AbandonedState abandonedState();
 
   EventTimers eventTimers();
 

@@ -152,8 +152,7 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
       TypeSerializer<N> namespaces, StateDescriptor<S, T> descriptor) throws Exception {
     InternalKvState<K, ?, ?> state = states.get(descriptor.getName());
     if (state == null) {
-      site.renamedState()
-          .opened(site.host().consumer(), owner.id(), descriptor.getName(), key == null);
+      site.abandonedState().opened(site.host().consumer(), owner.id(), descriptor.getName());
       descriptor.initializeSerializerUnlessSet(executionConfig);
       String inSpec = TableInternals.owns(keys) ? Expiries.OF_TABLES : descriptor.getName();
       if (descriptor.getTtlConfig().isEnabled()) {

@@ -7,13 +7,13 @@ import dev.tidemark.flink.lookup.LookupService;
 import dev.tidemark.flink.network.TaskNetwork;
 import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.flink.plan.StagePlan;
+import dev.tidemark.flink.state.AbandonedState;
 import dev.tidemark.flink.state.AsynchronousState;
 import dev.tidemark.flink.state.ClockTimers;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.OperatorStateChecks;
 import dev.tidemark.flink.state.OperatorWatermark;
-import dev.tidemark.flink.state.RenamedState;
 import dev.tidemark.flink.state.StateSite;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.TaskHost;
@@ -145,8 +145,8 @@ final class TaskEnvironment extends AbsentCluster
   }
 
   @Override
-  public RenamedState renamedState() {
-    return trial.renamedState();
+  public AbandonedState abandonedState() {
+    return trial.abandonedState();
   }
 
   @Override

@@ -3,10 +3,10 @@ package dev.tidemark.flink.task;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.flink.plan.BackendChanges;
+import dev.tidemark.flink.state.AbandonedState;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.LostWatermarks;
-import dev.tidemark.flink.state.RenamedState;
 import java.util.List;
 
 /**
@@ -21,7 +21,7 @@ public record Trial(
     Doubts doubts,
     LostWatermarks lostWatermarks,
     Expiries expiries,
-    RenamedState renamedState,
+    AbandonedState abandonedState,
     EventTimers eventTimers,
     WatermarkGroups watermarkGroups,
     GuardAggregates guardAggregates,

@@ -9,8 +9,6 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
-import dev.tidemark.verdict.Check;
-import dev.tidemark.verdict.GapKind;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -85,9 +83,7 @@ final class ReplacedSinks {
     replaced.forEach(
         (name, untested) -> {
           hazards.notModelled(Assumption.SINK_GUARANTEE, name, untested);
-          String why = "the sink of " + name + " is replaced";
-          hazards.untested(GapKind.REPLACED_SINK.of(Check.NOTHING_WRITTEN_TWICE, why));
-          hazards.untested(GapKind.REPLACED_SINK.of(Check.NOTHING_LOST, why));
+
           if (output(name).guarantee() == Contract.Guarantee.UPSERT) {
             hazards.exercised(
                 Assumption.FENCED_STORE, "A replaced task may overwrite a row of " + name + ".");
