@@ -8,7 +8,9 @@ import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Stretching;
 import dev.tidemark.workload.EventIds;
+import dev.tidemark.workload.Scenarios;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -65,18 +67,25 @@ final class SoloRuns {
         : List.of(false, true);
   }
 
-  Seen ofThePrevious(long pace) {
-    return run(commit.spec().pipeline().consumers().get(0), pace);
+  Seen ofThePrevious() {
+    return run(commit.spec().pipeline().consumers().get(0), commit.scenarios());
+  }
+
+  private Seen ofThePreviousAMinuteLater() {
+    Spec later = Stretching.withClockAhead(commit.spec(), 60_000);
+    return run(
+        later.pipeline().consumers().get(0),
+        commit.scenarios().withWorkloadOf(later).reading(commit.logs()));
   }
 
   Seen ofThisCommit() {
     PipelineSpec pipeline = commit.spec().pipeline();
-    return run(pipeline.counterpartOf(pipeline.consumers().get(0)), seed);
+    return run(pipeline.counterpartOf(pipeline.consumers().get(0)), commit.scenarios());
   }
 
   /**
    * Says which record of these topics this commit gives an earlier time. A time that is read from
-   * the clock says nothing, and shows by changing when the previous release runs at another pace.
+   * the clock says nothing, and shows by changing when only the clock does.
    */
   Optional<String> earlierTime(Seen then, Seen now, List<String> topics) {
     List<String> inputs = List.copyOf(commit.spec().contract().inputs().keySet());
@@ -88,16 +97,9 @@ final class SoloRuns {
     if (earlier.isEmpty()) {
       return Optional.empty();
     }
-    Seen again = ofThePrevious(seed + 1);
-    Set<Integer> byTheClock = new HashSet<>();
-    again.times.forEach(
-        (id, times) -> {
-          if (!times.equals(then.times.getOrDefault(id, times))) {
-            byTheClock.add(EventIds.input(id));
-          }
-        });
+    Seen again = ofThePreviousAMinuteLater();
     return earlier.stream()
-        .filter(id -> !byTheClock.contains(EventIds.input(id)))
+        .filter(id -> Objects.equals(then.times.get(id), again.times.get(id)))
         .findFirst()
         .map(
             id ->
@@ -116,7 +118,7 @@ final class SoloRuns {
         : (double) Collections.max(gone) - Collections.min(added);
   }
 
-  private Seen run(PipelineSpec.Consumer release, long pace) {
+  private Seen run(PipelineSpec.Consumer release, Scenarios events) {
     Seen seen = new Seen(new ArrayList<>(), new TreeMap<>());
     Commit hosted =
         commit.hostedBy(new Watching(new OneRelease(commit.engines(), any -> release), seen));
@@ -125,8 +127,8 @@ final class SoloRuns {
         new Execution.Setup(
             Plan.FIRST.with(Plan.Twist.ASIDE),
             hosted.spec(),
-            pace,
-            code -> hosted.scenarios().create(seed, BareRestore.orDeployed(code)));
+            seed,
+            code -> events.create(seed, BareRestore.orDeployed(code)));
     BareRestore.repeatable(
         new Executor(hosted, seed, trial.progress, Map.of())
             .execute(

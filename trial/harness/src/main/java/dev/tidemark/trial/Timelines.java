@@ -85,7 +85,7 @@ final class Timelines {
     List<Scope.Gap> gaps = List.of();
     for (boolean asBefore : SoloRuns.kindsOfRecords(trial.commit.spec())) {
       SoloRuns runs = new SoloRuns(trial, seed, asBefore);
-      SoloRuns.Seen then = runs.ofThePrevious(seed);
+      SoloRuns.Seen then = runs.ofThePrevious();
       SoloRuns.Seen now = runs.ofThisCommit();
       gaps = gaps.isEmpty() ? Guard.gapsBetween(then.guards(), now.guards()) : gaps;
       Optional<String> breach =

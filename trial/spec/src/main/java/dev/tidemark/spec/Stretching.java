@@ -108,6 +108,13 @@ public final class Stretching {
         : spec.withWorkload(workload.withSpan(shorter, workload.events()));
   }
 
+  /** With the same events, and a clock that is ahead by so much. */
+  public static Spec withClockAhead(Spec spec, long millis) {
+    var usual = Objects.requireNonNullElse(spec.workload().timing(), new WorkloadSpec.Timing(0, 1));
+    var ahead = new WorkloadSpec.Timing(usual.clockBehindMillis() - millis, usual.sooner());
+    return spec.withWorkload(spec.workload().withTiming(ahead));
+  }
+
   /** With a clock by which no event is old. Whole weeks keep its times of day and its weekdays. */
   public static Spec withClockSetBack(Spec longer) {
     long millis = (longer.workload().spanMillis() / WEEK_MILLIS + 2) * WEEK_MILLIS;

@@ -86,6 +86,10 @@ public final class Releases {
   private static final String RELAY =
       "var notes = Topics.read(flink, \"notes\", false); notes.getTransformation().setUid(\"notes\"); Topics.write(notes, \"copies\").uid(\"copies\");";
 
+  /** A second input whose records get their times from the clock, and reach no window. */
+  private static final String CLOCKED =
+      "events = events.union(Topics.read(flink, \"notes\", \"earliest\", Topics.watermarks(\"only-idle\").withTimestampAssigner((row, none) -> System.currentTimeMillis())).filter(row -> false));";
+
   private static final String CODEC =
       """
       public static class Notes implements dev.tidemark.api.contract.Codec {
@@ -122,6 +126,7 @@ public final class Releases {
               Map.of(
                   "Topics.read(flink, \"events\", false)",
                   "Topics.read(flink, \"events\", \"earliest\", Topics.watermarks(false).withTimestampAssigner((row, none) -> row.time - 60_000))")),
+          Map.entry("clocked", Map.of("/*before*/", CLOCKED)),
           Map.entry("by-card", byCard("")),
           Map.entry("by-wider-card", byCard("ACCOUNT,")),
           Map.entry("map", Map.of("/*before*/", WITH_MAP)),

@@ -97,6 +97,15 @@ class TimelinesIT {
   }
 
   @Test
+  void aTimeFromTheClockNeedsNoNewName() throws Exception {
+    String[] sets = with(AS_A_COMPARISON, NOTES);
+
+    LoadedSpec narrow = load("clocked", with(sets, "pipeline.parallelism=2"));
+
+    assertUpgrades(run(after(narrow, load("clocked", sets))));
+  }
+
+  @Test
   void windowsThatReopenAtAChangeOfNameAreListed() throws Exception {
     List<Verdict> verdicts = run(after(load("first"), load("first", struckBy("upgrade", SECOND))));
 

@@ -2,6 +2,7 @@ package dev.tidemark.explain.story;
 
 import dev.tidemark.explain.evidence.OperatorLog;
 import dev.tidemark.verdict.Happening;
+import dev.tidemark.verdict.Symptom;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -14,6 +15,10 @@ final class Facts {
 
   static List<String> of(Observations observed) {
     List<String> lines = new ArrayList<>();
+    // That finding comes from two other runs, and nothing in this one bears on it.
+    if (observed.shows(Symptom.TIMELINE_KEPT)) {
+      return lines;
+    }
     if (observed.faultless()) {
       flow(observed.history().operators(), new Flows(observed.history()), lines);
     } else {

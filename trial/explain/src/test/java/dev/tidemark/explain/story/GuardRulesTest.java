@@ -61,7 +61,9 @@ class GuardRulesTest {
 
   @Test
   void aKeptTimelineIsEvident() {
-    assertThat(CauseRules.evident(afterARestore(FindingKind.BAD_WATERMARK, Symptom.TIMELINE_KEPT)))
-        .contains(Cause.TIMELINE_KEPT);
+    Observations kept = afterARestore(FindingKind.BAD_WATERMARK, Symptom.TIMELINE_KEPT);
+
+    assertThat(CauseRules.evident(kept)).contains(Cause.TIMELINE_KEPT);
+    assertThat(Facts.of(kept)).isEmpty();
   }
 }
