@@ -48,9 +48,10 @@ class OperatorFaultsIT {
 
   @TempDir Path folder;
 
-  @Test
-  void aJobWithNoIdlenessFailsOnceItIsScaledPastItsPartitions() throws Exception {
-    assertThat(run("2.3", 9, MINUTES, NEVER_IDLE, NO_IDLENESS))
+  @ParameterizedTest
+  @ValueSource(strings = {"at-the-source", "assigned-later"})
+  void aJobWithNoIdlenessFailsOnceItIsScaledPastItsPartitions(String watermarks) throws Exception {
+    assertThat(run("2.3", 9, MINUTES, NEVER_IDLE, NO_IDLENESS, "pipeline.options." + watermarks + "=true"))
         .filteredOn(verdict -> verdict.outcome() != Outcome.PASS)
         .isNotEmpty()
         .allSatisfy(

@@ -22,10 +22,15 @@ public final class OperatedJob {
             ? WatermarkStrategy.<Row>forBoundedOutOfOrderness(Duration.ofSeconds(5))
                 .withTimestampAssigner((row, unused) -> row.time)
             : Topics.watermarks(true);
-    DataStream<Row> events = Topics.read(flink, "events", "", watermarks);
+    boolean later = options.has("assigned-later");
+    DataStream<Row> events =
+        Topics.read(flink, "events", "", later ? WatermarkStrategy.noWatermarks() : watermarks);
     events.getTransformation().setUid("events");
     if (options.has("readers")) {
       events.getTransformation().setParallelism(Integer.parseInt(options.get("readers", "")));
+    }
+    if (later) {
+      events = events.assignTimestampsAndWatermarks(watermarks).startNewChain();
     }
     DataStream<Row> results =
         switch (options.get("does", "")) {

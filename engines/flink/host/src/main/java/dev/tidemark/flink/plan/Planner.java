@@ -1,5 +1,6 @@
 package dev.tidemark.flink.plan;
 
+import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.doubt.TimeDoubt;
@@ -229,6 +230,23 @@ public final class Planner {
     return landmarks.watermarks().dutyOf(chain.operators) != WatermarkDuty.NONE;
   }
 
+  /** A spare reader also starves the tasks that it forwards to, which may make the watermarks. */
+  private Dataflow.Readers readersOf(Chain chain, SpareReaders spare) {
+    List<Chain> line = withForwarded(chain).toList();
+    return spare.readersOf(
+        line.stream().flatMap(each -> each.operators.stream()).toList(),
+        line.stream().anyMatch(this::timeIsUsed));
+  }
+
+  private Stream<Chain> withForwarded(Chain chain) {
+    Stream<Chain> next =
+        chains.stream()
+            .filter(other -> other.inputs.size() == 1)
+            .filter(other -> other.inputs.get(0).getPartitioner() instanceof ForwardPartitioner)
+            .filter(other -> chain.operators.stream().anyMatch(node -> node.getId() == other.inputs.get(0).getSourceId()));
+    return Stream.concat(Stream.of(chain), next.flatMap(this::withForwarded));
+  }
+
   private Dataflow dataflow(int jobParallelism, Spec spec, SpareReaders spare, OwnSettings own) {
     // Its rows may count on the order that one task keeps, and no run without faults can be wider.
     boolean single =
@@ -252,7 +270,7 @@ public final class Planner {
               !single && (parallelism == jobParallelism || !isPinned(parallelism)),
               chain.keyGroups(),
               own.autoscales(chain.vertex.getID()),
-              spare.readersOf(chain.operators, timeIsUsed(chain))));
+              readersOf(chain, spare)));
       for (int gate = 0; gate < chain.inputs.size(); gate++) {
         JobEdge edge = chain.vertex.getInputs().get(gate);
         links.add(
