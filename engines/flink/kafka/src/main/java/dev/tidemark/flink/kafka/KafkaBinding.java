@@ -158,7 +158,7 @@ public final class KafkaBinding
     Map<String, String> outputs = new TreeMap<>(topics.outputs());
     outputs.putAll(uses.outputsByTopic());
     return new RegistryApi(
-        schemas, new Subjects(spec.contract(), topics.inputs(), outputs, schemas));
+        schemas, new Subjects(spec.contract(), topics.inputs(), outputs, schemas), spec);
   }
 
   @Override
@@ -183,7 +183,7 @@ public final class KafkaBinding
     uses.moves.report(hazards);
     connectors.report(hazards);
     if (registry != null) {
-      registry.report(spec.pipeline().consumers().size() - 1, hazards);
+      registry.report(hazards);
     }
   }
 

@@ -157,11 +157,45 @@ class RegistryTest {
     assertThat(hazards.all().stream().anyMatch(hazard -> !hazard.modelled())).isEqualTo(bars);
   }
 
+  @Test
+  void aSchemaThatCannotReadAnInputsRecordsIsRefusedUnderItsSubject() throws IOException {
+    String wider = CLICK.replace("]}", ",{\"name\":\"n\",\"type\":\"long\",\"default\":0}]}");
+
+    assertThat(post("/subjects/prod.clicks-value/versions", COUNT)).isEqualTo(409);
+    assertThat(post("/subjects/prod.clicks-value/versions", CLICK)).isEqualTo(200);
+    assertThat(post("/subjects/prod.clicks-value/versions", wider)).isEqualTo(200);
+  }
+
+  @Test
+  void aJobThatDoesNotRegisterFindsOnlyTheContractsSchemas() throws IOException {
+    String wider = COUNT.replace("]}", ",{\"name\":\"n\",\"type\":\"long\",\"default\":0}]}");
+    consumer = 1;
+
+    assertThat(post("/subjects/counts-value", COUNT)).isEqualTo(200);
+    assertThat(post("/subjects/counts-value", wider)).isEqualTo(404);
+    assertThat(post("/subjects/prod.clicks-value", COUNT)).isEqualTo(404);
+    register(1, wider);
+    assertThat(post("/subjects/counts-value", wider)).isEqualTo(200);
+  }
+
+  @Test
+  void aSubjectOfWhichTheSpecSaysNothingIsListedAsAssumed() throws IOException {
+    assertThat(post("/subjects/counts-key", "\"long\"")).isEqualTo(200);
+    Hazards hazards = new Hazards();
+    binding.report(hazards);
+
+    assertThat(hazards.trusted()).anyMatch(line -> line.key().equals("subject counts-key"));
+  }
+
   private void register(int version, String schema) throws IOException {
     consumer = version;
-    HttpURLConnection call = open("/subjects/counts-value/versions");
+    assertThat(post("/subjects/counts-value/versions", schema)).isEqualTo(200);
+  }
+
+  private static int post(String path, String schema) throws IOException {
+    HttpURLConnection call = open(path);
     call.getOutputStream().write(Json.MAPPER.writeValueAsBytes(Map.of("schema", schema)));
-    assertThat(call.getResponseCode()).isEqualTo(200);
+    return call.getResponseCode();
   }
 
   @Test

@@ -1,18 +1,25 @@
 package dev.tidemark.flink.kafka.registry;
 
+import java.util.TreeSet;
+import java.util.SortedSet;
+import java.util.Optional;
+import java.util.List;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.workload.RecordEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The schemas that the job has registered. By default a real registry refuses one that cannot read
- * what the subject's last has written. Its level is its owner's choice, which no trial can know.
+ * What a registry makes of the schemas that the job registers or looks up.
+ *
+ * <p>By default a registry refuses a schema that cannot read what the subject's last has written.
+ * The spec gives an input's subject its whole history, so a trial refuses that too. Any other
+ * subject's history comes from the job's releases, which a trial may run in any order, so there it
+ * only keeps the trial from passing.
  */
 final class Registrations {
   private static final String SETTING = "schema.compatibility.level";
@@ -23,20 +30,61 @@ final class Registrations {
   private record Registered(String subject, int id, int consumer) {}
 
   private final Set<Registered> all = new LinkedHashSet<>();
+  private final SortedSet<String> takenToBeThere = new TreeSet<>();
   private final RecordEncoder schemas;
+  private final Subjects subjects;
+  private final int newestConsumer;
+  private final boolean hasDefaultLevel;
 
-  Registrations(RecordEncoder schemas) {
+  Registrations(RecordEncoder schemas, Subjects subjects, Spec spec) {
     this.schemas = schemas;
+    this.subjects = subjects;
+    newestConsumer = spec.pipeline().consumers().size() - 1;
+    hasDefaultLevel = !spec.assume().has(Assumption.SETTINGS, SETTING);
   }
 
-  void add(String subject, int id, int consumer) {
+  /** Returns why the registry refuses the schema, if it does. */
+  Optional<String> register(String subject, int id, int consumer) {
+    List<Integer> known = subjects.idsOf(subject);
+    if (hasDefaultLevel
+        && subjects.isOfAnInput(subject)
+        && !known.isEmpty()
+        && !known.contains(id)
+        && !schemas.reads(id, known.get(known.size() - 1))) {
+      return Optional.of(
+          "Schema being registered is incompatible with an earlier schema for subject \"%s\", which is that of an input. If the subject's level is not BACKWARD, list %s under assume.settings."
+              .formatted(subject, SETTING));
+    }
     all.add(new Registered(subject, id, consumer));
+    return Optional.empty();
   }
 
-  void report(Map<String, Integer> contracted, int newestConsumer, Hazards hazards) {
+  /**
+   * A job that does not register its schemas needs them to be there. If the spec does not say what
+   * the subject holds for this release, they are taken to be.
+   *
+   * @return why the registry does not find the schema, if it does not
+   */
+  Optional<String> lookUp(String subject, int id, int consumer) {
+    List<Integer> known = subjects.idsOf(subject);
+    if (known.contains(id)) {
+      return Optional.empty();
+    }
+    if ((subjects.isOfAnInput(subject) && !known.isEmpty())
+        || (consumer == newestConsumer && contractedAs(subject, id).isPresent())) {
+      return Optional.of(
+          "Schema not found. The job does not register it, and the subject \"%s\" has only the contract's schemas. Give the contract the schema that is registered."
+              .formatted(subject));
+    }
+    takenToBeThere.add(subject);
+    return Optional.empty();
+  }
+
+  void report(Hazards hazards) {
+    takenToBeThere.forEach(
+        subject -> hazards.trusted("subject " + subject, "has the schemas that the job looks up"));
     for (Registered newer : all) {
-      if (all.stream().anyMatch(older -> refuses(older, newer))
-          || (newer.consumer == newestConsumer && breaks(contracted.get(newer.subject), newer))) {
+      if (all.stream().anyMatch(older -> refuses(older, newer)) || breaksContract(newer)) {
         hazards.notModelled(
             Assumption.SETTINGS,
             SETTING,
@@ -56,13 +104,20 @@ final class Registrations {
         && !schemas.reads(newer.id, older.id);
   }
 
+  private boolean breaksContract(Registered newer) {
+    return newer.consumer == newestConsumer
+        && contractedAs(newer.subject, newer.id)
+            .filter(contracted -> !schemas.reads(newer.id, contracted))
+            .isPresent();
+  }
+
   /**
-   * A contract's record of another name only describes the rows, as for a schema that SQL makes.
+   * The contract's schema of an output's subject, if it is a version of this one. A record of
+   * another name only describes the rows, as for a schema that SQL makes.
    */
-  private boolean breaks(@Nullable Integer contracted, Registered newer) {
-    return contracted != null
-        && nameOf(contracted).equals(nameOf(newer.id))
-        && !schemas.reads(newer.id, contracted);
+  private Optional<Integer> contractedAs(String subject, int id) {
+    return Optional.ofNullable(subjects.ofOutputs.get(subject))
+        .filter(contracted -> nameOf(contracted).equals(nameOf(id)));
   }
 
   private String nameOf(int id) {

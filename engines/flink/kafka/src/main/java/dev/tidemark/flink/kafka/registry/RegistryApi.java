@@ -1,5 +1,6 @@
 package dev.tidemark.flink.kafka.registry;
 
+import dev.tidemark.spec.Spec;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.workload.RecordEncoder;
 import java.io.IOException;
@@ -36,20 +37,20 @@ public final class RegistryApi {
   private final Subjects subjects;
   private final Registrations registrations;
 
-  public RegistryApi(RecordEncoder schemas, Subjects subjects) {
+  public RegistryApi(RecordEncoder schemas, Subjects subjects, Spec spec) {
     this.schemas = schemas;
     this.subjects = subjects;
-    registrations = new Registrations(schemas);
+    registrations = new Registrations(schemas, subjects, spec);
   }
 
-  public void report(int newestConsumer, Hazards hazards) {
-    registrations.report(subjects.ofOutputs, newestConsumer, hazards);
+  public void report(Hazards hazards) {
+    registrations.report(hazards);
   }
 
   /** Empty if the request is none of a registry's. Outside a trial, every version is there. */
   public Optional<Reply> answer(String method, String path, byte[] body) throws IOException {
     return answer(
-        method, path, body, 0, subject -> subjects.all().getOrDefault(subject, List.of()));
+        method, path, body, 0, subjects::idsOf);
   }
 
   Subjects subjects() {
@@ -74,12 +75,12 @@ public final class RegistryApi {
     }
     String subject = bySubject.group(1);
     if (method.equals("POST") && bySubject.group(3) == null) {
-      // A look-up is served alike, since a schema that a job deploys with is taken to be there.
       int id = schemas.register(JSON.readTree(body).path("schema").asText());
-      if (bySubject.group(2) != null) {
-        registrations.add(subject, id, consumer);
-      }
-      return Optional.of(ok(version(subject, id, subjects.add(subject, id))));
+      Optional<Reply> refusal =
+          bySubject.group(2) != null
+              ? registrations.register(subject, id, consumer).map(why -> error(409, 409, why))
+              : registrations.lookUp(subject, id, consumer).map(why -> notFound(40403, why));
+      return refusal.or(() -> Optional.of(ok(version(subject, id, subjects.add(subject, id)))));
     }
     if (method.equals("GET") && bySubject.group(2) != null) {
       return Optional.of(
@@ -149,7 +150,11 @@ public final class RegistryApi {
   }
 
   private static Reply notFound(int code, String message) {
+    return error(404, code, message);
+  }
+
+  private static Reply error(int status, int code, String message) {
     return new Reply(
-        404, JSON.createObjectNode().put("error_code", code).put("message", message).toString());
+        status, JSON.createObjectNode().put("error_code", code).put("message", message).toString());
   }
 }

@@ -54,13 +54,21 @@ final class RegistryCall extends HttpURLConnection {
 
   @Override
   public String getResponseMessage() throws IOException {
-    return getResponseCode() == HTTP_OK ? "OK" : "Not Found";
+    return switch (getResponseCode()) {
+      case HTTP_OK -> "OK";
+      case HTTP_CONFLICT -> "Conflict";
+      default -> "Not Found";
+    };
   }
 
   @Override
   public InputStream getInputStream() throws IOException {
-    if (getResponseCode() != HTTP_OK) {
+    if (getResponseCode() == HTTP_NOT_FOUND) {
       throw new FileNotFoundException(url.toString());
+    }
+    if (getResponseCode() != HTTP_OK) {
+      throw new IOException(
+          "Server returned HTTP response code: " + getResponseCode() + " for URL: " + url);
     }
     return new ByteArrayInputStream(reply().json().getBytes(UTF_8));
   }

@@ -73,6 +73,14 @@ public final class Subjects {
     return versions.indexOf(id) + 1;
   }
 
+  List<Integer> idsOf(String subject) {
+    return ids.getOrDefault(subject, List.of());
+  }
+
+  boolean isOfAnInput(String subject) {
+    return inputs.containsKey(subject);
+  }
+
   Map<String, List<Integer>> all() {
     return ids;
   }
@@ -86,7 +94,7 @@ public final class Subjects {
 
   /** A producer registers a version only when it first writes with it. */
   List<Integer> written(String subject, ToIntFunction<String> newestVersion) {
-    List<Integer> versions = ids.getOrDefault(subject, List.of());
+    List<Integer> versions = idsOf(subject);
     String input = inputs.get(subject);
     int known =
         input == null
