@@ -50,7 +50,9 @@ final class RealWorld {
 
   private RegistryApi emptyRegistry(Scenario scenario) {
     return new RegistryApi(
-        scenario.encoder(), new Subjects(spec.contract(), Map.of(), Map.of(), scenario.encoder()), spec);
+        scenario.encoder(),
+        new Subjects(spec.contract(), Map.of(), Map.of(), scenario.encoder()),
+        spec);
   }
 
   private void answer(HttpExchange call) throws IOException {

@@ -14,6 +14,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the people and programs that operate a job do to it: rescales and upgrades. */
@@ -49,9 +50,18 @@ class OperatorFaultsIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @ValueSource(strings = {"at-the-source", "assigned-later"})
-  void aJobWithNoIdlenessFailsOnceItIsScaledPastItsPartitions(String watermarks) throws Exception {
-    assertThat(run("2.3", 9, MINUTES, NEVER_IDLE, NO_IDLENESS, "pipeline.options." + watermarks + "=true"))
+  @CsvSource({"at-the-source, true", "assigned-later, false"})
+  void aJobWithNoIdlenessFailsOnceItIsScaledPastItsPartitions(
+      String watermarks, boolean perPartition) throws Exception {
+    assertThat(
+            run(
+                "2.3",
+                9,
+                MINUTES,
+                NEVER_IDLE,
+                NO_IDLENESS,
+                "pipeline.options." + watermarks + "=true",
+                "contract.inputs.events.watermarks.per-partition=" + perPartition))
         .filteredOn(verdict -> verdict.outcome() != Outcome.PASS)
         .isNotEmpty()
         .allSatisfy(

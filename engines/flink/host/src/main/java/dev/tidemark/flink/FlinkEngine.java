@@ -143,11 +143,7 @@ final class FlinkEngine implements Engine {
         .flatMap(version -> version.names().missedByMain.stream())
         .forEach(
             what -> hazards.leftOut("what main does with " + what + ", which it did not find"));
-    dataflow().stages().stream()
-        .filter(stage -> stage.readers().spare() == Dataflow.Spare.HOLDS_TIME_BACK)
-        .map(
-            stage -> "Source \"%s\" does not use Flink's idleness timeout.".formatted(stage.name()))
-        .forEach(detail -> hazards.exercised(Assumption.NO_SPARE_READERS, detail));
+    dataflow().stages().forEach(stage -> reportSpareReaders(stage, hazards));
     bindings().forEach(binding -> binding.report(hazards));
     trial.lostWatermarks().report(guards(), versions.own().own().unknownToGuards(), hazards);
     for (int newer = 1; newer < versions().size(); newer++) {
@@ -173,6 +169,16 @@ final class FlinkEngine implements Engine {
                     Assumption.HARMLESS_STATICS,
                     field,
                     "The static field %s %s.".formatted(field, why)));
+  }
+
+  private static void reportSpareReaders(Dataflow.Stage stage, Hazards hazards) {
+    if (stage.readers().spare() == Dataflow.Spare.HOLDS_TIME_BACK) {
+      hazards.exercised(
+          Assumption.NO_SPARE_READERS,
+          "Source \"%s\" does not use Flink's idleness timeout.".formatted(stage.name()));
+    } else if (stage.readers().spare() == Dataflow.Spare.RULED_OUT && stage.rescalable()) {
+      hazards.trusted("parallelism of " + stage.name(), "is never raised past its partitions");
+    }
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.tidemark.flink.plan;
 
-import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.doubt.TimeDoubt;
@@ -42,6 +41,7 @@ import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
 import org.apache.flink.streaming.runtime.partitioner.CustomPartitionerWrapper;
+import org.apache.flink.streaming.runtime.partitioner.ForwardPartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RebalancePartitioner;
 import org.apache.flink.streaming.runtime.partitioner.RescalePartitioner;
 import org.apache.flink.streaming.runtime.partitioner.ShufflePartitioner;
@@ -243,7 +243,10 @@ public final class Planner {
         chains.stream()
             .filter(other -> other.inputs.size() == 1)
             .filter(other -> other.inputs.get(0).getPartitioner() instanceof ForwardPartitioner)
-            .filter(other -> chain.operators.stream().anyMatch(node -> node.getId() == other.inputs.get(0).getSourceId()));
+            .filter(
+                other ->
+                    chain.operators.stream()
+                        .anyMatch(node -> node.getId() == other.inputs.get(0).getSourceId()));
     return Stream.concat(Stream.of(chain), next.flatMap(this::withForwarded));
   }
 

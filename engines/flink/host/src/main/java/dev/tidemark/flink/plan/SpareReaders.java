@@ -36,7 +36,8 @@ final class SpareReaders {
   }
 
   /**
-   * Says how a source's tasks share its partitions. It takes the source's chain, and after that the operators which it forwards to.
+   * Says how a source's tasks share its partitions. It takes the source's chain, and after that the
+   * operators which it forwards to.
    *
    * @param timeIsUsed whether anything depends on the chain's watermarks
    */

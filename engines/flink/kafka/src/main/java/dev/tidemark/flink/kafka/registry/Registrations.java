@@ -1,17 +1,17 @@
 package dev.tidemark.flink.kafka.registry;
 
-import java.util.TreeSet;
-import java.util.SortedSet;
-import java.util.Optional;
-import java.util.List;
-import dev.tidemark.spec.Spec;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.RecordEncoder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 
 /**
  * What a registry makes of the schemas that the job registers or looks up.

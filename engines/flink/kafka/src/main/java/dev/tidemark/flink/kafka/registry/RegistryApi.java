@@ -1,7 +1,7 @@
 package dev.tidemark.flink.kafka.registry;
 
-import dev.tidemark.spec.Spec;
 import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.RecordEncoder;
 import java.io.IOException;
 import java.util.List;
@@ -49,8 +49,7 @@ public final class RegistryApi {
 
   /** Empty if the request is none of a registry's. Outside a trial, every version is there. */
   public Optional<Reply> answer(String method, String path, byte[] body) throws IOException {
-    return answer(
-        method, path, body, 0, subjects::idsOf);
+    return answer(method, path, body, 0, subjects::idsOf);
   }
 
   Subjects subjects() {
