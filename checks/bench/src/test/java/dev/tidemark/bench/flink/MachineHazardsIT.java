@@ -92,7 +92,7 @@ class MachineHazardsIT {
       strings = {
         "mistake=zone",
         "mistake=locale",
-        "mistake=static-from-main",
+        "mistake=static-from-main assume.harmless-statics=StatementsJob$FromMain.factor",
         "mistake=salt-in-main",
         "mistake=thread-local",
         "mistake=key-bytes",

@@ -291,7 +291,12 @@ class NoWindowIT {
 
   @Test
   void whenOnlySomeSeedsLoseAStaticField_thoseFail() throws Exception {
-    assertThat(run("static", COMPARE, "faults.pinned=[{kind: kill, checkpoint: 2}]"))
+    assertThat(
+            run(
+                "static",
+                COMPARE,
+                "faults.pinned=[{kind: kill, checkpoint: 2}]",
+                "assume.harmless-statics=AnyJob.rateFromMain"))
         .map(Verdict::outcome)
         .contains(FAIL)
         .doesNotContain(INCONCLUSIVE);
