@@ -1,6 +1,6 @@
 # A wrong short timer can hide behind a long one
 
-Status: open.
+Status: fixed.
 
 Found by a model, reading the code. A model has a time-out of ten minutes, which each event of a busy key moves, and a timer of an hour. Only the second ever fires, and both count as tested.
 
@@ -11,6 +11,8 @@ Found by a model, reading the code. A model has a time-out of ten minutes, which
 **What was tried.** A timer for the end of the hour has every length, so owing each length would stop right jobs. So each line of the model got its own `TimerLengths`, found by walking the stack as for the job's timers,
 and an untested line asked for a longer span. The short line was then owed in a unit test, the right job passed, and so did the existing tests of durations and timers. But the wrong job still failed none of the four seeds, and the change was not kept.
 
-**Why it is open.** The reason was not found. A guess: a timer counts as tested once any key's event passes it, though only its own key's next event shows the mistake. No quiet keys were drawn, other than by the longer span.
+**Why it stayed open in 0.8.0.** The reason was not found. A guess: a timer counts as tested once any key's event passes it, though only its own key's next event shows the mistake. No quiet keys were drawn, other than by the longer span.
 
-**Test.** `ModelTimersTest.aLongTimerVouchesForAShortOneThatNeverFired`.
+**Fix.** That mistake is one of [the contract's mutants](../mutants-measure-values.md), and each run plays a scene that shows it.
+
+**Test.** `RuleMutantsTest.aShortTimerIsToldApartBesideALongOne`.

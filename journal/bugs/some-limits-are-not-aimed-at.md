@@ -1,6 +1,6 @@
 # A wrong limit passes behind some ranks of all keys, or past a lookup's 16th row
 
-Status: open.
+Status: fixed.
 
 Found by a model, reading the code. In both places a query with `>=` for `>` gives the same rows.
 
@@ -11,4 +11,6 @@ Found by a model, reading the code. In both places a query with `>=` for `>` giv
 **What was tried for a lookup.** A table's rows are one nested formula, which is compiled once for all seeds, so a seed cannot choose them. Instead up to 16 more rows were sketched: those that compare otherwise with the query's constants, or have a new value in a column of few values.
 With 100 rows, none of four wrong queries was told apart. A guess: `QueryNeeds` did not choose its keys by those constants, and the aiming takes a record on the limit even where the rest of the filter drops it.
 
-**Test.** `ConditionsTest.noRowIsOnALimitBehindATopNOfAllKeys_orPastALookupsFirstRows`.
+**Fix.** That mistake is one of [the contract's mutants](../mutants-measure-values.md), and each run plays a scene that shows it.
+
+**Test.** `QueryMutantsTest.aSceneShowsTheMistake`, `QueryMutantsTest.aSceneIsOnALimitPastALookupsFirstRows`.

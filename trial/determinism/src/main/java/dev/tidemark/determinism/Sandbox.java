@@ -17,6 +17,7 @@ import dev.tidemark.determinism.runtime.AskedHashes;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.DefaultCharset;
 import dev.tidemark.determinism.runtime.ParallelStreams;
+import dev.tidemark.determinism.runtime.PipelineLoader;
 import dev.tidemark.determinism.runtime.Pools;
 import dev.tidemark.determinism.runtime.References;
 import dev.tidemark.determinism.runtime.StackDepth;
@@ -198,6 +199,14 @@ public final class Sandbox implements AutoCloseable {
    */
   public static Map<String, String> sharedStatics() {
     return exempt(statics::found);
+  }
+
+  /**
+   * A copy of a class of the jars, for the harness to define below a trial's loader. It then sees
+   * the trial's clock, variables and bans, as the original does.
+   */
+  public static byte[] tamedCopy(ClassLoader userCode, byte[] classFile) {
+    return ((PipelineLoader) userCode).rewriteGenerated(classFile, false);
   }
 
   /** Those of the current or latest trial. */

@@ -54,6 +54,12 @@ record Commit(
         settled, played, queries, fineTimes, durations.under(settled), engines, sandbox, given);
   }
 
+  /** The same, for a spec with another workload. */
+  Commit under(Spec other, Scenarios its) {
+    return new Commit(
+        other, its, queries, fineTimes, durations.under(other), engines, sandbox, logs);
+  }
+
   Commit hostedBy(EngineProvider other) {
     return new Commit(spec, scenarios, queries, fineTimes, durations, other, sandbox, logs);
   }

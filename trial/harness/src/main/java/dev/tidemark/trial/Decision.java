@@ -59,16 +59,21 @@ record Decision(Terms terms, History history) {
     LongerSpans spans = new LongerSpans(terms.spec, terms.rehearsal, history, this::withSinks);
     Step step;
     try {
-      step = spans.judge(terms.seed);
+      step = isAScene() ? withSinks(Plan.FIRST) : spans.judge(terms.seed);
     } catch (History.Exit exit) {
       step = exit.step;
     }
     if (step instanceof End end) {
-      return end.with(spans.marked(end));
+      return isAScene() ? end : end.with(spans.marked(end));
     }
     return history.executions() < MOST_EXECUTIONS
         ? step
         : new End(Plan.FIRST, Verdict.inconclusive(terms.seed, OVER_BUDGET));
+  }
+
+  /** A scene tests values alone, so it needs neither another span nor finer times. */
+  private boolean isAScene() {
+    return terms.spec.workload().scene() != null;
   }
 
   /** See {@link TrustedSinks}. */
@@ -88,7 +93,7 @@ record Decision(Terms terms, History history) {
         FineTimes.roundUpIn(terms.seed)
             && FineTimes.canBeRounded(terms.spec)
             && (terms.copiesTimes || terms.spec.logs() == null);
-    if (!(terms.copiesTimes || rounds) || plan.spanFactor() > 1) {
+    if (!(terms.copiesTimes || rounds) || plan.spanFactor() > 1 || isAScene()) {
       return withSharedKeys(plan);
     }
     // A case keeps its seed, whatever that draws.

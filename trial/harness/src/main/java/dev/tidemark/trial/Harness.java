@@ -56,6 +56,9 @@ public final class Harness implements AutoCloseable {
   private @Nullable Rehearsal rehearsal;
   private @Nullable GeneratedTwin twin;
 
+  /** Null under a spec that is made from a failure, which is to show only that. */
+  private @Nullable Scenes scenes;
+
   /** Whether it was made for one question about a failed seed. */
   private boolean studies;
 
@@ -68,6 +71,8 @@ public final class Harness implements AutoCloseable {
       Writers writers) {
     this.writers = writers;
     commit = Commit.of(spec, engines, sandbox);
+    scenes =
+        new Scenes(commit, (staged, progress, shown) -> judge(staged, false, 0, progress, shown));
     this.jars = jars;
     copiesTimes =
         commit.fineTimes().any(jars)
@@ -219,6 +224,7 @@ public final class Harness implements AutoCloseable {
     harness.lookBacks = lookBacks;
     // A spec that is made from a failure already has the span that its seed drew.
     harness.rehearsal = harness.spec().equals(spec()) ? rehearsal : Rehearsal.NONE;
+    harness.scenes = harness.spec().equals(spec()) ? scenes : null;
     return harness;
   }
 
@@ -299,8 +305,10 @@ public final class Harness implements AutoCloseable {
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
-    return new HiddenStamps(spec().pipeline().stamps())
-        .noting(commit.sandbox().takeOpenedResources(), verdict);
+    Verdict own =
+        new HiddenStamps(spec().pipeline().stamps())
+            .noting(commit.sandbox().takeOpenedResources(), verdict);
+    return scenes == null ? own : scenes.after(own, progress, recording);
   }
 
   private Verdict judge(

@@ -35,6 +35,9 @@ final class Machines {
   private Machines() {}
 
   static MachineSetup of(Spec spec, long seed) {
+    if (spec.workload().scene() != null) {
+      return plain(spec);
+    }
     SplittableRandom random = new SplittableRandom(seed ^ STREAM);
     TimeZone zone = TimeZone.getTimeZone(ZONES.get(random.nextInt(ZONES.size())));
     Locale locale = LOCALES.get(random.nextInt(LOCALES.size()));

@@ -9,6 +9,7 @@ import dev.tidemark.oracle.rows.RowTexts;
 import dev.tidemark.query.JobCode;
 import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.Query;
+import dev.tidemark.query.QueryMutants;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.query.sql.Release;
 import dev.tidemark.spec.Contract;
@@ -21,6 +22,7 @@ import dev.tidemark.workload.PredictedRows;
 import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Workload;
 import dev.tidemark.workload.aim.QuerySketch;
+import dev.tidemark.workload.mutants.Mutants;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -74,6 +76,14 @@ final class Queries {
         (name, query) ->
             sketches.put(name, query.sketch(spec.workload().mayHave(Edge.MET_CONDITIONS))));
     return sketches;
+  }
+
+  Mutants mutants(Spec spec, Runnable onStep) {
+    return new QueryMutants(spec, byOutput, onStep);
+  }
+
+  boolean callTheJob() {
+    return byOutput.values().stream().anyMatch(Query::callsTheJob);
   }
 
   /** Empty if the output has no query. */

@@ -41,6 +41,7 @@ record Rehearsal(long factor, TimersLeft timers, List<Long> guesses) {
   /** A case, and a fault that is pinned, are made for one span. */
   static boolean suits(Spec spec) {
     return !spec.workload().cutDown()
+        && spec.workload().scene() == null
         && spec.logs() == null
         && spec.faults().pinned().isEmpty()
         && (spec.pipeline().engine() == PipelineSpec.Engine.FLINK || hasAModel(spec));

@@ -44,6 +44,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.type.RelDataTypeField;
 import org.jspecify.annotations.Nullable;
@@ -76,7 +77,8 @@ public final class Query {
   private final Declared declared;
   private final List<RelDataTypeField> columns;
   private final Map<String, CopiedTime> times;
-  private final Program program;
+  final Program program;
+  private final Dialect dialect;
   private final Supplier<RelNode> asWritten;
   private final Supplier<RelNode> freshPlan;
   private @Nullable TrueEvents events;
@@ -128,7 +130,7 @@ public final class Query {
                 functions.addAll(
                     JobFunction.declaredIn(sql, Thread.currentThread().getContextClassLoader())));
       }
-      Dialect dialect =
+      dialect =
           new Dialect(
               tables,
               Maps.transformValues(tables, InputTable::narrowest),
@@ -291,8 +293,33 @@ public final class Query {
    */
   public void run(TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
       throws SQLException {
+    run(program, seed, inTable, rows);
+  }
+
+  /** Whether another text has the same plan. */
+  boolean means(Supplier<String> sql) {
+    try {
+      return RelOptUtil.toString(dialect.plan(sql.get()))
+          .equals(RelOptUtil.toString(freshPlan.get()));
+    } catch (RuntimeException | AssertionError noQuery) {
+      return false;
+    }
+  }
+
+  /** Whether it has one of the job's functions. */
+  public boolean callsTheJob() {
+    return !functions.isEmpty();
+  }
+
+  /** Another query on the same tables, which has the same columns. */
+  Program compile(String sql) {
+    return new Program(dialect.plan(sql));
+  }
+
+  void run(Program plan, TrueEvents seed, boolean inTable, Consumer<Map<String, Object>> rows)
+      throws SQLException {
     run(
-        program,
+        plan,
         seed,
         values -> {
           Map<String, @Nullable Object> row = new HashMap<>();

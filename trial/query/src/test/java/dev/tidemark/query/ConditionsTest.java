@@ -15,8 +15,6 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -151,55 +149,6 @@ class ConditionsTest {
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          SELECT id, CAST(ts AS DATE) >= DATE '2011-03-01' AS n FROM o ; >=  ; >
-          SELECT k, ABS(SUM(v)) AS n FROM o GROUP BY k                 ; ABS ; +
-          """)
-  void noEventTimeIsOnAQuerysDate_andNoTotalIsNegative(String sql, String part, String mistake)
-      throws SQLException {
-    String described = "contract.inputs.o.fields.v=long";
-    Trial right = Trial.of(sql, described);
-
-    assertThat(right.rowsOf(Trial.of(sql.replace(part, mistake), described).query))
-        .as("expected to fail: some-dates-and-signs-are-not-drawn")
-        .isEqualTo(right.rowsOf(right.query));
-  }
-
-  @Test
-  void noTwoKeysOfAJoinDifferOnlyInCase() throws SQLException {
-    String sql = "SELECT id, COUNT(*) AS n FROM o JOIN f ON LOWER(o.k) = LOWER(f.k) GROUP BY id";
-    Trial right = Trial.of(sql);
-
-    assertThat(right.rowsOf(Trial.of(sql.replace("LOWER", "")).query))
-        .as("expected to fail: join-that-loses-its-lower-passes")
-        .isNotEmpty()
-        .isEqualTo(right.rowsOf(right.query));
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = ';',
-      quoteCharacter = '"',
-      textBlock =
-          """
-          long ; SELECT id FROM o WHERE v BETWEEN 0 AND 500                                       ; 0 AND ; -9999 AND
-          time ; SELECT TIMESTAMPDIFF(DAY, v, ts) AS n FROM o WHERE v >= TIMESTAMP '2001-03-01 10:00:00' ; >= ; >
-          """)
-  void noValueIsBelowARangeFromZero_andNoneOnADateBesideADifference(
-      String field, String sql, String part, String mistake) throws SQLException {
-    String described = "contract.inputs.o.fields.v=" + field;
-    Trial right = Trial.of(sql, described);
-
-    assertThat(right.rowsOf(Trial.of(sql.replace(part, mistake), described).query))
-        .as("expected to fail: some-dates-and-signs-are-not-drawn")
-        .isEqualTo(right.rowsOf(right.query));
-  }
-
-  @ParameterizedTest
   @ValueSource(strings = {"v BETWEEN 0 AND 3", "v >= 0 AND v < 4", "4 > v AND id > 1 AND v >= 0"})
   void aBucketFromZeroMakesNoCountNegative(String bucket) throws SQLException {
     String sql = "SELECT v AS n, CASE WHEN %s THEN 'few' ELSE 'many' END AS s FROM o";
@@ -248,31 +197,6 @@ class ConditionsTest {
     assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), sets).query))
         .isNotEqualTo(right.rowsOf(right.query));
     assertThat(right.scenario().formulas().targets()).isNotEmpty().allMatch(Target::met);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id * 2) AS n FROM o) WHERE n <= 3 AND qty > 77777",
-        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY qty DESC) AS n FROM o) WHERE n <= 3 AND qty > 77777",
-        "SELECT id FROM o JOIN (VALUES %s) AS s(shop, most) ON k = shop WHERE qty > most AND shop = 20"
-      })
-  void noRowIsOnALimitBehindATopNOfAllKeys_orPastALookupsFirstRows(String form)
-      throws SQLException {
-    String sql =
-        form.formatted(
-            IntStream.rangeClosed(1, 20)
-                .mapToObj(row -> "(%d, %d)".formatted(row, 7777 * row))
-                .collect(Collectors.joining(", ")));
-    String[] sets = {
-      "contract.inputs.o.fields.qty=long 1..1000000", "contract.inputs.o.fields.k=long 1..20"
-    };
-    Trial right = Trial.of(sql, sets);
-
-    assertThat(right.rowsOf(Trial.of(sql.replace("qty >", "qty >="), sets).query))
-        .as("expected to fail: some-limits-are-not-aimed-at")
-        .isNotEmpty()
-        .isEqualTo(right.rowsOf(right.query));
   }
 
   @Test

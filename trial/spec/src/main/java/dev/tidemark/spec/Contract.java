@@ -170,6 +170,10 @@ public record Contract(
     return new Contract(inputs, moved, join, outputs, logic, compare, model, modelStage, graph);
   }
 
+  Contract withGraph(Graph other) {
+    return new Contract(inputs, ownWindow, join, outputs, logic, compare, model, modelStage, other);
+  }
+
   public Contract withOutputs(Map<String, Output> others) {
     return new Contract(inputs, ownWindow, join, others, logic, compare, model, modelStage, graph);
   }
@@ -265,14 +269,18 @@ public record Contract(
       @Nullable Changelog changelog) {
 
     public Input withFields(List<Field> others) {
-      return with(timestamp, others);
+      return with(timestamp, others, filter);
+    }
+
+    Input withFilter(String other) {
+      return with(timestamp, fields, other);
     }
 
     private Input stampingEventTime() {
-      return with(Timestamp.EVENT_TIME, fields);
+      return with(Timestamp.EVENT_TIME, fields, filter);
     }
 
-    private Input with(Timestamp stamp, List<Field> others) {
+    private Input with(Timestamp stamp, List<Field> others, @Nullable String condition) {
       return new Input(
           watermarks,
           versions,
@@ -282,7 +290,7 @@ public record Contract(
           time,
           stamp,
           others,
-          filter,
+          condition,
           envelope,
           deduplicateBy,
           maxAheadMillis,
@@ -525,15 +533,20 @@ public record Contract(
     }
 
     Output withFields(Map<String, String> all) {
+      return withFormulas(all, let, filter);
+    }
+
+    Output withFormulas(
+        Map<String, String> all, Map<String, String> named, @Nullable String condition) {
       return new Output(
           holds,
           guarantee,
           wire,
           all,
-          let,
+          named,
           tolerance,
           key,
-          filter,
+          condition,
           recordKey,
           headers,
           query,

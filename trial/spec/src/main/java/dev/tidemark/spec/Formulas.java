@@ -37,7 +37,11 @@ public record Formulas(
 
   /** Compiles a contract. A {@link Mistake} gives its path from the contract's section. */
   public static Formulas of(Contract contract) {
-    Texts texts = new Texts(contract);
+    return of(contract, new Texts(contract));
+  }
+
+  /** The same, with the numbers that some strings already have. */
+  public static Formulas of(Contract contract, Texts texts) {
     Map<String, EventFormula> filters = new LinkedHashMap<>();
     contract
         .inputs()

@@ -96,6 +96,7 @@ final class WorkloadReader {
             feeds,
             node.at("generator").textOrNull(),
             null,
+            null,
             null);
     if (workload.spanMillis() > WorkloadSpec.MAX_SPAN_IN_AN_INT_MILLIS) {
       contract.inputs().values().forEach(this::requireRoomForLaterTimes);

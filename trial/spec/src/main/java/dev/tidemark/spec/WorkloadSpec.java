@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * @param generator the user's class that adjusts each generated event
  * @param only the ids of the events to keep, ascending; null keeps all
  * @param timing null, except over a longer span and in a case from there
+ * @param scene null, except while one is played and in a case from there
  */
 public record WorkloadSpec(
     long events,
@@ -26,7 +27,8 @@ public record WorkloadSpec(
     Map<String, Feed> inputs,
     @Nullable String generator,
     @Nullable List<Long> only,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Timing timing) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Timing timing,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Scene scene) {
 
   /** A trial starts by 2030, and a stamp may be a year ahead. */
   public static final long MAX_SPAN_IN_AN_INT_MILLIS = 2_000 * 86_400_000L;
@@ -47,42 +49,43 @@ public record WorkloadSpec(
   /** All the events of a workload like this one, of another size. */
   public WorkloadSpec resized(long otherEvents, int otherKeys) {
     return new WorkloadSpec(
-        otherEvents, otherKeys, spanMillis, delays, edges, inputs, generator, null, timing);
+        otherEvents, otherKeys, spanMillis, delays, edges, inputs, generator, null, timing, scene);
   }
 
   WorkloadSpec withSpan(long otherMillis, long otherEvents) {
     return new WorkloadSpec(
-        otherEvents, keys, otherMillis, delays, edges, inputs, generator, only, timing);
+        otherEvents, keys, otherMillis, delays, edges, inputs, generator, only, timing, scene);
   }
 
   /** The same, with other shares for some edge cases. */
   public WorkloadSpec withEdges(Map<String, Double> changes) {
     Map<String, Double> all = new LinkedHashMap<>(edges);
     all.replaceAll(changes::getOrDefault);
-    return new WorkloadSpec(events, keys, spanMillis, delays, all, inputs, generator, only, timing);
+    return new WorkloadSpec(
+        events, keys, spanMillis, delays, all, inputs, generator, only, timing, scene);
   }
 
   /** The same, with the size that its logs turned out to have. */
   public WorkloadSpec measured(long allEvents, int allKeys, long millis) {
     return new WorkloadSpec(
-        allEvents, allKeys, millis, delays, edges, inputs, generator, only, timing);
+        allEvents, allKeys, millis, delays, edges, inputs, generator, only, timing, scene);
   }
 
   WorkloadSpec withTiming(Timing other) {
     return new WorkloadSpec(
-        events, keys, spanMillis, delays, edges, inputs, generator, only, other);
+        events, keys, spanMillis, delays, edges, inputs, generator, only, other, scene);
   }
 
   public WorkloadSpec withInputs(Map<String, Feed> other) {
     return new WorkloadSpec(
-        events, keys, spanMillis, delays, edges, other, generator, only, timing);
+        events, keys, spanMillis, delays, edges, other, generator, only, timing, scene);
   }
 
   /** The same workload, cut down to some of a seed's events. */
   public WorkloadSpec withOnly(List<Long> ids) {
     List<Long> kept = ids.stream().distinct().sorted().toList();
     return new WorkloadSpec(
-        events, keys, spanMillis, delays, edges, inputs, generator, kept, timing);
+        events, keys, spanMillis, delays, edges, inputs, generator, kept, timing, scene);
   }
 
   /**

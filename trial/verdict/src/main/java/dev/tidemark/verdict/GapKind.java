@@ -22,6 +22,7 @@ public enum GapKind {
   STILL_EVENT_TIME(Effect.BARS, "idleness, or more workload.events"),
   PRODUCER_VERSION(Effect.BARS, "a share of 0 in the input's versions"),
   BOUNDARY(Effect.BARS, "assume.unreached-boundaries"),
+  UNPLAYED_SCENE(Effect.BARS, "more run.trials, or assume.unreached-boundaries"),
   LAST_DELETE(Effect.BARS, "more workload.events"),
   FIELD_OF_A_LOG(Effect.BARS, "the input's fields without it"),
   OWN_SPAN(Effect.BARS, "more run.trials"),

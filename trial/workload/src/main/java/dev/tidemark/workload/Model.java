@@ -4,13 +4,16 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aims;
+import dev.tidemark.workload.aim.Constants;
 import dev.tidemark.workload.aim.ModelTexts;
 import dev.tidemark.workload.aim.OpenRanges;
 import dev.tidemark.workload.aim.QuerySketch;
+import dev.tidemark.workload.aim.Variation;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.KeyTable;
 import dev.tidemark.workload.draw.Needs;
@@ -34,7 +37,8 @@ record Model(
     Aims aims,
     Needs needs,
     ModelTexts texts,
-    OptionalLong startMillis) {
+    OptionalLong startMillis,
+    Constants constants) {
   static Model of(Spec spec, Map<String, QuerySketch> sketches, Needs needs) {
     Formulas formulas = Formulas.of(spec.contract());
     var main = Objects.requireNonNull(spec.contract().inputs().get(spec.contract().mainInput()));
@@ -60,7 +64,8 @@ record Model(
         aimsOver.apply(inputs),
         needs,
         ModelTexts.NONE,
-        OptionalLong.empty());
+        OptionalLong.empty(),
+        Constants.in(spec.contract()));
   }
 
   Model with(ModelTexts more) {
@@ -72,13 +77,14 @@ record Model(
             : InputModel.of(
                 spec.withContract(more.addedTo(spec.contract().withInputs(grown))),
                 formulas.texts());
-    return new Model(spec, formulas, drawn, keySpace, registry, aims, needs, more, startMillis);
+    return new Model(
+        spec, formulas, drawn, keySpace, registry, aims, needs, more, startMillis, constants);
   }
 
   KeySpace keysOf(InputModel input, Timeline timeline, Texts texts) {
     return sharesKeys(input)
         ? keySpace
-        : new SeedKeys(needs, timeline, texts)
+        : new SeedKeys(needs, timeline, texts, spec.workload().scene())
             .of(
                 new KeySpace(input.input(), input.input().keyCount(keySpace.keys()), texts),
                 List.of(input));
@@ -119,8 +125,27 @@ record Model(
             .filter(each -> sharesKeys(each) && !each.input().keyFields().isEmpty())
             .toList();
     KeySpace keys =
-        new SeedKeys(needs, new Timeline(spec, seed), ofTrial).of(keySpace.forSeed(seed), sharing);
-    return new Model(spec, formulas, inputs, keys, registry, aims, needs, texts, startMillis);
+        new SeedKeys(needs, new Timeline(spec, seed), ofTrial, spec.workload().scene())
+            .of(keySpace.forSeed(seed), sharing);
+    Scene scene = spec.workload().scene();
+    OptionalLong start =
+        scene == null ? startMillis : Variation.startOf(scene, spec.contract(), constants);
+    return new Model(spec, formulas, inputs, keys, registry, aims, needs, texts, start, constants);
+  }
+
+  /** For another scene of the same size. */
+  Model playing(Scene scene) {
+    return new Model(
+        scene.appliedTo(spec),
+        formulas,
+        inputs,
+        keySpace,
+        registry,
+        aims,
+        needs,
+        texts,
+        startMillis,
+        constants);
   }
 
   /** For inputs that are generated beside logs, and so have their keys and their clock. */
@@ -134,6 +159,7 @@ record Model(
         aims,
         needs,
         texts,
-        OptionalLong.of(epochMillis));
+        OptionalLong.of(epochMillis),
+        constants);
   }
 }

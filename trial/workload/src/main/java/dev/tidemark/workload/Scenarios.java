@@ -4,6 +4,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FineDigits;
 import dev.tidemark.spec.OpaqueField;
 import dev.tidemark.spec.RowFormula;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.StreamRowFormula;
 import dev.tidemark.spec.Texts;
@@ -200,7 +201,9 @@ public final class Scenarios {
   }
 
   /** The scenario of one trial. {@code userCode} loads the classes that the spec names. */
-  public Scenario create(long seed, ClassLoader userCode) {
+  public Scenario create(long trialSeed, ClassLoader userCode) {
+    Scene scene = this.model.spec().workload().scene();
+    long seed = scene == null ? trialSeed : scene.seed();
     Contract contract = this.model.spec().contract();
     UserCode user = new UserCode(this.model.spec(), userCode);
     Formats formats = formatsOf(seed, user);
@@ -239,6 +242,21 @@ public final class Scenarios {
         user.stages(model.formulas().graph(), texts, watch, seeded.aimed::watched),
         new FormulaScope(model, watch, seeded),
         user::restarted);
+  }
+
+  /**
+   * The events that a trial of a scene would have. These must be the scenarios of one of its size.
+   */
+  public SceneEvents eventsOf(Scene scene, ClassLoader userCode) {
+    UserCode user = new UserCode(model.spec(), userCode);
+    Formats formats = formatsOf(scene.seed(), user);
+    Model drawn = model.playing(scene).forSeed(scene.seed(), formats.texts());
+    SeededWorkload events =
+        new SeededWorkload(drawn, scene.seed(), 0, formats, user, new BoundaryWatch());
+    if (model.spec().contract().basis() != Contract.Basis.MODEL) {
+      events.dropFilters();
+    }
+    return new SceneEvents(drawn.spec(), events, events.forAiming(drawn), formats.texts());
   }
 
   private Workload withLogs(Workload seeded, long seed, @Nullable PlayedLog[] played) {

@@ -6,6 +6,7 @@ import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.EventFormula;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Grid;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Timing;
 import dev.tidemark.spec.expression.BoundaryWatch;
@@ -13,6 +14,7 @@ import dev.tidemark.spec.expression.Type;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aimer;
+import dev.tidemark.workload.aim.Variation;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeySpace;
@@ -98,6 +100,11 @@ final class SeededWorkload implements Workload {
       new BoundPairs(model, sources, forAiming(model))
           .draw(timeline.originMillis(), timeline.dice(16));
     }
+    Scene scene = model.spec().workload().scene();
+    if (scene != null && scene.varied()) {
+      new Variation(scene, model.constants(), texts)
+          .applyTo(forAiming(model), models.stream().map(InputModel::name).toList());
+    }
     boolean aims = variant == 0 && timeline.has(Edge.BOUNDARY_VALUES);
     aimed =
         aims
@@ -142,6 +149,11 @@ final class SeededWorkload implements Workload {
 
   Aiming forAiming(Model model) {
     return new Aiming(this, model, sources, userEvents, texts);
+  }
+
+  /** From now on it admits the events that the inputs' filters would drop. */
+  void dropFilters() {
+    Arrays.fill(filters, null);
   }
 
   private void sendSooner(int input, long factor, long zeroTime) {

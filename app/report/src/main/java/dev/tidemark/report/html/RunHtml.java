@@ -9,6 +9,7 @@ import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.CoverageText;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.GateReport;
+import dev.tidemark.report.text.MutantText;
 import dev.tidemark.report.text.ProblemText;
 import dev.tidemark.report.text.ProofText;
 import dev.tidemark.report.text.QueueText;
@@ -105,7 +106,8 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
     ProofText proof = ProofText.of(run);
     facts.add(
         fact("proved", proof.proved()),
-        fact("not proved", proof.unproved() == null ? null : tag("strong", proof.unproved())));
+        fact("not proved", proof.unproved() == null ? null : tag("strong", proof.unproved())),
+        fact(MutantText.LABEL, MutantText.of(run)));
     ScopeText.facts(run.scope(), run.sets())
         .forEach(
             (label, value) -> {

@@ -1,5 +1,6 @@
 package dev.tidemark.report.text;
 
+import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Scope;
 import java.util.ArrayList;
@@ -28,7 +29,7 @@ public final class CoverageText {
     // What holds of every trial stands next to the outcome.
     Map<String, Number> rest = new TreeMap<>(trialsByCell);
     Scope.ofRun(trialsByCell).cells().forEach(rest::remove);
-    rest.keySet().removeIf(Proof::isCell);
+    rest.keySet().removeIf(cell -> Proof.isCell(cell) || MutantCount.isCell(cell));
     rest.forEach((cell, trials) -> coverage.add(cell, trials.longValue()));
     StringBuilder text =
         new StringBuilder(style.bold("Coverage"))

@@ -154,6 +154,7 @@ public final class RunText {
     String unproved = verdicts.line("NOT PROVED", proof.unproved());
     StringBuilder text = new StringBuilder(verdicts.line("proved", proof.proved()));
     text.append(unproved.replace("NOT PROVED", style.of(Outcome.INCONCLUSIVE, "NOT PROVED")));
+    text.append(verdicts.line(MutantText.LABEL, MutantText.of(run)));
     facts.forEach((label, value) -> text.append(verdicts.line(label, value)));
     return text.toString();
   }

@@ -1,10 +1,12 @@
 package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Json;
+import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Names;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Scope.Size;
@@ -172,6 +174,12 @@ public record RunStatus(
 
   public Scope scope() {
     return new Scope(assumed, notChecked, size);
+  }
+
+  /** Null if no trial has measured them. */
+  @JsonProperty(access = JsonProperty.Access.READ_ONLY)
+  public @Nullable MutantCount mutants() {
+    return coverage == null ? null : MutantCount.in(coverage.keySet());
   }
 
   public int saved() {

@@ -4,6 +4,7 @@ import dev.tidemark.determinism.DeterministicJvm;
 import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.protocol.jar.Folders;
 import dev.tidemark.trial.HeapMark;
+import dev.tidemark.trial.ProgrammeCache;
 import dev.tidemark.worker.runner.RunnerMain;
 import java.io.File;
 import java.io.IOException;
@@ -180,6 +181,7 @@ public record Launcher(
     if (home != null) {
       command.add("-Dtidemark.home=" + Path.of(home).toAbsolutePath());
     }
+    command.add("-D" + ProgrammeCache.PROPERTY + "=" + cache.toAbsolutePath().resolve("scenes"));
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", absoluteClassPath(), RunnerMain.class.getName()));
     if (output != null) {

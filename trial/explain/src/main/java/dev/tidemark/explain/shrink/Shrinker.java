@@ -9,6 +9,7 @@ import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
 import dev.tidemark.verdict.Finding;
@@ -75,22 +76,11 @@ public final class Shrinker {
   }
 
   private Shrunk run() {
-    // The case must have the span over which the trial failed, and the waits.
     List<String> cells = lab.run(best).coverage();
-    long factor = SpanCells.factorIn(cells);
     best =
-        cells.contains(SpanCells.SPARSE)
-            ? Stretching.sparsely(best, factor)
-            : Stretching.of(best, factor);
-    if (cells.contains(SpanCells.SHORT_WAITS)) {
-      best = Stretching.withShortWaits(best, factor);
-    }
-    if (cells.contains(SpanCells.LATE_RESENDS)) {
-      best = Stretching.withLateResends(best);
-    }
-    if (cells.contains(SpanCells.DENSE_RESENDS)) {
-      best = Stretching.withDenseResends(best);
-    }
+        Scene.in(cells)
+            .map(scene -> scene.appliedTo(best))
+            .orElseGet(() -> asItFailed(best, cells));
     List<Fault> plan = lab.ask(Question.of(Question.Kind.PLAN, best, null, Reach.ALL)).plan();
     best = withFaults(plan, best.faults().exclude());
     for (int round = 0; round < MAX_ROUNDS && !outOfTime.getAsBoolean(); round++) {
@@ -104,6 +94,22 @@ public final class Shrinker {
       }
     }
     return current(false);
+  }
+
+  /** The case must have the span over which the trial failed, and the waits. */
+  private static Spec asItFailed(Spec own, List<String> cells) {
+    long factor = SpanCells.factorIn(cells);
+    Spec spec =
+        cells.contains(SpanCells.SPARSE)
+            ? Stretching.sparsely(own, factor)
+            : Stretching.of(own, factor);
+    if (cells.contains(SpanCells.SHORT_WAITS)) {
+      spec = Stretching.withShortWaits(spec, factor);
+    }
+    if (cells.contains(SpanCells.LATE_RESENDS)) {
+      spec = Stretching.withLateResends(spec);
+    }
+    return cells.contains(SpanCells.DENSE_RESENDS) ? Stretching.withDenseResends(spec) : spec;
   }
 
   private boolean guess() {

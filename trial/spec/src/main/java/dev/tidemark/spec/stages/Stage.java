@@ -175,6 +175,10 @@ public record Stage(
     }
   }
 
+  public Stage withFormulas(Map<String, String> others, @Nullable String condition) {
+    return new Stage(name, kind, from, operator, key, window, join, model, others, condition);
+  }
+
   public List<String> reads() {
     return join == null ? from : Stream.concat(from.stream(), Stream.of(join.with())).toList();
   }

@@ -6,7 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** The records of every step, for the events of one stretch of time. */
 final class Slice {
@@ -48,17 +50,26 @@ final class Slice {
    * @param upstream the steps of the boundaries in hand, and all before them
    */
   Slice(Aims aims, List<Integer> upstream, Drafts drafts, long from, long to) {
-    this(aims, upstream, drafts, from, to, 0);
+    this(aims, upstream, drafts, from, to, 0, null);
   }
 
   static Slice ofWholeKeys(Aims aims, List<Integer> upstream, Drafts drafts, long from, long to) {
     long count = Stretch.of(drafts.events).count();
     int sample = count > MANY_EVENTS ? (int) (1 + count / SAMPLED_EVENTS) : 1;
-    return new Slice(aims, upstream, drafts, from, to, sample);
+    return new Slice(aims, upstream, drafts, from, to, sample, null);
   }
 
-  private Slice(
-      Aims aims, List<Integer> upstream, Drafts drafts, long from, long to, int wholeKeys) {
+  /**
+   * @param models makes the records of a stage with a model from those so far. If null, it has none
+   */
+  Slice(
+      Aims aims,
+      List<Integer> upstream,
+      Drafts drafts,
+      long from,
+      long to,
+      int wholeKeys,
+      @Nullable BiFunction<Step.Modelling, Slice, List<Node>> models) {
     this.wholeKeys = wholeKeys;
     int firstWindow =
         (int)
@@ -81,6 +92,10 @@ final class Slice {
           && step.reads().stream().anyMatch(read -> streams.get(read).size() > MOST_DOWNSTREAM)) {
         step.reads().forEach(read -> streams.get(read).forEach(record -> record.shown = true));
         streams.add(List.of());
+        continue;
+      }
+      if (models != null && step instanceof Step.Unknown made && made.modelling() != null) {
+        streams.add(models.apply(made.modelling(), this));
         continue;
       }
       streams.add(

@@ -30,7 +30,7 @@ record StageSteps(
                     row.cells().stream().mapToInt(cell -> cell.value().register()).toArray();
                 rows = compute(rows, "output " + name, row.formulas(), Steps.NONE, cells, -1);
               }
-              steps.add(new Step.Sink(rows));
+              steps.add(new Step.Sink(rows, name, row == null ? List.of() : row.cells()));
             });
   }
 
@@ -41,11 +41,14 @@ record StageSteps(
     int made =
         switch (stage.kind()) {
           case PLAIN -> incoming;
-          case UNCHECKED -> steps.add(new Step.Unknown(0));
+          case UNCHECKED -> steps.add(new Step.Unknown(0, null));
           case MODEL -> {
             steps.add(new Step.Sink(incoming));
             steps.models.add(modelled(stage));
-            yield steps.add(new Step.Unknown(Objects.requireNonNull(stage.model()).emits().size()));
+            yield steps.add(
+                new Step.Unknown(
+                    Objects.requireNonNull(stage.model()).emits().size(),
+                    new Step.Modelling(compiled, incoming)));
           }
           case DEDUPLICATION -> {
             aside(stage.name() + Graph.DUPLICATES, new Step.Distinct(incoming, key, true));

@@ -1,11 +1,14 @@
 package dev.tidemark.workload.aim;
 
+import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.expression.Program;
 import dev.tidemark.spec.expression.Value;
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.spec.stages.WindowProjection;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Makes one stream of records, which are arrays of values. It names others by their number. */
 @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -29,7 +32,10 @@ sealed interface Step {
   record Source(int input, int width) implements Step {}
 
   /** Records that only a job or a model can tell. */
-  record Unknown(int width) implements Step {}
+  record Unknown(int width, @Nullable Modelling modelling) implements Step {}
+
+  /** A stage with a model, and the step that it reads. Only an {@link Evaluation} runs it. */
+  record Modelling(StageCode stage, int incoming) {}
 
   record Union(List<Integer> reads) implements Step {}
 
@@ -51,7 +57,12 @@ sealed interface Step {
       implements OfOne {}
 
   /** What the job is held to: an output's rows, or what a model is given. */
-  record Sink(int from) implements OfOne {}
+  record Sink(int from, @Nullable String output, List<Cell> cells) implements OfOne {
+    /** One whose records are no output's rows. */
+    Sink(int from) {
+      this(from, null, List.of());
+    }
+  }
 
   /** The first record of each key, or all the others. */
   record Distinct(int from, int[] key, boolean repeats) implements OfOne {}

@@ -38,7 +38,7 @@ record WindowSteps(Steps steps, Contract contract, Formulas formulas) {
                           Steps.NONE,
                           row.cells().stream().mapToInt(cell -> cell.value().register()).toArray(),
                           filter == null ? -1 : filter.register()));
-              steps.add(new Step.Sink(rows));
+              steps.add(new Step.Sink(rows, name, row.cells()));
             });
   }
 

@@ -178,6 +178,10 @@ public final class FieldDraws {
     return Arrays.binarySearch(drawnSlots, slot) >= 0 && rules[version][slot].allows(value);
   }
 
+  public boolean mayBeNull(int version, int slot) {
+    return rules[version][slot].nulls;
+  }
+
   /** The nearest value that a version's record holds. */
   public long nearest(int version, int slot, long value) {
     return rules[version][slot].narrow(value);

@@ -1,20 +1,12 @@
 package dev.tidemark.workload.probe;
 
 import dev.tidemark.api.contract.SequentialModel;
-import java.io.IOException;
-import java.io.InputStream;
 import java.lang.reflect.Constructor;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Opcodes;
-import org.objectweb.asm.commons.ClassRemapper;
-import org.objectweb.asm.commons.SimpleRemapper;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -22,7 +14,6 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** Loads the classes of a model's organisation again, with {@link Probes}. Libraries are shared. */
 public final class ProbingLoader extends ClassLoader {
-  private static final Pattern ORGANISATION = Pattern.compile("([^.]+\\.){0,2}");
 
   /** What its copies show. */
   public enum Shown {
@@ -41,7 +32,7 @@ public final class ProbingLoader extends ClassLoader {
   int callers;
 
   private final String model;
-  private final String organisation;
+  private final OwnClasses own;
   private @Nullable Constructor<? extends SequentialModel> constructor;
 
   public ProbingLoader(String model, ClassLoader userCode, Shown shown) {
@@ -49,7 +40,7 @@ public final class ProbingLoader extends ClassLoader {
     this.model = model;
     this.shown = shown;
     foreign = new ForeignLimits(userCode);
-    organisation = ORGANISATION.matcher(model).results().findFirst().orElseThrow().group();
+    own = new OwnClasses(List.of(model));
   }
 
   /** Comes before a call of the model. Null has nobody watch it. */
@@ -63,8 +54,7 @@ public final class ProbingLoader extends ClassLoader {
   }
 
   boolean copies(String type) {
-    boolean own = organisation.isEmpty() ? !type.contains(".") : type.startsWith(organisation);
-    return own && !type.startsWith("dev.tidemark.api.");
+    return own.has(type);
   }
 
   public SequentialModel newModel() throws ReflectiveOperationException {
@@ -87,28 +77,12 @@ public final class ProbingLoader extends ClassLoader {
   }
 
   private Class<?> copyOf(String name) throws ClassNotFoundException {
-    try (InputStream file = getParent().getResourceAsStream(name.replace('.', '/') + ".class")) {
-      if (file == null) {
-        throw new ClassNotFoundException(name);
-      }
-      byte[] code = probed(file.readAllBytes());
-      return defineClass(name, code, 0, code.length);
-    } catch (IOException e) {
-      throw new ClassNotFoundException(name, e);
-    }
+    byte[] code = probed(OwnClasses.read(name, getParent()));
+    return defineClass(name, code, 0, code.length);
   }
 
-  /** A class for a later Java gives the same events on every runner. */
-  private byte[] probed(byte[] classFile) {
-    ClassNode type = new ClassNode();
-    var older =
-        new SimpleRemapper(
-            Opcodes.ASM9, "java/lang/MatchException", "java/lang/IllegalStateException");
-    new ClassReader(classFile).accept(new ClassRemapper(type, older), 0);
-    type.version = Math.min(type.version & 0xFFFF, Opcodes.V17);
-    String file =
-        Objects.requireNonNullElse(
-            type.sourceFile, type.name.substring(type.name.lastIndexOf('/') + 1));
+  private byte[] probed(ClassNode type) {
+    String file = OwnClasses.fileOf(type);
     foreign.readOwn(type);
     MethodReferences.spellOut(type, this);
     for (MethodNode method : type.methods) {

@@ -1,0 +1,251 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Scene;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.GapKind;
+import dev.tidemark.verdict.MutantCount;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Target;
+import dev.tidemark.verdict.Verdict;
+import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.aim.QuerySketch;
+import dev.tidemark.workload.mutants.Mutants;
+import dev.tidemark.workload.mutants.Programme;
+import dev.tidemark.workload.mutants.RuleMutants;
+import dev.tidemark.workload.mutants.SceneSearch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Plays to the job the scenes that tell its contract's mutants apart. They are the same for every
+ * seed, so a runner plays them once for a commit, and each of its trials has their result.
+ */
+final class Scenes {
+  /** Judges the one execution of a commit whose spec has a scene. */
+  interface Player {
+    Verdict play(Commit staged, Progress progress, Recording shown);
+  }
+
+  private record Played(Programme.Entry entry, Verdict verdict) {
+    /** A hazard that is not assumed keeps no row from being judged. */
+    boolean wasJudged() {
+      return verdict.outcome() != Outcome.INCONCLUSIVE || verdict.ending() == Ending.Kind.UNASSUMED;
+    }
+  }
+
+  private static final String SUBJECT = "the contract's mutants";
+
+  private final Commit commit;
+  private final Spec spec;
+  private final Player player;
+  private final List<Played> played = new ArrayList<>();
+  private @Nullable Programme programme;
+  private @Nullable Map<String, QuerySketch> sketches;
+
+  Scenes(Commit commit, Player player) {
+    this.commit = commit;
+    this.player = player;
+    spec = commit.spec();
+  }
+
+  /** The verdict of a trial whose own events gave this one. */
+  Verdict after(Verdict own, Progress progress, Recording recording) {
+    boolean predicts =
+        spec.contract().basis() != Contract.Basis.FAULT_FREE
+            || !spec.contract().queried().isEmpty();
+    if (!predicts
+        || spec.isACase()
+        || spec.workload().scene() != null
+        || own.outcome() == Outcome.FAIL
+        || !own.ending().ranToEnd()) {
+      return own;
+    } else if (whyNotMeasured() != null) {
+      return own.withCells(MutantCount.of(0, List.of(), List.of(whyNotMeasured())).cells());
+    } else if (!Scene.arePlayedBy(spec, own.seed())) {
+      return withTargets(own, List.of(ofALargeTrial(false)));
+    }
+    Programme all;
+    try {
+      all = programme(progress);
+    } catch (MachineFailure notTheTrials) {
+      throw notTheTrials;
+    } catch (RuntimeException | AssertionError | LinkageError | OutOfMemoryError e) {
+      return Verdict.inconclusive(own.seed(), Breakdowns.endingBy(e));
+    }
+    for (Programme.Entry entry : all.scenes().subList(played.size(), all.scenes().size())) {
+      Verdict verdict = play(entry.scene(), progress, Recording.NOTHING);
+      if (!verdict.ending().repeatable()) {
+        return cutShort(own, verdict);
+      }
+      played.add(new Played(entry, verdict));
+    }
+    Verdict counted = counted(own, all);
+    return played.stream()
+        .filter(each -> each.verdict.outcome() == Outcome.FAIL)
+        .findFirst()
+        .map(failed -> failedBy(failed, counted, progress, recording))
+        .orElse(counted);
+  }
+
+  private @Nullable String whyNotMeasured() {
+    if (spec.logs() != null) {
+      return "an input is recorded or chained";
+    }
+    return spec.workload().mayHave(Edge.BOUNDARY_VALUES)
+        ? null
+        : "the edge " + Edge.BOUNDARY_VALUES + " is off";
+  }
+
+  private Programme programme(Progress progress) {
+    if (programme == null) {
+      programme =
+          ProgrammeCache.OF_THIS_JVM.of(
+              spec, commit.queries().callTheJob(), () -> searched(progress));
+    }
+    return programme;
+  }
+
+  private Programme searched(Progress progress) {
+    Sandbox sandbox = commit.sandbox();
+    // The user's classes must not see the machine of the seed in hand.
+    sandbox.use(Machines.plain(spec));
+    Runnable onStep =
+        () -> {
+          progress.step();
+          progress.checkWanted();
+        };
+    if (spec.contract().basis() != Contract.Basis.FAULT_FREE) {
+      return sandbox.runTrial(
+          0,
+          () -> 0,
+          loader ->
+              searched(
+                  new RuleMutants(spec.contract(), loader, Sandbox::tamedCopy),
+                  SceneSearch.UserCode.in(loader),
+                  onStep));
+    }
+    // A query cannot run inside a trial, and a user's generator only there.
+    SceneSearch.UserCode sandboxed =
+        new SceneSearch.UserCode() {
+          @Override
+          public <T> T run(Function<ClassLoader, T> work) {
+            return sandbox.runTrial(0, () -> 0, work);
+          }
+        };
+    return searched(
+        commit.queries().mutants(spec, progress::step),
+        commit.scenarios().hasOwnEvents()
+            ? sandboxed
+            : SceneSearch.UserCode.in(Scenes.class.getClassLoader()),
+        onStep);
+  }
+
+  private Programme searched(Mutants mutants, SceneSearch.UserCode userCode, Runnable onStep) {
+    return new SceneSearch(spec, this::scenariosOf, mutants, userCode, onStep).run();
+  }
+
+  private Scenarios scenariosOf(Spec ofAScene) {
+    if (sketches == null) {
+      sketches = commit.queries().sketches(spec);
+    }
+    return commit.scenarios().withWorkloadOf(ofAScene, sketches);
+  }
+
+  private Verdict play(Scene scene, Progress progress, Recording shown) {
+    Spec applied = scene.appliedTo(spec);
+    Commit staged = commit.under(applied, scenariosOf(applied));
+    return progress.aside(() -> player.play(staged, progress, shown));
+  }
+
+  private Verdict counted(Verdict own, Programme all) {
+    List<String> survivors =
+        all.survivorsOf(played.stream().filter(Played::wasJudged).map(Played::entry).toList());
+    List<Target> targets = new ArrayList<>();
+    if (!Scene.arePlayedByEverySeed(spec)) {
+      targets.add(ofALargeTrial(true));
+    }
+    for (Played each : played) {
+      String first = all.mutants().get(each.entry.tells().get(0));
+      if (!each.wasJudged() && !spec.assume().has(Assumption.UNREACHED_BOUNDARIES, first)) {
+        targets.add(unplayed(first, each.verdict));
+      }
+    }
+    return withTargets(own, targets)
+        .withCells(MutantCount.of(all.mutants().size(), survivors, all.notMeasured()).cells());
+  }
+
+  private static Target unplayed(String mutant, Verdict verdict) {
+    return GapKind.UNPLAYED_SCENE.target(
+        "the mistake " + mutant,
+        "the scene that would show it gave no verdict (if production has no such input, say assume: {%s: [\"%s\"]}): %s"
+            .formatted(
+                Assumption.UNREACHED_BOUNDARIES,
+                mutant.replace("\\", "\\\\").replace("\"", "\\\""),
+                String.valueOf(verdict.reason()).lines().findFirst().orElse("")),
+        false);
+  }
+
+  private static Target ofALargeTrial(boolean met) {
+    return GapKind.UNPLAYED_SCENE.target(
+        SUBJECT,
+        "trials of this size play their scenes only at one seed in %d (run that many, or leave out --seed)"
+            .formatted(Scene.SEEDS_PER_PLAY),
+        met);
+  }
+
+  private static Verdict withTargets(Verdict own, List<Target> more) {
+    List<Target> all = new ArrayList<>(own.targets());
+    all.addAll(more);
+    return own.withTargets(all);
+  }
+
+  /** It has the scene's findings and digests, and the coverage of the seed's own events. */
+  private Verdict failedBy(Played failed, Verdict own, Progress progress, Recording recording) {
+    Scene scene = failed.entry.scene();
+    Verdict found = failed.verdict;
+    if (recording != Recording.NOTHING) {
+      recording.forget();
+      Verdict again = play(scene, progress, recording);
+      if (!again.ending().repeatable()) {
+        return cutShort(own, again);
+      }
+    }
+    return new Verdict(
+            own.seed(),
+            Outcome.FAIL,
+            found.traceSha256(),
+            found.outputSha256(),
+            found.checks(),
+            found.findings(),
+            found.reason(),
+            found.faults(),
+            own.coverage(),
+            found.ending())
+        .withCells(List.of(scene.cell()))
+        .withSentence(wordsFor(scene));
+  }
+
+  private static String wordsFor(Scene scene) {
+    String found =
+        "This was in a scene of %d events without faults, which tests the contract's values."
+            .formatted(scene.events());
+    return scene.freed() == null
+        ? found
+        : found
+            + " The spec leaves %s open, so the scene gave it unusual values. If production has none such, describe that field."
+                .formatted(scene.freed());
+  }
+
+  private static Verdict cutShort(Verdict own, Verdict ofAScene) {
+    return Verdict.inconclusive(
+        own.seed(), new Ending(ofAScene.ending(), String.valueOf(ofAScene.reason())));
+  }
+}

@@ -1,0 +1,139 @@
+package dev.tidemark.query;
+
+import dev.tidemark.query.mutants.MutatedQuery;
+import dev.tidemark.query.sql.Program;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.workload.SceneEvents;
+import dev.tidemark.workload.mutants.Mutants;
+import dev.tidemark.workload.mutants.Rows;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The mutants of a contract's queries. */
+public final class QueryMutants implements Mutants {
+  private record Planted(String output, MutatedQuery mistake) {}
+
+  private record Mutant(String output, String name, String sql, Program program) {}
+
+  private final Spec spec;
+  private final Map<String, Query> queries;
+  private final Runnable onStep;
+  private final List<Mutant> mutants = new ArrayList<>();
+  private final List<String> notMeasured = new ArrayList<>();
+
+  /**
+   * @param queries by output
+   * @param onStep tells a watchdog that the work is getting on
+   */
+  public QueryMutants(Spec spec, Map<String, Query> queries, Runnable onStep) {
+    this.spec = spec;
+    this.queries = queries;
+    this.onStep = onStep;
+    List<Planted> all = new ArrayList<>();
+    for (String output : queries.keySet()) {
+      String sql = Objects.requireNonNull(queryOf(output).output().query());
+      if (queryOf(output).means(() -> MutatedQuery.respelled(sql))) {
+        MutatedQuery.allOf(sql).forEach(mistake -> all.add(new Planted(output, mistake)));
+      } else {
+        notMeasured.add("the query of " + output + ", since Calcite cannot spell it again");
+      }
+    }
+    Set<List<String>> spelled = new HashSet<>();
+    Mutants.sampleOf(all).forEach(planted -> add(planted, spelled));
+  }
+
+  private void add(Planted planted, Set<List<String>> spelled) {
+    for (Supplier<String> spelling : planted.mistake.spellings()) {
+      onStep.run();
+      try {
+        String sql = spelling.get();
+        if (spelled.add(List.of(planted.output, sql))) {
+          String name =
+              Mutants.nameOf(
+                  planted.mistake.right(),
+                  planted.mistake.wrong(),
+                  "the query of " + planted.output);
+          mutants.add(new Mutant(planted.output, name, sql, queryOf(planted.output).compile(sql)));
+          return;
+        }
+      } catch (RuntimeException | AssertionError noQuery) {
+        // No job could have this mistake, as when a type no longer fits.
+      }
+    }
+  }
+
+  @Override
+  public List<String> names() {
+    return mutants.stream().map(Mutant::name).toList();
+  }
+
+  @Override
+  public List<String> notMeasured() {
+    return notMeasured;
+  }
+
+  /** One mutant's whole query, which a script could have. */
+  public String sqlOf(int mutant) {
+    return mutants.get(mutant).sql;
+  }
+
+  @Override
+  public Supplier<BitSet> toldApartBy(SceneEvents scene, BitSet asked) {
+    TrueEvents events = new TrueEvents(spec.contract(), scene.workload(), onStep);
+    return () -> {
+      BitSet told = new BitSet();
+      try {
+        for (String output : queries.keySet()) {
+          // The job gets these events too, so no query may fail on them.
+          Rows right = rowsOf(output, queryOf(output).program, events);
+          int[] own =
+              asked.stream().filter(each -> mutants.get(each).output.equals(output)).toArray();
+          Rows reversed = null;
+          for (int mutant : own) {
+            Rows wrong = rowsOrNone(mutants.get(mutant), events, right);
+            if (wrong == null) {
+              told.set(mutant);
+            } else if (wrong.differFrom(right, right)) {
+              reversed =
+                  reversed != null
+                      ? reversed
+                      : rowsOf(output, queryOf(output).program, events.reversed());
+              told.set(mutant, wrong.differFrom(right, reversed));
+            }
+          }
+        }
+        return told;
+      } catch (SQLException unfit) {
+        return new BitSet();
+      }
+    };
+  }
+
+  /** It is null if the mutant throws, as a job with its mistake would. */
+  private @Nullable Rows rowsOrNone(Mutant mutant, TrueEvents events, Rows ifTooMany) {
+    try {
+      return rowsOf(mutant.output, mutant.program, events);
+    } catch (SQLException thrown) {
+      return thrown.getCause() instanceof Rows.TooMany ? ifTooMany : null;
+    }
+  }
+
+  private Rows rowsOf(String output, Program program, TrueEvents events) throws SQLException {
+    Query query = queryOf(output);
+    Rows rows = new Rows(query.output());
+    query.run(program, events, spec.pipeline().hasTable(output), rows::add);
+    return rows;
+  }
+
+  private Query queryOf(String output) {
+    return Objects.requireNonNull(queries.get(output));
+  }
+}

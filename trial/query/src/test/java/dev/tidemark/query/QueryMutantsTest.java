@@ -1,0 +1,165 @@
+package dev.tidemark.query;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.spec.Scene;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.workload.Scenarios;
+import dev.tidemark.workload.mutants.Programme;
+import dev.tidemark.workload.mutants.SceneSearch;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The scenes of a query show the mistakes that the events of ordinary trials miss. */
+class QueryMutantsTest {
+  private static final ClassLoader LOADER = QueryMutantsTest.class.getClassLoader();
+  private static final String SPEC =
+      """
+      pipeline: {name: any, jars: none.jar, entry-point: none.None}
+      workload: {events: 1000, keys: 20, span: 3h, inputs: {f: {share: 50%}}}
+      contract:
+        compare: fault-free
+        inputs:
+          o: {key: k, time: ts, fields: {id: id, qty: long 1..1000000, v: long, due: time, isin: string}, watermarks: 5s}
+          f: {key: k, time: ts, fields: {fill: id}, watermarks: 5s}
+        outputs: {out: {query: "QUERY"}}
+      """;
+
+  private record Searched(Spec spec, List<String> sets, Query query, Programme programme) {
+    static Searched of(String sql, String... sets) {
+      Spec spec = specOf(sql, sets);
+      Query query = new Query(spec.contract(), "out");
+      return new Searched(
+          spec,
+          List.of(sets),
+          query,
+          new SceneSearch(
+                  spec,
+                  other -> scenariosOf(other, query),
+                  new QueryMutants(spec, Map.of("out", query), () -> {}),
+                  SceneSearch.UserCode.in(LOADER),
+                  () -> {})
+              .run());
+    }
+
+    List<Scene> scenes() {
+      return programme.scenes().stream().map(Programme.Entry::scene).toList();
+    }
+
+    /** On the events that a trial of each scene gives the job, under any seed. */
+    List<List<String>> rowsOf(String sql) throws SQLException {
+      Query any = new Query(specOf(sql, sets.toArray(String[]::new)).contract(), "out");
+      List<List<String>> all = new ArrayList<>();
+      for (Scene scene : scenes()) {
+        var workload = scenariosOf(scene.appliedTo(spec), query).create(77, LOADER).workload();
+        List<String> rows = new ArrayList<>();
+        any.run(
+            new TrueEvents(spec.contract(), workload, () -> {}),
+            false,
+            row -> rows.add(row.toString()));
+        all.add(rows.stream().sorted().toList());
+      }
+      return all;
+    }
+
+    List<String> survivors() {
+      return programme.survivorsOf(programme.scenes());
+    }
+  }
+
+  private static Spec specOf(String sql, String... sets) {
+    return SpecFile.parse(SPEC.replace("QUERY", sql), Path.of("."), List.of(sets));
+  }
+
+  private static Scenarios scenariosOf(Spec spec, Query query) {
+    return Scenarios.of(spec, Map.of(), Map.of("out", query.sketch()));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT k, ABS(SUM(v)) AS n FROM o GROUP BY k                                                  ; ABS   ; ""
+          SELECT id FROM o WHERE v BETWEEN 0 AND 500                                                    ; 0 AND ; -9999 AND
+          SELECT id, CAST(ts AS DATE) >= DATE '2011-03-01' AS n FROM o                                  ; >=    ; >
+          SELECT TIMESTAMPDIFF(DAY, due, ts) AS n FROM o WHERE due >= TIMESTAMP '2001-03-01 10:00:00'   ; >=    ; >
+          SELECT id, COUNT(*) AS n FROM o JOIN f ON LOWER(o.k) = LOWER(f.k) GROUP BY id                 ; LOWER ; ""
+          SELECT id, COUNT(*) AS n FROM o JOIN f ON TRIM(o.k) = TRIM(f.k) GROUP BY id                   ; TRIM  ; ""
+          SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY id * 2) AS n FROM o) WHERE n <= 3 AND qty > 77777   ; qty > ; qty >=
+          SELECT id FROM (SELECT *, ROW_NUMBER() OVER (ORDER BY qty DESC) AS n FROM o) WHERE n <= 3 AND qty > 77777 ; qty > ; qty >=
+          SELECT qty / 100 AS tier, COUNT(*) AS n FROM o GROUP BY qty / 100                             ; 100   ; 101
+          """)
+  void aSceneShowsTheMistake(String sql, String part, String mistake) throws SQLException {
+    Searched right = Searched.of(sql);
+
+    assertThat(right.rowsOf(sql.replace(part, mistake))).isNotEqualTo(right.rowsOf(sql));
+  }
+
+  @Test
+  void aSceneIsOnALimitPastALookupsFirstRows() throws SQLException {
+    String limits =
+        IntStream.rangeClosed(1, 60)
+            .mapToObj(row -> "(%d, %d)".formatted(row, 7777 * row))
+            .collect(Collectors.joining(", "));
+    String sql =
+        "SELECT id FROM o JOIN (VALUES %s) AS s(shop, most) ON k = shop WHERE qty > most AND shop = 50"
+            .formatted(limits);
+    Searched right = Searched.of(sql, "contract.inputs.o.fields.k=long 1..60", "workload.keys=60");
+
+    assertThat(right.rowsOf(sql.replace("qty >", "qty >="))).isNotEqualTo(right.rowsOf(sql));
+  }
+
+  @Test
+  void aMutantThatGivesTheSameRowsSurvives_andAnyOtherDoesNot() {
+    assertThat(Searched.of("SELECT ABS(qty) + 1 AS n FROM o").survivors())
+        .containsExactly("ABS(qty) -> qty in the query of out");
+  }
+
+  @Test
+  void aMutantThatOnlyBreaksATieOtherwiseSurvives() {
+    String sql =
+        "SELECT id FROM (SELECT *, ROW_NUMBER() OVER (PARTITION BY k ORDER BY v) AS n FROM o) WHERE n = 1";
+
+    assertThat(Searched.of(sql, "contract.inputs.o.fields.v=long 7..7").survivors())
+        .containsExactly("v -> v DESC in the query of out");
+  }
+
+  @Test
+  void aSceneKeepsToAStatedRange_andFreesAFieldOnlyIfAMutantNeedsThat() throws SQLException {
+    String sql = "SELECT v FROM o WHERE v BETWEEN 0 AND 500";
+    Searched stated = Searched.of(sql, "contract.inputs.o.fields.v=long 0..1000");
+
+    assertThat(stated.rowsOf("SELECT v FROM o WHERE v < 0 OR v > 1000"))
+        .isNotEmpty()
+        .allMatch(List::isEmpty);
+    assertThat(stated.survivors()).contains("0 -> -1 in the query of out");
+    assertThat(Searched.of("SELECT v FROM o WHERE v <= 500").scenes())
+        .isNotEmpty()
+        .allMatch(scene -> scene.freed() == null);
+  }
+
+  @Test
+  void noSceneMakesTheQueryItselfFail() throws SQLException {
+    String sql = "SELECT CASE WHEN v BETWEEN 0 AND 3 THEN 1 ELSE 2 END + qty / (v + 1) AS n FROM o";
+
+    assertThat(Searched.of(sql).rowsOf(sql)).isNotEmpty().noneMatch(List::isEmpty);
+  }
+
+  @Test
+  void theSearchGivesTheSameScenesAgain() {
+    String sql = "SELECT k, ABS(SUM(v)) AS n FROM o WHERE UPPER(isin) <> 'X' GROUP BY k";
+
+    assertThat(Searched.of(sql).programme).isEqualTo(Searched.of(sql).programme);
+  }
+}

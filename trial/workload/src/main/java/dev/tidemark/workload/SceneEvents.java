@@ -1,0 +1,28 @@
+package dev.tidemark.workload;
+
+import dev.tidemark.api.contract.SequentialModel;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.expression.BoundaryWatch;
+import dev.tidemark.spec.stages.GraphCode;
+import dev.tidemark.workload.aim.Events;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/**
+ * The true events of one scene, for a search that runs no job. Under a window or stages no filter
+ * of an input has been applied to them, since a mutant may have another.
+ *
+ * @param spec with the scene's workload
+ * @param drafts the same events, as the contract's steps read them
+ */
+public record SceneEvents(Spec spec, Workload workload, Events drafts, Texts texts) {
+  public UserModel model(Supplier<SequentialModel> instances) {
+    return new UserModel(spec.contract(), workload, texts, instances, UnaryOperator.identity());
+  }
+
+  public StageValues stages(GraphCode code, Function<String, SequentialModel> instances) {
+    return new StageValues(code, texts, instances, new BoundaryWatch(), UnaryOperator.identity());
+  }
+}

@@ -1,0 +1,121 @@
+package dev.tidemark.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.spec.Scene;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.SpecJson;
+import dev.tidemark.workload.mutants.Programme;
+import dev.tidemark.workload.mutants.RuleMutants;
+import dev.tidemark.workload.mutants.SceneSearch;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scenes tell apart the mutants of formulas and of models. */
+class RuleMutantsTest {
+  private static final ClassLoader LOADER = RuleMutantsTest.class.getClassLoader();
+  private static final String SPEC =
+      """
+      pipeline: {name: any, engine: flink, jars: none.jar, entry-point: none.None}
+      workload: {events: 600, keys: 2, span: 2h}
+      contract:
+        inputs:
+          o: {key: k, time: ts, fields: {v: long, qty: long 1..900, price: decimal 0.01..9.99}, watermarks: 5s}
+      """;
+  private static final String WINDOW =
+      """
+        window: {input: o, tumbling: 1m, late: dropped}
+        outputs: {out: {fields: {k: key, start: window.start, n: "%s"}}}
+      """;
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "abs(sum(v))",
+        "sum(if(v >= 0 and v <= 500, v, 7))",
+        "round_even(sum(qty * price), 1) as text",
+        "greatest(max(qty) - min(qty), 12)"
+      })
+  void everyMutantOfAFormulaIsToldApart(String formula) {
+    Programme programme = searched(WINDOW.formatted(formula));
+
+    assertThat(programme.mutants()).hasSizeGreaterThan(1);
+    assertThat(survivorsOf(programme)).isEmpty();
+  }
+
+  @Test
+  void aRoundingThatOnlyAddsAZeroSurvives() {
+    assertThat(survivorsOf(searched(WINDOW.formatted("round(sum(price), 2)"))))
+        .contains("round(sum(price), 2) -> round(sum(price), 3) in n of out");
+  }
+
+  @Test
+  void aMutantOfAnInputsFilterSeesTheEventsThatTheContractDrops() {
+    Programme programme =
+        searched(WINDOW.formatted("count()"), "contract.inputs.o.filter=qty > 450");
+
+    assertThat(programme.mutants()).contains("qty > 450 -> qty >= 450 in the filter of o");
+    assertThat(survivorsOf(programme)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "  model: %s\n  outputs: {out: {}}",
+        "  stages: {out: {key: k, model: {class: %s, emits: {k: string, n: long}}}}\n  outputs: {rows: {from: out, fields: {k: k, n: n}}}"
+      })
+  void aShortTimerIsToldApartBesideALongOne(String contract) {
+    Programme programme = searched(contract.formatted("com.example.models.TwoTimers"));
+
+    assertThat(programme.mutants()).filteredOn(name -> name.startsWith("setTimer")).hasSize(2);
+    assertThat(survivorsOf(programme)).noneMatch(name -> name.startsWith("setTimer"));
+  }
+
+  @Test
+  void aFormulaAfterAModelHasMutants_andAnEndlessMutantCounts() {
+    Programme programme =
+        searched(
+            """
+              stages:
+                digits: {key: k, model: {class: com.example.models.Digits, emits: {n: long}}}
+                long-ones: {filter: n >= 2}
+              outputs: {rows: {from: long-ones, fields: {n: n}}}
+            """);
+
+    assertThat(programme.mutants()).contains("n >= 2 -> n > 2 in the filter of long-ones");
+    assertThat(survivorsOf(programme)).isEmpty();
+  }
+
+  @Test
+  void aSceneSurvivesItsCellAndAStoredSpec() {
+    Spec spec = specOf(WINDOW.formatted("count()"));
+    Scene scene = Scene.of(spec, 48, 2, 16, true).drawn(5, "o.a/b");
+
+    assertThat(Scene.in(List.of("size/1/1/1", scene.cell()))).contains(scene);
+    assertThat(SpecJson.read(SpecJson.write(scene.appliedTo(spec))).workload().scene())
+        .isEqualTo(scene);
+  }
+
+  private static Spec specOf(String contract, String... sets) {
+    return SpecFile.parse(SPEC + contract, Path.of("."), List.of(sets));
+  }
+
+  private static Programme searched(String contract, String... sets) {
+    Spec spec = specOf(contract, sets);
+    return new SceneSearch(
+            spec,
+            Scenarios.of(spec)::withWorkloadOf,
+            new RuleMutants(spec.contract(), LOADER, RuleMutants.Taming.NONE),
+            SceneSearch.UserCode.in(LOADER),
+            () -> {})
+        .run();
+  }
+
+  private static List<String> survivorsOf(Programme programme) {
+    return programme.survivorsOf(programme.scenes());
+  }
+}
