@@ -81,8 +81,11 @@ public final class Backlog {
             && (goesIdle(rule) || !link.timesIn(link.topic).behind().isEmpty());
   }
 
+  /** Under a comparison or a query, a log is played at a pace at which no partition goes idle. */
   private boolean goesIdle(Contract.Watermarks rule) {
-    return rule.idlenessMillis() > 0 && link.topic.longestSilenceMillis() >= rule.idlenessMillis();
+    return reader.spec().contract().basis() == Contract.Basis.MODEL
+        && rule.idlenessMillis() > 0
+        && link.topic.longestSilenceMillis() >= rule.idlenessMillis();
   }
 
   /** Its run without faults would have other events. Every run also has seeds with its own span. */
