@@ -87,12 +87,12 @@ final class Builds {
     return all.filter(other -> !other.equals(commit)).distinct().sorted().toList();
   }
 
-  /** Those of {@link #othersOf} with a failed trial or an alarm. */
+  /** Those of {@link #othersOf} with a failed trial, even an unconfirmed one, or an alarm. */
   static Stream<String> spoilt(Rows rows, String commit) {
     return othersOf(rows, commit).stream()
         .filter(
             other ->
-                Sharing.runsOf(rows, other)
+                Findings.areUndecided(rows, other) || Sharing.runsOf(rows, other)
                     .anyMatch(run -> run.hasFailure() || run.tally.alarms.trials > 0));
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.state;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Documents;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The seeds that have failed on some machine and have no result to believe yet, each with every
- * execution since. No run that has such a seed completes, and no run of its commit passes.
+ * execution since. No run that has such a seed completes, and no run of its build passes.
  *
  * <p>The state only keeps the words. The leader draws the conclusion, and closes the seed in the
  * entry that saves it. So a release can change that rule, and still apply every older log.
@@ -193,14 +195,29 @@ public final class Findings {
         });
   }
 
-  /** Every run of the commits gets a new revision, since its outcome may have changed. */
+  /** Every run that the open seeds bear on gets a new revision, as its outcome may have changed. */
   void finish(Effects effects, long nowMillis) {
-    for (String commit : changed.keySet()) {
+    Set<String> commits = new LinkedHashSet<>(changed.keySet());
+    changed.keySet().forEach(commit -> commits.addAll(Builds.othersOf(change, commit)));
+    for (String commit : commits) {
       for (Run run : Sharing.runsOf(change, commit).toList()) {
         run.store(change, nowMillis);
         effects.runs().add(run);
       }
     }
+  }
+
+  /** A run of the commit that has its first open seed, if it has any. */
+  static Optional<Plan> runWithOpenSeed(Rows rows, String commit) {
+    Book book = rows.get(Key.book(commit), Book.class);
+    Set<Long> seeds = book == null ? Set.of() : of(rows, book.number(), seed -> true, 1).keySet();
+    return seeds.stream()
+        .flatMap(
+            seed ->
+                Sharing.runsOf(rows, commit)
+                    .map(Run::plan)
+                    .filter(plan -> plan.seeds().indexOf(seed) >= 0))
+        .findFirst();
   }
 
   /** For a run that begins. */
@@ -230,9 +247,7 @@ public final class Findings {
    * answers a submit, and a new one takes the seed up.
    */
   static boolean areUndecided(Rows rows, String commit) {
-    Book book = rows.get(Key.book(commit), Book.class);
-    return book != null
-        && !of(rows, book.number(), seed -> true, 1).isEmpty()
+    return runWithOpenSeed(rows, commit).isPresent()
         && Sharing.runsOf(rows, commit).noneMatch(Run::hasFailure);
   }
 

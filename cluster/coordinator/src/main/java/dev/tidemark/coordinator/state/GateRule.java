@@ -100,6 +100,12 @@ record GateRule(
     if (!run.running() && !unconfirmed().isEmpty()) {
       return Optional.of(ConfirmationText.reason(unconfirmed.get(0)));
     }
+    if (!run.hasFailure() && known.failures().isEmpty() && !known.unconfirmed().isEmpty()) {
+      Plan other = known.unconfirmed().get(0);
+      return Optional.of(
+          "A trial of the same build failed in run %s, and waits for a witness. If that run has ended, submit %s again"
+              .formatted(other.id(), other.label()));
+    }
     return known.alarms().stream()
         .findFirst()
         .map(other -> alarm.formatted(other.seed()) + " in run " + other.run().id());

@@ -26,9 +26,10 @@ final class KnownFailures {
    *
    * @param onOtherStamps runs of {@link Rebuilds} whose failure or alarm may be due to a stamp that
    *     differs here
+   * @param unconfirmed runs of the build's other commits with a failure that waits for a witness
    */
-  record Known(List<Failure> failures, List<Alarm> alarms, List<Plan> onOtherStamps) {
-    static final Known NOTHING = new Known(List.of(), List.of(), List.of());
+  record Known(List<Failure> failures, List<Alarm> alarms, List<Plan> onOtherStamps, List<Plan> unconfirmed) {
+    static final Known NOTHING = new Known(List.of(), List.of(), List.of(), List.of());
   }
 
   private final Rows rows;
@@ -43,7 +44,7 @@ final class KnownFailures {
     return new Known(
         known.failures,
         known.alarms,
-        known.onOtherStamps.stream().filter(other -> isOfRevision(other, plan)).toList());
+        known.onOtherStamps.stream().filter(other -> isOfRevision(other, plan)).toList(), known.unconfirmed);
   }
 
   /** Other revisions may share the run's commit, and a new label is the cure for such a doubt. */
@@ -57,13 +58,16 @@ final class KnownFailures {
   private Known find(Plan plan, Book book) {
     Set<String> ofContent = new LinkedHashSet<>(List.of(plan.commit()));
     ofContent.addAll(Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()));
-    Known known = new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Known known = new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }
     for (String commit : Builds.othersOf(rows, plan.commit())) {
       if (!ofContent.contains(commit)) {
         Sharing.runsOf(rows, commit).forEach(run -> addOfBuild(run, plan, known));
+      }
+      if (!Builds.isAfterAnotherRelease(rows, commit, plan.commit())) {
+        Findings.runWithOpenSeed(rows, commit).ifPresent(known.unconfirmed::add);
       }
     }
     return known;

@@ -32,9 +32,9 @@ final class Versions {
   /** The format's number shuts out the releases that know no cluster version. */
   static void raise(Change change, ClusterVersion version) throws IOException {
     if (!load(change).isAtLeast(version)) {
-      boolean hadFindings = load(change).isAtLeast(ClusterVersion.V0_9);
+      boolean reaches09 = version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9);
       boolean hadRevisions = Labels.haveRevisions(change);
-      if (version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9)) {
+      if (reaches09) {
         // Until here a mark also kept the labels that were guessed to be its sizes.
         Deployments.all(change).forEach(mark -> Deployments.renew(change, mark.pipeline()));
       }
@@ -44,7 +44,7 @@ final class Versions {
       if (!hadRevisions && Labels.haveRevisions(change)) {
         Sharing.offerOlderFailures(change);
       }
-      if (!hadFindings && version.isAtLeast(ClusterVersion.V0_9)) {
+      if (reaches09) {
         Contests.moveToFindings(change);
       }
     }

@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.protocol.message.Trust;
+import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.coordinator.confirmation.Word;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,6 +98,26 @@ class RevisionsTest {
         .map(run -> state.status(run).ended())
         .containsExactly(true, false, false);
     assertThat(deploy("risk@1.5").sizes()).containsOnlyKeys("risk@1.5", "risk@1.5@pr");
+  }
+
+  @Test
+  void anUnconfirmedFailureBarsAPassAtEverySize() {
+    raise();
+    RunStatus wide = state.status(gate("c1", "wide", "a"));
+    Word failure = Word.of("sick", 1, false, Stubs.fail(seed, FindingKind.LOST), null);
+    var note = new Findings.Note(new TrialId(wide.commitId(), seed), Findings.Entry.of(failure));
+    RunStatus passed = state.status(finish(gate("c1", "pr", "a"), Stubs.pass(seed)));
+    assertThat(passed.outcome()).isEqualTo(RunStatus.Result.PASS);
+
+    state.apply(new Command.Testify(new Command.Save(List.of(), List.of(), List.of(), List.of(), 0), List.of(note)));
+    RunStatus barred = state.status(passed.run());
+    assertThat(barred.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
+    assertThat(barred.reason()).contains(wide.run(), "waits for a witness");
+    assertThat(barred.revision()).isGreaterThan(passed.revision());
+
+    state.apply(new Command.ChangeTrust(Trust.Change.distrusting("sick"), false, 0));
+    assertThat(state.status(passed.run()).outcome()).isEqualTo(RunStatus.Result.PASS);
+    assertThat(state.status(passed.run()).revision()).isGreaterThan(barred.revision());
   }
 
   @Test
