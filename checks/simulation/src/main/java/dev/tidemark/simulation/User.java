@@ -21,6 +21,7 @@ import java.util.function.Function;
 @SuppressWarnings("FutureReturnValueIgnored") // Every call leads to the next.
 final class User {
   private static final double RECHECK = 0.25;
+  private static final int RETRY_MILLIS = 5_000;
 
   final Host host;
   private final Cluster cluster;
@@ -132,7 +133,8 @@ final class User {
       done = true;
     }
     if (!done) {
-      submit();
+      // An alarm ends each new run at once, and nobody would try again ten times a second.
+      process.after(run.state() == RunStatus.State.ABANDONED ? RETRY_MILLIS : 0, this::submit);
     }
   }
 

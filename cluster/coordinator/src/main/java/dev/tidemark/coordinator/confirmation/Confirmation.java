@@ -14,13 +14,8 @@ import java.util.function.Predicate;
  *
  * <p>If a machine disagrees with itself, or no single machine can account for the disagreement,
  * that is a determinism alarm. A failure is then saved only if it cannot be one machine's.
- *
- * @param words none of which {@link Word#repeats repeats} another
- * @param witnesses how many machines must give a result, 1 or 2
- * @param confirmed the claims of the commit's saved failures
  */
-public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed) {
-
+public final class Confirmation {
   /** What is known of the seed. */
   public enum State {
     /** Another execution is needed. */
@@ -33,7 +28,36 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
     ALARM
   }
 
+  private final List<Word> words;
+  private final int witnesses;
+  private final Set<Claim> confirmed;
+  private final State state;
+
+  /**
+   * @param words none of which {@link Word#repeats repeats} another
+   * @param witnesses how many machines must give a result, 1 or 2
+   * @param confirmed the claims of the commit's saved failures
+   */
+  public Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed) {
+    this.words = List.copyOf(words);
+    this.witnesses = witnesses;
+    this.confirmed = Set.copyOf(confirmed);
+    state = decide();
+  }
+
+  public List<Word> words() {
+    return words;
+  }
+
+  public int witnesses() {
+    return witnesses;
+  }
+
   public State state() {
+    return state;
+  }
+
+  private State decide() {
     if (words.size() == 1 && isOfConfirmedKind(words.get(0))) {
       return State.SETTLED;
     }
@@ -48,7 +72,7 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
 
   /** Whether this word may be saved as the seed's verdict. */
   public boolean believes(Word word) {
-    return switch (state()) {
+    return switch (state) {
       case SETTLED -> isBacked(word);
       case ERRATIC ->
           isOnTwoMachines(word) || (keepsFailing() && (isSteady(word) || !any(this::isSteady)));
@@ -61,7 +85,7 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
    */
   public List<Word> beside(Word believed) {
     List<Word> others = those(word -> !word.repeats(believed));
-    return state() == State.ERRATIC
+    return state == State.ERRATIC
         ? others
         : others.stream()
             .filter(
@@ -73,15 +97,15 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
 
   /** The machines that are to blame for another result than the one which is believed. */
   public List<String> outvotedBy(Word believed) {
-    return state() == State.SETTLED ? machines(word -> !word.agreesWith(believed)) : List.of();
+    return state == State.SETTLED ? machines(word -> !word.agreesWith(believed)) : List.of();
   }
 
   /** Whether an execution on this machine would bring a decision nearer. */
   public boolean needs(String machine) {
     List<Word> own = wordsOf(machine);
-    return switch (state()) {
+    return switch (state) {
       case ALARM -> false;
-      case WAITS -> own.isEmpty() || (!doesNotReplay() && hasEnoughMachines(own.get(0)));
+      case WAITS -> own.isEmpty() || (hasEnoughMachines(own.get(0)) && !doesNotReplay());
       case SETTLED, ERRATIC -> own.stream().allMatch(this::believes);
     };
   }
@@ -91,7 +115,7 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
    * cannot settle the dispute, but shows a job that does not replay.
    */
   public boolean couldRepeat(String machine) {
-    return state() == State.WAITS && isDisputed() && wordsOf(machine).size() == 1;
+    return state == State.WAITS && wordsOf(machine).size() == 1 && isDisputed();
   }
 
   /**
@@ -103,7 +127,7 @@ public record Confirmation(List<Word> words, int witnesses, Set<Claim> confirmed
         machinesOf(Word::fails) == 1
             && isDisputed()
             && words.stream().allMatch(word -> word.fails() == word.warm());
-    return state() == State.WAITS && !(mayLeak && wordsOf(machine).isEmpty());
+    return state == State.WAITS && !(mayLeak && wordsOf(machine).isEmpty());
   }
 
   public List<Word> wordsOf(String machine) {

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+import java.util.Objects;
 import dev.tidemark.coordinator.confirmation.Claim;
 import dev.tidemark.coordinator.confirmation.Confirmation;
 import dev.tidemark.coordinator.confirmation.Word;
@@ -25,7 +27,10 @@ final class OpenFindings {
   private final Fleet fleet;
   private final Map<Long, List<Word>> wordsBySeed = new LinkedHashMap<>();
   private final Map<String, Set<Long>> failedSeedsByMachine = new HashMap<>();
-  private final Set<Claim> confirmed = new HashSet<>();
+  private Set<Claim> confirmed = Set.of();
+
+  /** Every idle worker is held against every open seed ten times a second. */
+  private final Map<Long, Confirmation> decided = new HashMap<>();
 
   OpenFindings(Fleet fleet) {
     this.fleet = fleet;
@@ -40,8 +45,14 @@ final class OpenFindings {
     return wordsBySeed.keySet().stream();
   }
 
+  /** The seed must be open. */
   Confirmation of(long seed) {
-    return over(wordsBySeed.getOrDefault(seed, List.of()));
+    Confirmation known = decided.get(seed);
+    if (known == null || known.witnesses() != fleet.witnesses()) {
+      known = over(Objects.requireNonNull(wordsBySeed.get(seed)));
+      decided.put(seed, known);
+    }
+    return known;
   }
 
   /** What follows once this word is added. */
@@ -69,6 +80,7 @@ final class OpenFindings {
     long seed = word.verdict().seed();
     if (word.fails() || isOpen(seed)) {
       wordsBySeed.put(seed, plus(word));
+      decided.remove(seed);
     }
     if (word.fails()) {
       failedSeedsByMachine.computeIfAbsent(word.machine(), any -> new LinkedHashSet<>()).add(seed);
@@ -81,6 +93,7 @@ final class OpenFindings {
           word.machine(), (machine, seeds) -> seeds.remove(seed) && seeds.isEmpty() ? null : seeds);
     }
     wordsBySeed.remove(seed);
+    decided.remove(seed);
   }
 
   /** Returns the seeds that are left without a failure, and so are closed. */
@@ -91,6 +104,7 @@ final class OpenFindings {
       List<Word> kept = words.stream().filter(word -> !machines.contains(word.machine())).toList();
       if (kept.stream().anyMatch(Word::fails)) {
         wordsBySeed.put(seed, kept);
+        decided.remove(seed);
       } else {
         close(seed);
         closed.add(seed);
@@ -101,7 +115,11 @@ final class OpenFindings {
   }
 
   void saved(Verdict verdict) {
-    Claim.of(verdict).ifPresent(confirmed::add);
+    Claim claim = Claim.of(verdict).orElse(null);
+    if (claim != null && !confirmed.contains(claim)) {
+      confirmed = Stream.concat(confirmed.stream(), Stream.of(claim)).collect(toUnmodifiableSet());
+      decided.clear();
+    }
   }
 
   boolean hasWordOf(WorkerState agent, long seed) {
