@@ -62,8 +62,6 @@ class PlantedMistakesTest {
         "coordinator/schedule/Scheduler",
         "queries.fleet()",
         "FleetSize.of(List.of())"),
-    FORGETTING_EVERY_WORKER_THAT_SAID_GOODBYE(
-        Promise.NO_FALSE_PASS, "coordinator/schedule/Fleet", "> FEWEST_AFTER_GOODBYES", "> 0"),
     BELIEVING_ONE_MACHINE_THAT_REPEATS_ITSELF(
         Promise.NO_FALSE_PASS,
         "coordinator/confirmation/Confirmation",

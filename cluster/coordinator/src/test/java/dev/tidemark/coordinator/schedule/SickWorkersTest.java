@@ -346,6 +346,20 @@ class SickWorkersTest {
   }
 
   @Test
+  void twoBrokenWorkersAreNotBelievedWhileTheSoundOnesRestart() {
+    fleet.add(2, 1, 50).forEach(worker -> worker.verdict = endsAs(Ending.Kind.STOPPED));
+    for (Model sound : fleet.add(2, 1, 50)) {
+      sound.alive = false;
+      fleet.scheduler.goodbye(sound.heartbeat(fleet.nowMillis));
+    }
+    RunStatus run = fleet.submit("a", 3);
+    fleet.runFor(20_000);
+
+    fleet.add(2, 1, 50);
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
   void aRunEndsIfItsOnlyWorkerWasOnceSetAside() {
     Model sound = fleet.addWithHeap(4_096);
     fleet.addWithHeap(32).verdict = NO_HEAP;
