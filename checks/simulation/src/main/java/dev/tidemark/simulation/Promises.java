@@ -372,7 +372,7 @@ final class Promises {
         accepted.keySet().stream()
             .filter(
                 id ->
-                    sights.get(id).stream()
+                    sights.getOrDefault(id, List.of()).stream()
                         .anyMatch(sight -> sight.status.state() == RunStatus.State.COMPLETE))
             .toList();
     Map<List<Object>, String> standing = new HashMap<>();

@@ -1,7 +1,7 @@
 package dev.tidemark.coordinator.schedule;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
-import java.util.Objects;
+
 import dev.tidemark.coordinator.confirmation.Claim;
 import dev.tidemark.coordinator.confirmation.Confirmation;
 import dev.tidemark.coordinator.confirmation.Word;
@@ -9,11 +9,11 @@ import dev.tidemark.coordinator.state.Findings;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;

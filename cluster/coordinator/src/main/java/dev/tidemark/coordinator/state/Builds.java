@@ -92,8 +92,9 @@ final class Builds {
     return othersOf(rows, commit).stream()
         .filter(
             other ->
-                Findings.areUndecided(rows, other) || Sharing.runsOf(rows, other)
-                    .anyMatch(run -> run.hasFailure() || run.tally.alarms.trials > 0));
+                Findings.areUndecided(rows, other)
+                    || Sharing.runsOf(rows, other)
+                        .anyMatch(run -> run.hasFailure() || run.tally.alarms.trials > 0));
   }
 
   /** Whether the other commit tested an upgrade that this one does not. */

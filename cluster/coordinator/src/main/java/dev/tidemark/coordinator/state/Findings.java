@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.state;
 
-import java.util.LinkedHashSet;
-import java.util.Set;
 import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Documents;
@@ -12,9 +10,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

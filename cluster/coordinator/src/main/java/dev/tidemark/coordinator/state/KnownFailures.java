@@ -28,7 +28,11 @@ final class KnownFailures {
    *     differs here
    * @param unconfirmed runs of the build's other commits with a failure that waits for a witness
    */
-  record Known(List<Failure> failures, List<Alarm> alarms, List<Plan> onOtherStamps, List<Plan> unconfirmed) {
+  record Known(
+      List<Failure> failures,
+      List<Alarm> alarms,
+      List<Plan> onOtherStamps,
+      List<Plan> unconfirmed) {
     static final Known NOTHING = new Known(List.of(), List.of(), List.of(), List.of());
   }
 
@@ -44,7 +48,8 @@ final class KnownFailures {
     return new Known(
         known.failures,
         known.alarms,
-        known.onOtherStamps.stream().filter(other -> isOfRevision(other, plan)).toList(), known.unconfirmed);
+        known.onOtherStamps.stream().filter(other -> isOfRevision(other, plan)).toList(),
+        known.unconfirmed);
   }
 
   /** Other revisions may share the run's commit, and a new label is the cure for such a doubt. */
@@ -58,7 +63,8 @@ final class KnownFailures {
   private Known find(Plan plan, Book book) {
     Set<String> ofContent = new LinkedHashSet<>(List.of(plan.commit()));
     ofContent.addAll(Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()));
-    Known known = new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Known known =
+        new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
     }

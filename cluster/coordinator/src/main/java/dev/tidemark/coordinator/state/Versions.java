@@ -32,7 +32,8 @@ final class Versions {
   /** The format's number shuts out the releases that know no cluster version. */
   static void raise(Change change, ClusterVersion version) throws IOException {
     if (!load(change).isAtLeast(version)) {
-      boolean reaches09 = version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9);
+      boolean reaches09 =
+          version.isAtLeast(ClusterVersion.V0_9) && !load(change).isAtLeast(ClusterVersion.V0_9);
       boolean hadRevisions = Labels.haveRevisions(change);
       if (reaches09) {
         // Until here a mark also kept the labels that were guessed to be its sizes.

@@ -1,13 +1,11 @@
 package dev.tidemark.coordinator.state;
 
-import dev.tidemark.protocol.message.Trust;
-import dev.tidemark.protocol.message.TrialId;
-import dev.tidemark.coordinator.confirmation.Word;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Deployment;
@@ -17,6 +15,8 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -109,7 +109,9 @@ class RevisionsTest {
     RunStatus passed = state.status(finish(gate("c1", "pr", "a"), Stubs.pass(seed)));
     assertThat(passed.outcome()).isEqualTo(RunStatus.Result.PASS);
 
-    state.apply(new Command.Testify(new Command.Save(List.of(), List.of(), List.of(), List.of(), 0), List.of(note)));
+    state.apply(
+        new Command.Testify(
+            new Command.Save(List.of(), List.of(), List.of(), List.of(), 0), List.of(note)));
     RunStatus barred = state.status(passed.run());
     assertThat(barred.outcome()).isEqualTo(RunStatus.Result.INCONCLUSIVE);
     assertThat(barred.reason()).contains(wide.run(), "waits for a witness");
