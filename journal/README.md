@@ -237,6 +237,22 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Decisions and checks of 0.9.0
 
+- [A commit is what a trial sees](a-commit-is-what-a-trial-sees.md)
+- [A run's outcome does not depend on who leads](an-outcome-is-stored.md)
+- [CI in two parts, side by side](ci-side-by-side.md)
+- [An executor's work runs later](executors-run-later.md)
+- [Founding is a step that is taken once](founding.md)
+- [The guard restores its watermark by a name, and guesses nothing](guard-with-a-named-timeline.md)
+- [Idleness under a comparison](idleness-under-a-comparison.md)
+- [Mutants of the contract measure `values`](mutants-measure-values.md)
+- [One rule over executions confirms a failure](one-rule-confirms-a-failure.md)
+- [One rule for static fields](one-rule-for-statics.md)
+- [The hour that summer time skips](summer-time.md)
+- [The end of a trial overtakes nothing](the-end-of-a-trial.md)
+- [The spec says it, or the run does not pass](the-spec-says-it.md)
+- [Where the time of a gate goes](where-the-time-goes.md)
+- [Formulas past 64 bits](wide-formulas.md)
+
 ## Bugs
 
 [Each bug has a page](bugs/README.md).

@@ -7,3 +7,63 @@ seven hours. So the 550 s that it is said to take on 400 workers is arithmetic, 
 2. Does the right job pass all 20,000 trials, now that the guard no longer guesses? The most that have been run at this size is 768.
 
 The second needs all 20,000 trials, on any number of machines. The first needs 400 workers, since the jar's spread, the leader's load and the tail all depend on their number.
+
+## The run
+
+`exposure` as a team writes it: three Avro topics, deduplication, two as-of joins, a guarded window and three sinks, in a jar of 46 MB. 20,000 trials of 2,000,000
+events and 50,000 keys, from seed 920,000,000, on commit `ee06d2e3`, before any work on speed. That commit has the new guard, the rule for statics, the operators' faults
+and the new confirmation. It lacks the contract's mutants and the spec's new lines.
+
+There were five coordinators of 4 cores, and 400 workers of 4 cores with 3 GiB a runner. The workers stood two to a virtual machine, each on its own cores (AMD EPYC, JDK 17). They were new, and had
+never seen the jar. No fault was injected into the cluster. It is one run, on shared hosts, and its network goes through tunnels.
+
+Each machine's counters were read from `/proc` every 2 s, and each runner's threads every 0.5 s. A trial is a thread, so its start, end and CPU time come from there.
+
+**All 20,000 trials passed,** and so did the 200 rechecks, with no alarm. That bounds the rate of false alarms for this job at 1 in 6,700, with 95% confidence. The aim is 1 in 200,000.
+
+| | Half of the workers | 90% | The last |
+|---|---|---|---|
+| The run is accepted (one client, 2.2 s of it the upload) | | | 3 s |
+| A worker first runs the job's code | 7.4 s | 9.2 s | 14.1 s |
+| It has planned the job and rehearsed it, and begins a full trial | 30 s | 40 s | 59 s |
+| Its first trial ends | 98 s | 129 s | 160 s |
+| Its last trial ends | 682 s | 693 s | **707 s** |
+| **The limit** | | | **167 s** |
+| One trial's wall time: typical, 90%, and the slowest 1% | 44 s | 73 s | 139 to 315 s |
+| One trial's CPU time, without collector and compiler: the same | 40 s | 54 s | 104 to 152 s |
+
+**The gate takes 4.2 times its limit.** The limit is 20,000 trials at their floor, on 1,600 cores that do nothing else. The floor is the job's own code, its formats, Flink's operators
+and making the input: 13.3 CPU-s. That comes from a profile of 0.8.0, on another machine, where a warm trial cost 45 s. Here it costs 45 s too, with the collector, so the floor was not scaled.
+The network is no limit: a worker received 16 MB.
+
+| The workers' cores | Until 90% had finished (693 s) | The first 12 s | From 12 to 100 s | From 200 to 600 s |
+|---|---|---|---|---|
+| Computing: trials, with their planning and rehearsal | 79.4% | 12.0% | 58.4% | 88.0% |
+| Computing: the JIT compilers | 6.0% | 30.4% | 27.5% | 2.1% |
+| Computing: the collector | 4.7% | 3.3% | 6.0% | 4.5% |
+| Computing: the runners' other threads, the kernel and the sampler | 2.0% | 13.9% | 1.9% | 1.8% |
+| Sending: the agent, with TLS and the jar's chunks, and network interrupts | 0.9% | 3.4% | 1.1% | 0.8% |
+| Waiting for the disk | Under 0.05% | Under 0.05% | Under 0.05% | Under 0.05% |
+| Waiting for the host's other guests (steal) | 3.2% | 7.2% | 4.9% | 2.7% |
+| Idle: for the upload and the jar at the start, and with no seed left at the end | 3.8% | 29.8% | 0.2% | 0.1% |
+
+**The tail is 14 s, or 2%.** The last 40 workers were not slower machines: their median trial took 38 s, against 40 for all. Six of the last eight began an ordinary trial of 44 to 53 s when
+the seeds ran out, at about 650 s. The other two were runs of 19 s that ended early, probably copies of those. No dear seed began after 358 s. So the tail is the length of one trial, and no order of seeds can shorten it much.
+
+## What it says
+
+**The machines were busy, so each must be given less to do.** Coordination costs next to nothing: the cores were idle 0.1% of the time in the middle of the run, and the busiest coordinator used 1.4 of its 4 cores.
+
+| The 707 s of a core | Seconds | What would remove it |
+|---|---|---|
+| The floor | 167 | |
+| The rest of an ordinary trial, with the slow code of a runner's first one | 330 | A shorter path for each record |
+| What the 1,291 dearest trials cost beyond the others: 90 CPU-s against 40 | 40 | Cheaper seeds without shortcuts |
+| Compilers, planning and rehearsal | 50 | Warm runners, or a cache of their start |
+| The collector | 33 | Less garbage |
+| Idle, at the start and the end | 40 | Shorter trials |
+| Steal, the agent, the kernel, rechecks and copies | 47 | |
+
+**Wrong guesses.** The arithmetic from one machine said 550 s, which is 22% too little. I expected slow machines in the tail, since a worker's median trial ranges from 23 to 63 s. But slow workers simply took fewer seeds: 26 against 77.
+
+**Also seen.** From 30 s to over 3 minutes the client said "Its trials stand still, so it gets few cores while others have work", of a right job. A cold start is taken for a loop. It cost nothing here, since no other run waited.

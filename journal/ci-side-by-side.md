@@ -1,0 +1,30 @@
+# CI in two parts, side by side
+
+**Problem.** CI took 31 minutes on 32 cores, and never ran the corpus. No test of the packaged product began in the first 8 minutes.
+
+## Where the CPU time went
+
+Each JVM's threads were sampled during a run, on a busy machine. The optimising compiler took 578 of the oracle's tests' 1,120 CPU-s, 200 of the workload's 330, and 183 of the first 326 of `checks/sinks`.
+Each test loads its job anew, so what was compiled is soon thrown away.
+
+| The same tests, in one JVM | CPU-s |
+|---|---|
+| Four end-to-end classes, default flags | 736 |
+| The same, with only the quick compiler and the serial collector | 369 |
+| `LateRowsIT`, with only the quick compiler | 66 |
+| The same, with the optimising compiler at 20 times its thresholds | 73 |
+
+The higher thresholds were chosen for all tests. They cost little more, and keep the long property tests fast.
+
+I had guessed that loading and rewriting classes was the cost, and that turning tests into rows of the corpus would remove it. A profile of `LateRowsIT` has 75% of its samples in the simulator's loop, and 8% in class loading.
+Most of these tests already run in one warm JVM, as the corpus does. A row with the same seeds costs the same, and a row with fewer is less strict. So no test was moved yet.
+
+## Starting the product's tests sooner
+
+| Option | Verdict |
+|---|---|
+| One build, then Maven's test goals alone | Maven 3.9 finds a module's jar only if it was packaged in the same invocation, or installed. Installing needs a second local repository, which a cached release of the same version can shadow. The linter would also stay before every test. Not built |
+| Two lifecycles in one tree | They rewrite each other's classes and jars. Not built |
+| The linter and unit tests in a copy of the sources | Chosen. It compiles twice, once without the linter, and the product's tests wait only for that build |
+
+The product's tests run under `nice`, since the cluster's tests in the other part have time limits.
