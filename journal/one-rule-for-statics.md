@@ -33,6 +33,7 @@ A field is inert if it is final and all that it reaches is immutable, or of a ty
 
 0.8.0 passed two strings at each read, and looked the field up in two maps. It stopped after 100 reads in a method, to keep within 64 KiB.
 Now a field has a number, and a read tests one flag in an array. Constants and enum constants get no hook. A method of over 4,000 instructions announces its fields as it begins, so there is no cap.
+Its cost to a full-size trial has not been timed yet.
 
 ## What was tried on it
 
