@@ -68,4 +68,4 @@ So 4 of 2,000 trials of `flink-jdbc` were inconclusive, and a gate could never p
 | **Ask `UndoneTotals`** | It already replays each rolled-back history, to see that the row is one of its totals. It now keeps the counts of those that fit |
 
 The rule is then the one with lineage. All 24 pass. It also decides the other way: a zombie's older total in a window with a too-late event was inconclusive, and now fails.
-An upsert under `stages` has no such replay, and is still inconclusive there.
+An upsert under `stages` had the same gap, and `UndoneRecords` the same knowledge. There a row with more events now passes. One with fewer stays inconclusive, since only its first look-alike is known.

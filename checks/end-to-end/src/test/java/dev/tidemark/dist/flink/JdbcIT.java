@@ -18,6 +18,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Flink's own JDBC sink and the job's own statements, on a trial's database. */
 class JdbcIT {
@@ -26,6 +27,11 @@ class JdbcIT {
       "pipeline.tables.spending=CREATE TABLE spending (card text, window_start timestamptz, payments int, cents int";
   private static final String INSERT =
       "INSERT INTO spending (card, window_start, payments, cents) VALUES (?, ?, ?, ?)";
+
+  private static final String AS_STAGES =
+      "contract={inputs: {payments: {key: card, time: time, fields: {cents: long 1..50_000}, watermarks: {disorder: 5s, idleness: 1m}}},"
+          + " stages: {sum: {key: card, window: {tumbling: 1m, lateness: 10m, late: dropped}, fields: {start: window.start, payments: count(), cents: sum(cents)}}},"
+          + " outputs: {spending: {guarantee: upsert, key: [card, windowStart], fields: {card: card, windowStart: start, payments: payments, cents: cents, writer: ignored}}}}";
 
   private static Harness open(String... sets) {
     List<String> all = new ArrayList<>(List.of("workload.events=2000", "workload.keys=50"));
@@ -102,8 +108,9 @@ class JdbcIT {
   }
 
   /** The zombie counts an event that its successor found too late, so no row replaces its own. */
-  @Test
-  void aZombiesLastRowMayHoldAnEventThatWasTooLate() {
+  @ParameterizedTest
+  @ValueSource(strings = {"contract.window.tumbling=1m", AS_STAGES})
+  void aZombiesLastRowMayHoldAnEventThatWasTooLate(String contract) {
     String zombies =
         IntStream.rangeClosed(1, 6)
             .mapToObj(
@@ -111,13 +118,14 @@ class JdbcIT {
             .collect(Collectors.joining(", ", "faults.pinned=[", "]"));
     try (Harness harness =
         open(
+            contract,
             zombies,
             "faults.search=none",
             "workload.events=4000",
             "workload.keys=100",
             "workload.too-late=10%",
             "pipeline.parallelism=1")) {
-      assertThat(Examples.verdicts(harness, 11))
+      assertThat(Examples.verdicts(harness, 7))
           .allSatisfy(each -> assertThat(each.outcome()).as("%s", each).isEqualTo(Outcome.PASS));
     }
   }

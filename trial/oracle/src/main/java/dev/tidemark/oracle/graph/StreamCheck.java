@@ -81,7 +81,9 @@ final class StreamCheck implements Predictions, Reader {
                 awaited.columns,
                 new SkippedUpdates(findings.name, output.writes()),
                 wiring.spill);
-    undone = new UndoneRecords(row, findings, upserts == null ? record -> {} : upserts::explained);
+    undone =
+        new UndoneRecords(
+            row, findings, upserts == null ? record -> {} : upserts::explainedByItsHistory);
   }
 
   @Override

@@ -15,6 +15,8 @@ import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Lineage;
 import dev.tidemark.workload.StreamRows;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -58,6 +60,9 @@ final class UpsertRecords implements LastRows.Keys {
 
   /** Null unless a total may leave a filter. */
   private final @Nullable FilteredRows filtered;
+
+  /** Without lineage: by its address, how many events a rolled-back row had in its own history. */
+  private final Long2IntMap undoneEvents = new Long2IntOpenHashMap();
 
   private boolean leftOut;
 
@@ -139,8 +144,16 @@ final class UpsertRecords implements LastRows.Keys {
     return true;
   }
 
+  /** The row in hand is that of a record of a history that was rolled back. */
+  void explainedByItsHistory(TrueRecord record) {
+    explained(record);
+    if (!row.hasLineage()) {
+      undoneEvents.mergeInt(row.addressOf(record), Lineage.count(record.lineage()), Math::max);
+    }
+  }
+
   /** The row in hand is that of a record, of any history. */
-  void explained(TrueRecord record) {
+  private void explained(TrueRecord record) {
     if (sessions != null) {
       sessions.explained(fields.actual().toString(), record);
     }
@@ -280,7 +293,9 @@ final class UpsertRecords implements LastRows.Keys {
     if (row.hasLineage() && !mixed.get(number)) {
       return Lineage.count(address) > Lineage.count(newest.lineage());
     }
-    if (rows.committedAfterRestart()) {
+    boolean hasMoreEvents =
+        !mixed.get(number) && undoneEvents.get(address) > Lineage.count(newest.lineage());
+    if (rows.committedAfterRestart() && !hasMoreEvents) {
       findings.cannotTell(
           keyOf(rows, index),
           row.hasLineage() ? "as a zombie wrote it of other events," : "without lineage");
