@@ -8,7 +8,7 @@ Flink it committed no row.
 **Cause.** The check at submit took the contract's idleness for the job's, and in a trial a reader with no partition was idle at once.
 
 **Fix.** `SpareReaders` asks the job's strategy, and refuses one of Flink's that has no idleness. A spare reader is idle at once only if the job is
-known to have a timeout, or was rescaled. Any other behaves as on a cluster, and [the standstill](starved-assigner-never-fires.md) is found.
+known to have a timeout, or, [until 0.9.0](../faults-that-operators-cause.md), was rescaled. Any other behaves as on a cluster, and [the standstill](starved-assigner-never-fires.md) is found.
 
 **Test.** `NeverWritesIT.aSpareReaderIsRefusedIfOnlyTheContractHasIdleness`.
 
