@@ -88,6 +88,10 @@
     <!-- Tests load many jobs and run each briefly. At its defaults, the optimising compiler takes half of their CPU time. -->
     <patient.compiler>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:ReservedCodeCacheSize=400m</patient.compiler>
     <argLine>${patient.compiler}</argLine>
+    <!-- The two parts of .ci/run. A module's *IT classes belong to the first, unless it says otherwise. -->
+    <skip.product.its>false</skip.product.its>
+    <skip.units.its>false</skip.units.its>
+    <skipITs>${skip.product.its}</skipITs>
     <linter>-Xplugin:ErrorProne -XepDisableWarningsInGeneratedCode -XepExcludedPaths:.*/generated-sources/.* -Xep:ArrayRecordComponent:OFF -Xep:EnumOrdinal:OFF -Xep:MissingSummary:OFF -Xep:OperatorPrecedence:OFF</linter>
   </properties>
 

@@ -237,6 +237,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Decisions and checks of 0.9.0
 
+- [Faults that operators cause](faults-that-operators-cause.md)
 - [A commit is what a trial sees](a-commit-is-what-a-trial-sees.md)
 - [A run's outcome does not depend on who leads](an-outcome-is-stored.md)
 - [CI in two parts, side by side](ci-side-by-side.md)

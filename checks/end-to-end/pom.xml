@@ -14,6 +14,9 @@
   <properties>
     <!-- A test keeps one to five cores busy. Maven rounds this down, but not below one fork. -->
     <forkCount>0.5C</forkCount>
+    <!-- A fixed shuffle, so that the tests which start many JVMs do not all run at once. -->
+    <failsafe.runOrder>random</failsafe.runOrder>
+    <failsafe.runOrder.random.seed>1</failsafe.runOrder.random.seed>
     <argLine>${patient.compiler} -XX:+UseSerialGC -XX:MetaspaceSize=512m</argLine>
   </properties>
 

@@ -11,6 +11,10 @@
   <artifactId>tidemark-faultsuite</artifactId>
   <description>Fails a real cluster's nodes under load, and checks its promises from outside.</description>
 
+  <properties>
+    <skipITs>${skip.units.its}</skipITs>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -12,6 +12,7 @@
   <description>Keeps a Flink job's watermark across a restore. One jar serves Flink 1.20 and 2.x.</description>
 
   <properties>
+    <skipITs>${skip.units.its}</skipITs>
     <flink.version>1.20.3</flink.version>
     <!-- It runs in production, where Flink is often on Java 11. -->
     <maven.compiler.release>11</maven.compiler.release>
