@@ -10,6 +10,8 @@
 
 The flag skips the 64-bit attempt after a wide run, since a formula that is always wide would otherwise throw for each record. An overflow in the branch of an `if` that is not taken no longer matters.
 
+**Cost.** None was seen on the 64-bit path. One formula of about ten steps took 18 to 26 ns a run, against 28 to 32 before, in three alternating runs on a busy machine. Whole trials were not timed.
+
 **Limits.** A field's own value and each total still have 64 bits, since the oracle's tables hold longs. The reason now names the formula and its value.
 A comparison or rounding of a value with over 18 decimals is no target, since no register could show that it was met. As a target it would have left every such run inconclusive.
 
