@@ -21,6 +21,7 @@ None of that is needed, since an inconclusive run blocks a gate as a failed one 
 | A machine disagrees with itself, and two others agree | An alarm, which `distrust` lifts | Outvoting it would pass a job that fails now and then. A machine is asked twice only if no other is left, so in a large fleet a flaky one is still outvoted |
 | Waiting failures, once their kind is confirmed | They run again, as before | Saving them from the log needs their coverage there, which is larger than the verdict |
 | A cluster that has never had a second machine | It must say `witnesses 1` | Inferring that believes a sick machine that is the first to come |
+| `cluster up` with no worker, and one started by hand | `cluster up` states one witness *while alone*. The leader raises that to two, for good, when two machines are there at once | At first it wanted two. Several reproducers of old bugs work that way, as a user may, and their wrong jobs would have waited five minutes to end inconclusive. A fixed one would believe a sick worker among three |
 
 The pair that confirms a failure also serves as its recheck. So a wrong job is red, and rechecked, after two executions, where it took three.
 

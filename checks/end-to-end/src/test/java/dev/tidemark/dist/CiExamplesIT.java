@@ -69,7 +69,6 @@ class CiExamplesIT {
   static void start() throws Exception {
     tidemark = new Tidemark(folder);
     tidemark.run("cluster", "up", "--dir=c", "--coordinators=1", "--workers=0").expect(0);
-    tidemark.run("cluster", "witnesses", "--cluster=c/admin.yaml", "1").expect(0);
   }
 
   @AfterAll

@@ -73,7 +73,8 @@ final class TrustCommands {
       Trust trust = change == null ? access.machines() : access.change(change);
       Console.OUT.println(
           trust.witnesses() == 1
-              ? "A failure is saved once one machine has seen it in two JVMs."
+              ? "A failure is saved once one machine has seen it in two JVMs"
+                  + (trust.whileAlone() ? ", until a second machine joins." : ".")
               : "A failure is saved once two machines have seen it.");
       Console.OUT.println(
           trust.distrusted().isEmpty()

@@ -93,7 +93,7 @@ final class UpCommand implements Callable<Integer> {
     }
     try (FileChannel lock = NodeOptions.lockAsItIs(folder, "'cluster up'")) {
       FolderCluster cluster = new FolderCluster(folder, false);
-      boolean wasAlone = FolderCluster.isIn(folder) && cluster.plan().workers() == 1;
+      boolean hadOneWorker = FolderCluster.isIn(folder) && cluster.plan().workers() == 1;
       if (FolderCluster.isIn(folder)) {
         requireSameCluster(cluster);
         FolderCluster.Plan last = cluster.plan();
@@ -104,7 +104,7 @@ final class UpCommand implements Callable<Integer> {
         create(cluster, given);
       }
       List<String> started = cluster.up();
-      stateWitnesses(cluster, wasAlone);
+      stateWitnesses(cluster, hadOneWorker);
       Files.deleteIfExists(folder.resolve(RESTORING));
       Console.OUT.println(
           started.isEmpty()
@@ -116,24 +116,24 @@ final class UpCommand implements Callable<Integer> {
   }
 
   /**
-   * Each worker counts as a machine, so a lone one must be its own witness. What an operator has
-   * stated stays, until the number of workers changes to or from one.
+   * Each worker counts as a machine, so a lone one must be its own witness, until a second comes.
+   * What an operator has stated stays, unless the workers have just been cut down to one.
    */
-  private static void stateWitnesses(FolderCluster cluster, boolean wasAlone) {
-    boolean isAlone = cluster.plan().workers() == 1;
-    if (!isAlone && !wasAlone) {
+  private static void stateWitnesses(FolderCluster cluster, boolean hadOneWorker) {
+    int workers = cluster.plan().workers();
+    if (workers > 1) {
       return;
     }
     try (ClusterClient client = cluster.connectAsAdmin(Duration.ofSeconds(10))) {
       client.requireUpgraded();
       AccessClient access = client.administration().access();
-      if (isAlone != wasAlone || access.machines().stated() == null) {
-        access.change(Trust.Change.toWitnesses(isAlone ? 1 : Trust.USUAL_WITNESSES));
+      if ((workers == 1 && !hadOneWorker) || access.machines().stated() == null) {
+        access.change(Trust.Change.toOneWitnessWhileAlone());
       }
     } catch (ApiException notNow) {
       Console.note(
-          "warning: once every coordinator is up and upgraded, run 'tidemark cluster witnesses %d'."
-              .formatted(isAlone ? 1 : Trust.USUAL_WITNESSES));
+          "warning: a lone worker's failures wait until every coordinator is up and upgraded, and"
+              + " 'cluster up' has run again.");
     }
   }
 

@@ -48,7 +48,7 @@ final class Fleet {
   private final Set<String> harnesses = new HashSet<>();
   private FleetSize usual;
   private long usualAtMillis;
-  private int witnesses = Trust.USUAL_WITNESSES;
+  private Trust trust = Trust.UNSTATED;
   private Set<String> distrusted = Set.of();
 
   /**
@@ -83,15 +83,21 @@ final class Fleet {
     return agent;
   }
 
-  void follow(Trust trust) {
-    witnesses = trust.witnesses();
+  void follow(Trust stated) {
+    trust = stated;
     distrusted = Set.copyOf(trust.distrusted());
     all().forEach(agent -> agent.distrusted = distrusted.contains(agent.machine()));
   }
 
   /** How many machines must see a failure. */
   int witnesses() {
-    return witnesses;
+    return trust.witnesses();
+  }
+
+  /** Whether one witness was to do only until now. */
+  boolean isNoLongerAlone() {
+    return trust.whileAlone()
+        && all().stream().map(WorkerState::machine).distinct().limit(2).count() == 2;
   }
 
   Set<String> distrusted() {

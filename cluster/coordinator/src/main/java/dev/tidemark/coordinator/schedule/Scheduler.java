@@ -356,6 +356,13 @@ public final class Scheduler {
         .map(run -> new Command.Count(run, Command.SLICE_BYTES, clock.epochMillis()));
   }
 
+  /** The command that asks for a second witness, once a cluster of one machine has gained one. */
+  public synchronized Optional<Command> toRaiseWitnesses() {
+    return Optional.of(Trust.Change.toWitnesses(Trust.USUAL_WITNESSES))
+        .filter(any -> fleet.isNoLongerAlone())
+        .map(change -> new Command.ChangeTrust(change, false, clock.epochMillis()));
+  }
+
   /** What the state should remember of the fleet. */
   public synchronized FleetSize usualFleet() {
     return fleet.usual();

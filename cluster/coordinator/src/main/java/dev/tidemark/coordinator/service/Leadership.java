@@ -41,6 +41,7 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
   private long agedAtMillis;
   private @Nullable FleetSize recorded;
   private CompletableFuture<?> recording = CompletableFuture.completedFuture(true);
+  private CompletableFuture<?> raising = CompletableFuture.completedFuture(true);
   private CompletableFuture<?> counting = CompletableFuture.completedFuture(true);
 
   /**
@@ -114,6 +115,9 @@ public final class Leadership implements Effects.Listener, AutoCloseable {
         }
         record(scheduler.usualFleet(), proposer);
         count(proposer);
+        if (raising.isDone()) {
+          scheduler.toRaiseWitnesses().ifPresent(command -> raising = proposer.propose(command));
+        }
         for (String run : Set.copyOf(completed)) {
           completed.remove(run);
           queries.toConclude(run).ifPresent(proposer::propose);

@@ -57,8 +57,9 @@ final class TrustRule {
               .formatted(MOST_DISTRUSTED));
     }
     Trust trust =
-        new Trust(
-            asked.witnesses() != null ? asked.witnesses() : was.stated(), List.copyOf(distrusted));
+        asked.witnesses() == null
+            ? new Trust(was.stated(), was.whileAlone(), List.copyOf(distrusted))
+            : new Trust(asked.witnesses(), asked.whileAlone(), List.copyOf(distrusted));
     change.putJson(Key.trust(), trust);
     effects.trust().add(trust);
     if (machine != null) {

@@ -116,6 +116,18 @@ class ConfirmedFindingsTest {
   }
 
   @Test
+  void aMachineThatWasItsOwnWitnessWhileAloneIsNotOnceASecondHasBeenThere() {
+    fleet.change(Trust.Change.toOneWitnessWhileAlone());
+    fleet.add(1, 1, 50).get(0).verdict = ConfirmedFindingsTest::lost;
+    assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(Result.FAIL);
+
+    fleet.add(1, 1, 50).get(0).alive = false;
+    fleet.elect();
+
+    assertThat(fleet.finish(fleet.submit("b", 3)).outcome()).isEqualTo(Result.INCONCLUSIVE);
+  }
+
+  @Test
   void oneWordAgainstAnotherSavesNeither_andAThirdWorkerDecidesLater() {
     fleet.add(1, 1, 50).get(0).verdict = ConfirmedFindingsTest::lost;
     fleet.add(1, 1, 500);

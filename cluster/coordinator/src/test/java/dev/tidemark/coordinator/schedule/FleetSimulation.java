@@ -204,6 +204,7 @@ final class FleetSimulation implements AutoCloseable {
     nowMillis += STEP_MILLIS;
     workers.stream().filter(worker -> worker.alive).forEach(this::step);
     scheduler.tick().forEach(state::apply);
+    scheduler.toRaiseWitnesses().ifPresent(state::apply);
     if (!scheduler.usualFleet().equals(state.queries.fleet())) {
       state.apply(new Command.RememberFleet(scheduler.usualFleet()));
     }
