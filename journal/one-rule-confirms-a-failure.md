@@ -29,7 +29,7 @@ The pair that confirms a failure also serves as its recheck. So a wrong job is r
 
 In 0.8.0 a run's row held the set of its waiting seeds, and was written again for each one. With thousands of failures at once, that is quadratic. A seed now has a row of its own, the run has a count, and each entry writes the run once. A failed run that stops early drops its words in one step.
 
-BURST
+That is by reading the code. I did not time a burst of failures on a large fleet, under either rule.
 
 ## What failed
 
@@ -40,7 +40,7 @@ BURST
 
 I extended the simulation after I had written the rule, and not before. It gained machines that misjudge a seed in every JVM, machines that pass every failing seed, an operator, and the promise that no right failure lapses.
 
-SWEEP
+Of 3,000 histories, the two above broke a promise. After their fix I ran those two and the first 500, and none did. The histories were twice as dear as before: 122 against 66 CPU-seconds for 300, on a crowded machine. A fifth of that was the rule, worked out for each idle worker at each tick, so it is now kept until a word is added. Then 500 took 93 CPU-seconds.
 
 ## What it costs
 
@@ -55,3 +55,9 @@ SWEEP
 The simulation used to demand that any run which one sound worker could finish is not abandoned, but for a throwing job. That no longer holds by design. It now allows an unconfirmed failure only where it can tell from the true executions that the machines cannot decide, and demands an answer once the operator has acted. Its check that two machines are heeded now holds across elections and faults, and for exceptions.
 
 `one-sick-worker` waits for "throws on machine third" in place of "throws on worker third". The fault suite states one witness when it has one real worker.
+
+The planted mistake that forgets every worker which said goodbye was no longer caught within minutes. I take it that it used to show through an exception that a lone worker confirmed. `SickWorkersTest.twoBrokenWorkersAreNotBelievedWhileTheSoundOnesRestart` replaces it, and fails with that mistake.
+
+## Under real faults
+
+A short run of the fault suite had three coordinators, two real workers and six scenarios, with 135,842 verdicts saved. The five promises held. One limit of time did not: the first loss of a leader cost 3,448 ms, where 3,000 are allowed. The suite shared seven cores with other work, at a load of about 80 on 32 cores, so I cannot say whether that was the product. At that pace 500 faults would have taken over two hours, and were not run.
