@@ -108,6 +108,7 @@ final class StackReferee implements Referee {
     List<String> stack =
         written.stream()
             .filter(frame -> !isJdk(frame))
+            .dropWhile(frame -> frame.getClassName().startsWith("dev.tidemark.determinism.load."))
             .limit(REPORTED_FRAMES)
             .map(frame -> describe(frame.toStackTraceElement()))
             .toList();

@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.determinism.Refusal;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.Surroundings;
@@ -135,7 +136,9 @@ public final class Harness implements AutoCloseable {
   public static JobSketch sketch(Spec spec, List<Path> jars, List<JobSketch.Sample> samples) {
     PipelineSpec pipeline = spec.pipeline();
     EngineProvider engines = Engines.of(pipeline, jars);
-    Sandbox sandbox = sandbox(pipeline, classPath(pipeline, jars, engines), engines);
+    // There is no spec yet that could keep a stamp, and the draft's own trials will ask for that.
+    Sandbox sandbox =
+        sandbox(pipeline, classPath(pipeline, jars, engines), engines).hiding(Stamps.NONE);
     try {
       return sandbox.runTrial(
           0,

@@ -57,6 +57,19 @@ class BuildsTest {
             new Submission.Build(plain.specSha256(), 1, requireNonNull(upgraded.previousSha256())));
   }
 
+  @Test
+  void theSizeOfAJobUpstreamIsNoPartOfABuildEither() throws IOException {
+    String upstream = SPEC.replace("name: a", "name: up");
+    String chained = SPEC.replace("watermarks: 0", "watermarks: 0, from: 'up.yaml#out'");
+    Files.writeString(folder.resolve("up.yaml"), upstream);
+    Submission.Build plain = buildOf(chained, null);
+
+    Files.writeString(folder.resolve("up.yaml"), upstream + "workload: {events: 9, keys: 3}");
+    assertThat(buildOf(chained, null)).isEqualTo(plain);
+    Files.writeString(folder.resolve("up.yaml"), upstream + "faults: {crashes: 7}");
+    assertThat(buildOf(chained, null)).isNotEqualTo(plain);
+  }
+
   /** Many of their defaults follow from the events and keys. */
   @Test
   void everyExampleIsOneBuildAtAnySize() throws IOException {
