@@ -25,6 +25,11 @@ So the leader searched class files for the names of stamps, and the state machin
 | Remove all comments of `.properties`, which 0.8.0 ignored | A job can read them. Only Java's date and the head of `pom.properties` go |
 
 The patterns are a list of idioms, but no answer rests on them. A stamp that they miss makes a rebuild another build, as a changed class would.
+Among 994 jars of the examples and of this project's dependencies, they remove two files, one of Jetty's and one of Fastjson's. Cutting a jar of 27 MB in a new JVM took a median of 445 ms without them and 440 ms with them, in five runs each on a busy machine.
+
+My first version also hid stamps from `init`. A job that logs its `git.properties` could then never be drafted, since the line that cures it belongs in the draft. Reading a graph now sees everything.
+
+Two earlier reproducers have a job that reads a stamp, and were ported by the `keep` line. The fault test `one-bad-machine` took another `git.commit.id` for other content. That is now a stamp, so it changes a file of rules instead.
 
 ## The build's spec
 
