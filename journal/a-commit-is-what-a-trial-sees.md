@@ -46,8 +46,9 @@ So the row lists the build's commits, and their runs stay the only record. A sta
 
 ## The order of submits
 
-The test of any order found one more dependence: the default seeds were a hash of the first label. With two labels of one content, the answer depended on which came first.
+Planning the test of any order showed one more dependence: the default seeds were a hash of the first label. With two labels of one content, the answer depended on which came first.
 They are now a hash of the content, the same that a run with no label has. A label with no size also never undoes a size that was stated, and a size has no `@`, so the last submit wins nothing.
+With 0.8.0's seeds put back, the test fails for all six of its seeds. So it does with 0.8.0's guesses at sizes.
 
 ## What stays for 0.8.0
 
@@ -58,6 +59,8 @@ A migration that flattened the graph was the other way. It would have been more 
 The raise to 0.9 does one thing: it gives the labels that a mark kept by a guess their place in the order of expiry again.
 
 `EarlierLogTest` applies 800 drawn commands that 0.8.0 wrote, and compares the reply, the keys, the outcomes and the marks after each.
+`rolling-upgrade` from 0.8.0 ran with these rules, before findings were confirmed anew. It was stopped by hand after 38 minutes on an overloaded machine, once all three coordinators had been upgraded, killed and restarted.
+Every rule had held until then, over 363 repeated submissions and 32 gated commits. Its last steps, with the replays and the restores, did not run.
 
 **Cost.** A label of 0.7.0 such as `c1@pr` is a whole name again. So `/pipelines` shows the newest such label and not the worst of its sizes, as 0.7.0 did. Its runs keep their outcomes.
 

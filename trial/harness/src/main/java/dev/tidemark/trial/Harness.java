@@ -1,9 +1,9 @@
 package dev.tidemark.trial;
 
-import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.determinism.Refusal;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.Surroundings;
+import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.Throwables;
 import dev.tidemark.sim.spi.Engine;
