@@ -54,7 +54,7 @@ class LogsIT {
         pipeline: {name: prices, engine: flink, jars: '%s', entry-point: com.example.prices.PriceJob, options: {brokers: 'kafka:9092'}}
         assume: {mirrored-topics: [trades]}
         contract:
-          inputs: {trades: {from: 'copy.yaml#copies', %s, watermarks: {disorder: 5s, idleness: 1m}}}
+          inputs: {trades: {from: 'copy.yaml#copies', backlog: dropped, %s, watermarks: {disorder: 5s, idleness: 1m}}}
           window: {tumbling: 1m, late: dropped}
           outputs:
             averages:

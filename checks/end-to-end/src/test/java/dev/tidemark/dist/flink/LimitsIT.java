@@ -64,7 +64,8 @@ class LimitsIT {
     Verdict verdict = run(sets);
 
     assertThat(verdict.outcome()).as(verdict.reason()).isEqualTo(Outcome.PASS);
-    assertThat(required(verdict)).isEmpty();
+    // A comparison with no faults proves nothing of the rows, and nothing else may be missing.
+    assertThat(required(verdict)).containsExactly("every output");
   }
 
   @ParameterizedTest
