@@ -122,18 +122,22 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Slot slot)
       throws IOException, InterruptedException {
     StarterSpec spec = new StarterSpec(survey, form, ignored);
-    String yaml = Tolerances.withoutNeedless(spec.write(job.pipeline()), job.folder);
+    String drafted = Tolerances.withoutNeedless(spec.write(job.pipeline()), job.folder);
+    DatabaseTables tables = DatabaseTables.of(survey.job());
     try {
       String runnable =
-          BareSpec.nearest(yaml, job.pipeline(), survey.job(), form == StarterSpec.Form.COMPARE);
+          BareSpec.nearest(drafted, job.pipeline(), survey.job(), form == StarterSpec.Form.COMPARE)
+              + assumptions(List.of(), survey);
       LoadedSpec restarted = load(runnable, job, SMALL, "faults.search=none", HazardList.RESTARTS);
       Map<Boolean, List<Hazard>> hazards =
           CalledHazards.among(slot.survey(Subject.of(restarted), 1), restarted).stream()
               .filter(each -> each.assumption() != Assumption.UNCONFIRMED_DRAFT)
               .collect(Collectors.partitioningBy(each -> STAND_INS.contains(each.assumption())));
-      yaml += assumptions(hazards.getOrDefault(true, List.of()));
+      List<Hazard> standIns = hazards.getOrDefault(true, List.of());
+      // Until a person gives its table, a sink to a database can be tried only as a stand-in.
+      String whileTried = assumptions(standIns, survey);
       Map<String, String> letOff = new TreeMap<>();
-      yaml = strictest(yaml, letOff, job, slot);
+      String yaml = strictest(drafted + whileTried, letOff, job, slot);
       List<String> leftOut = new ArrayList<>(spec.leftOut());
       letOff.forEach(
           (stage, why) ->
@@ -149,7 +153,8 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
         return of(form, ignored, job, survey, slot);
       }
       return new Draft(
-          yaml,
+          tables.askedIn(yaml.substring(0, yaml.length() - whileTried.length()), job)
+              + assumptions(standIns.stream().filter(each -> !tables.cure(each)).toList(), survey),
           leftOut,
           HazardList.of(hazards.getOrDefault(false, List.of()), Assume.DEFAULT, Console.style()),
           obstacle(verdicts));
@@ -158,7 +163,9 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
         job.hasSeveralJobs = true;
         return of(form, ignored, job, survey, slot);
       }
-      return new Draft(yaml, spec.leftOut(), "", Optional.of(String.valueOf(refusal.getMessage())));
+      return new Draft(
+          tables.askedIn(drafted, job) + assumptions(List.of(), survey),
+          spec.leftOut(), "", Optional.of(String.valueOf(refusal.getMessage())));
     }
   }
 
@@ -204,8 +211,11 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     return new LoadedSpec(SpecFile.parse(yaml, job.folder, List.of(sets)), job.jars);
   }
 
-  private static String assumptions(List<Hazard> hazards) {
+  private static String assumptions(List<Hazard> hazards, Survey survey) {
     Yaml yaml = new Yaml();
+    if (survey.inputs().stream().anyMatch(DraftedInput::isCdc)) {
+      yaml.weaken(1, Assumption.NO_NULL_VALUES + ": true", "a CDC source gives no tombstones. Does no other input?");
+    }
     hazards.stream()
         .map(Hazard::assumption)
         .distinct()
@@ -223,7 +233,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
                   key + ": " + (subjects.isEmpty() ? "true" : Yaml.list(subjects)),
                   "not tested, so trusts that " + key.trusted());
             });
-    return hazards.isEmpty() ? "" : "assume:\n" + yaml;
+    return yaml.toString().isEmpty() ? "" : "assume:\n" + yaml;
   }
 
   /** Adds the columns that have the name of an input's field, and another value. */

@@ -7,6 +7,7 @@ import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.sim.spi.JobSketch.Trait;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.expression.Type;
+import dev.tidemark.verdict.Names;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** One input of a draft: the layout that the job read best, with its key and its time. */
 final class DraftedInput {
@@ -26,6 +28,7 @@ final class DraftedInput {
   private final Optional<Samples.Clock> clock;
   private final Optional<String> time;
   private final List<Field> key;
+  private final JobSketch.@Nullable Changelog changelog;
 
   /**
    * @param resultFields the fields of the rows that the job's first window leads to
@@ -36,7 +39,8 @@ final class DraftedInput {
     topic = Topic.of(source.end());
     clock = samples.clock();
     time = clock.map(Samples.Clock::field).or(this::guessTime);
-    key = chooseKey(resultFields);
+    changelog = source.end().changelog();
+    key = changelog == null ? chooseKey(resultFields) : primaryKey(changelog);
   }
 
   private Optional<String> guessTime() {
@@ -55,16 +59,42 @@ final class DraftedInput {
     return field.type().kind() == Type.Kind.EXACT && field.type().scale() == 0;
   }
 
-  /** The last that the job was seen to take, unless a window's results have another. */
-  private List<Field> chooseKey(Set<String> resultFields) {
-    List<Field> fit =
-        samples.fields().stream()
+  private List<Field> fitForAKey() {
+    return samples.fields().stream()
             .filter(
                 field ->
                     (isWhole(field) || field.type().kind() == Type.Kind.TEXT)
                         && field.draw() != Field.Draw.TIME
                         && !time.equals(Optional.of(field.name())))
             .toList();
+  }
+
+  /** A changelog must have one, so where only the database knows it, a person confirms a guess. */
+  private List<Field> primaryKey(JobSketch.Changelog table) {
+    List<Field> fit = fitForAKey();
+    List<String> known = table.key().isEmpty() ? source.keyColumns() : table.key();
+    return Stream.of(
+            fit.stream().filter(field -> known.contains(field.name())),
+            fit.stream().filter(field -> field.name().matches(LIKE_A_KEY)).limit(1),
+            fit.stream().limit(1))
+        .map(Stream::toList)
+        .filter(fields -> !fields.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  boolean isChangelog() {
+    return changelog != null;
+  }
+
+  /** Such a connector reads a database's log itself, and gives each change once. */
+  boolean isCdc() {
+    return changelog != null && source.end().topic() == null;
+  }
+
+  /** The last that the job was seen to take, unless a window's results have another. */
+  private List<Field> chooseKey(Set<String> resultFields) {
+    List<Field> fit = fitForAKey();
     List<Field> seen =
         Stream.concat(samples.keys().stream(), Stream.of(source.keyColumns()))
             .map(names -> fit.stream().filter(field -> names.contains(field.name())).toList())
@@ -116,7 +146,9 @@ final class DraftedInput {
         hasKey()
             && kinds().equals(first.kinds())
             && (equals(first) || key.stream().allMatch(field -> field.symbols().isEmpty()));
-    if (keyed) {
+    if (changelog != null) {
+      table(changelog, yaml);
+    } else if (keyed) {
       yaml.confirm(
           3,
           "key: " + Yaml.oneOrList(key.stream().map(Field::name).toList()),
@@ -138,9 +170,26 @@ final class DraftedInput {
           "codec: " + SpecOptions.FILL_IN,
           "the job cannot read these records: correct them and delete this line, or name a Codec");
     }
-    layout(keyed ? key : List.of(), equals(first)).write(topic, yaml);
+    // Each table describes a primary key of its own.
+    layout(keyed || isChangelog() ? key : List.of(), equals(first) || isChangelog()).write(topic, yaml);
     if (!hasUnknownTime() && eventTime) {
       watermarks(yaml);
+    }
+  }
+
+  private void table(JobSketch.Changelog table, Yaml yaml) {
+    yaml.line(3, "changelog: " + Names.of(table.form()), "its fields are those of one row");
+    if (hasKey()) {
+      String names = Yaml.oneOrList(key.stream().map(Field::name).toList());
+      yaml.confirm(3, "key: " + names, "the table's primary key");
+    } else {
+      yaml.line(3, "key: " + SpecOptions.FILL_IN, "the table's primary key");
+    }
+    if (table.form() == JobSketch.Changelog.Form.UPSERT) {
+      yaml.confirm(
+          3,
+          "key-format: " + Objects.requireNonNullElse(table.keyFormat(), SpecOptions.FILL_IN),
+          "how a record's key holds it");
     }
   }
 
@@ -148,13 +197,13 @@ final class DraftedInput {
     return key.stream().map(field -> field.type().kind()).toList();
   }
 
-  private RecordLayout layout(List<Field> shared, boolean first) {
+  private RecordLayout layout(List<Field> shared, boolean describesKey) {
     Map<String, String> fields = new LinkedHashMap<>(samples.layout.fields());
     Map<String, String> spellings = new LinkedHashMap<>(samples.layout.spellings());
     List<List<String>> keys = samples.keys();
     for (Field field : samples.fields()) {
       String name = field.name();
-      if (shared.contains(field) && first) {
+      if (shared.contains(field) && describesKey) {
         // It needs a value for each key, in the range of the fields that it may be joined with.
         fields.computeIfPresent(
             name,

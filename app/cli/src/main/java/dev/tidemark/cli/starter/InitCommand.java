@@ -196,6 +196,10 @@ public final class InitCommand implements Callable<Integer> {
     if (compare || oneWindow) {
       return List.of(compare ? Form.COMPARE : Form.WINDOW);
     }
+    if (survey.inputs().stream().anyMatch(DraftedInput::isChangelog)) {
+      // Stages cannot say what a delete does.
+      return List.of(Form.COMPARE);
+    }
     if (!StarterStages.fits(survey.job())) {
       return List.of(Form.COMPARE, Form.STAGES);
     }

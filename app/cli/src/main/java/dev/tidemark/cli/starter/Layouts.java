@@ -24,6 +24,8 @@ final class Layouts {
 
   private static final String TIME = "time";
   private static final Pattern AFTER_UNDERSCORE = Pattern.compile("_([a-z])");
+  private static final String ENVELOPE =
+      "(payload\\.)?(op|ts_ms|before|after|(source|transaction)(\\..*)?)|payload|schema(\\..*)?";
   private static final int MOST_COLUMNS = 100;
 
   /** The empty one is a number of milliseconds. */
@@ -44,6 +46,10 @@ final class Layouts {
     }
     Layouts layouts = new Layouts(hints);
     Map<String, String> declared = input.end().fields();
+    if (input.end().changelog() != null) {
+      Map<String, String> row = input.has(Trait.UNTYPED) ? layouts.rowInEnvelope(input) : declared;
+      return List.of(layouts.layout(row, null, Optional.empty()));
+    }
     if (declared.containsKey("")) {
       layouts.add(
           renamed(declared, name -> "value"),
@@ -65,12 +71,7 @@ final class Layouts {
           null);
     }
     input.parsed().forEach(types -> layouts.add(types, null));
-    Map<String, String> leaves = new LinkedHashMap<>(hints.members);
-    leaves
-        .keySet()
-        .removeIf(
-            name ->
-                hints.members.keySet().stream().anyMatch(other -> other.startsWith(name + ".")));
+    Map<String, String> leaves = leaves(hints.members);
     layouts.add(leaves, null);
     // Flink's JSONKeyValueDeserializationSchema puts the record there.
     layouts.add(renamed(leaves, name -> name.replaceFirst("^value\\.", "")), null);
@@ -84,6 +85,25 @@ final class Layouts {
       layouts.add(new TreeMap<>(Map.of("name", "String", "amount", "long")), null);
     }
     return List.copyOf(layouts.found);
+  }
+
+  private static Map<String, String> leaves(Map<String, String> members) {
+    Map<String, String> leaves = new LinkedHashMap<>(members);
+    leaves
+        .keySet()
+        .removeIf(name -> members.keySet().stream().anyMatch(other -> other.startsWith(name + ".")));
+    return leaves;
+  }
+
+  /** The columns that the job takes from Debezium's JSON. Trials add the envelope themselves. */
+  private Map<String, String> rowInEnvelope(JobSketch.Input input) {
+    Map<String, String> read = new LinkedHashMap<>(hints.members);
+    input.parsed().forEach(read::putAll);
+    Map<String, String> columns = leaves(read);
+    columns.keySet().removeIf(name -> name.matches(ENVELOPE));
+    return columns.isEmpty()
+        ? Map.of("id", "long")
+        : renamed(columns, name -> name.replaceFirst("^(payload\\.)?(before|after)\\.", ""));
   }
 
   private static Map<String, String> renamed(

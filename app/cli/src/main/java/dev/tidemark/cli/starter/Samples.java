@@ -66,7 +66,9 @@ final class Samples {
     Event event = scenario.workload().newEvent();
     byte[] bytes = new byte[scenario.encoder().maxLength()];
     // Without its schema, the fields of the job's class only serve to guess from.
-    for (int offset = 0; offset < COUNT && !topic.lacksSchema(); offset++) {
+    // A changelog's connector reads the records, and a row alone is no record of it.
+    boolean tried = !topic.lacksSchema() && topic.end().changelog() == null;
+    for (int offset = 0; offset < COUNT && tried; offset++) {
       scenario.workload().load(EventIds.of(0, 0, offset), event);
       truths.add(scenario.workload().describe(event));
       records.add(

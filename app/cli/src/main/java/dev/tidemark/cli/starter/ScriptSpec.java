@@ -62,7 +62,10 @@ final class ScriptSpec {
             (name, output) -> {
               yaml.line(2, quoted(name) + ":");
               List<String> key = output.key();
-              yaml.line(3, key == null ? "guarantee: exactly-once" : "key: " + names(key), CONFIRM);
+              yaml.line(3, "guarantee: " + (key == null ? "exactly-once" : "upsert"), CONFIRM);
+              if (key != null) {
+                yaml.line(3, "key: " + names(key), CONFIRM);
+              }
             });
     return yaml.toString();
   }

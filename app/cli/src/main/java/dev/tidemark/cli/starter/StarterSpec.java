@@ -132,7 +132,9 @@ final class StarterSpec {
           Math.max(
               input.source.readers(), input.source.end().topic() == null ? 1 : USUAL_PARTITIONS);
       String name = quoted(input.topic.name());
-      if (rules) {
+      if (input.isCdc()) {
+        yaml.confirm(2, name + ": {partitions: " + partitions + ", resent: 0}", "as in production");
+      } else if (rules) {
         yaml.weaken(
             2,
             name + ": {share: 0.5%, preloaded: true}",
@@ -250,7 +252,9 @@ final class StarterSpec {
           .anyMatch(type -> type.matches("(?i)double|float"))) {
         yaml.weaken(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
       }
-      yaml.line(3, "# key: [FIELD]", "for an upsert");
+      if (output.end().changelog() == null) {
+        yaml.line(3, "# key: [FIELD]", "for an upsert");
+      }
     } else if (holdsResults) {
       yaml.line(3, "fields:", "formulas: key, window.start, count(), sum(FIELD), ..., or ignored");
       Set<String> fields = topic.fieldNames().isEmpty() ? Set.of("FIELD") : topic.fieldNames();
@@ -281,12 +285,31 @@ final class StarterSpec {
   }
 
   private void guarantee(JobSketch.Output output) {
+    JobSketch.Changelog table = output.end().changelog();
+    if (table != null) {
+      upsert(table);
+      return;
+    }
     boolean weaker = output.guarantee() != null && !output.guarantee().equals("EXACTLY_ONCE");
     yaml.confirm(
         3,
         "guarantee: exactly-once",
         "or at-least-once, or upsert"
             + (weaker ? ". The sink is set to " + output.guarantee() : ""));
+  }
+
+  private void upsert(JobSketch.Changelog table) {
+    yaml.confirm(3, "guarantee: upsert", "the sink's table has a primary key");
+    // The rows of one window replace each other by their key and window.
+    if (compare || stages != null) {
+      yaml.confirm(3, "key: " + Yaml.oneOrList(table.key()), "by which rows replace each other");
+    }
+    if (!table.keyInValue()) {
+      yaml.confirm(3, "key-in-value: false", "only the record's key holds those fields");
+    }
+    if (!compare) {
+      yaml.confirm(3, "writes: each-update", "or on-change, if an unchanged row may be skipped");
+    }
   }
 
   private static boolean isWrittenBy(Topic topic, Optional<JobSketch.Output> sink) {

@@ -8,6 +8,7 @@ import dev.tidemark.verdict.BadInputException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,13 @@ public final class SpecOptions {
 
   public LoadedSpec load(Path spec) {
     try {
-      return Builds.notingIfItFollowsItself(SpecFile.load(spec, allSets(spec)));
+      LoadedSpec loaded = SpecFile.load(spec, allSets(spec));
+      // Only a database reads a table's statement, and it would call a blank a syntax error.
+      Map<String, String> tables = loaded.spec().pipeline().tables();
+      if (tables != null && tables.containsValue(FILL_IN)) {
+        throw new BadInputException("pipeline.tables has " + FILL_IN + " in place of a table.");
+      }
+      return Builds.notingIfItFollowsItself(loaded);
     } catch (BadInputException refusal) {
       boolean unfinished = String.valueOf(refusal.getMessage()).contains(FILL_IN);
       String blanks = unfinished ? blanks(spec) : "";

@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class DraftedLinesTest {
   private static JobSketch.End end(String topic) {
-    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "float"));
+    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "float"), null);
   }
 
   @ParameterizedTest
@@ -35,7 +35,7 @@ class DraftedLinesTest {
                     end("sums"),
                     JobSketch.Rows.RESULTS,
                     null,
-                    List.of(new JobSketch.Flow(JobSketch.Flow.Origin.INPUT, 0)))),
+                    List.of(new JobSketch.Flow(JobSketch.Flow.Origin.INPUT, 0)), false)),
             List.of(),
             List.of(new JobSketch.Join("join", Map.of())),
             List.of(),

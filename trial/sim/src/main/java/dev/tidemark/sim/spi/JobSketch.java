@@ -103,6 +103,7 @@ public record JobSketch(
    * @param registry whether a class of the connector is named after a schema registry
    * @param fields by its name in a spec, each field's type: a simple name, an enum's symbols
    *     between [ and ], or {@code time} and perhaps its pattern
+   * @param changelog null if each record is a fact by itself
    */
   public record End(
       String operator,
@@ -110,7 +111,25 @@ public record JobSketch(
       @Nullable String schema,
       @Nullable Message message,
       boolean registry,
-      Map<String, String> fields) {}
+      Map<String, String> fields,
+      @Nullable Changelog changelog) {}
+
+  /**
+   * How the records at one end insert, update and delete the rows of a table.
+   *
+   * @param key the table's primary key; empty if the connector does not hold it
+   * @param keyFormat that of an upsert source's record keys, in a spec's words
+   * @param keyInValue whether a sink writes the key's fields into the value too
+   */
+  public record Changelog(
+      Form form, List<String> key, @Nullable String keyFormat, boolean keyInValue) {
+    /** What one record holds. */
+    public enum Form {
+      UPSERT,
+      DEBEZIUM,
+      DEBEZIUM_WITH_SCHEMA
+    }
+  }
 
   /**
    * A source. A duration is null if its watermark strategy shows none.
@@ -132,7 +151,7 @@ public record JobSketch(
       List<Map<String, String>> parsed,
       Map<String, List<String>> symbols) {
     private Input withSchema(@Nullable String schema) {
-      End framed = new End(end.operator, end.topic, schema, null, true, end.fields);
+      End framed = new End(end.operator, end.topic, schema, null, true, end.fields, end.changelog);
       return schema == null
           ? this
           : new Input(
@@ -176,8 +195,14 @@ public record JobSketch(
     OTHER
   }
 
-  /** A sink, with its delivery guarantee in the connector's words if it has one. */
-  public record Output(End end, Rows rows, @Nullable String guarantee, List<Flow> from) {}
+  /**
+   * A sink.
+   *
+   * @param guarantee its delivery guarantee in the connector's words, if it has one
+   * @param inDatabase whether it writes over JDBC to a kind of database that trials can run
+   */
+  public record Output(
+      End end, Rows rows, @Nullable String guarantee, List<Flow> from, boolean inDatabase) {}
 
   /** A stream between stages: an input's, a stage's, or a window's late one, by their places. */
   public record Flow(Origin origin, int index) {

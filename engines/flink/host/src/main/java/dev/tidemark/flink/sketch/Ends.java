@@ -11,6 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the topics and the shape of the records at a source or a sink. */
 final class Ends {
+  private static final String JDBC_CONNECTOR = "org.apache.flink.connector.jdbc.";
+
   private Ends() {}
 
   /** One for each topic, or one with no topic if the connector shows none. */
@@ -18,16 +20,14 @@ final class Ends {
       String operator,
       Object connector,
       @Nullable TypeSerializer<?> records,
-      Map<String, String> fields) {
+      Map<String, String> fields,
+      JobSketch.@Nullable Changelog changelog) {
     Contents contents = new Contents(connector, records);
     String schema = schema(contents);
     JobSketch.Message message = Messages.in(contents).orElse(null);
-    boolean registry =
-        new Contents(connector)
-            .all(Object.class, ".*")
-            .anyMatch(v -> v.getClass().getName().matches("(?!.*(Glue|protobuf)).*Registry.*"));
+    boolean registry = usesRegistry(connector);
     Function<@Nullable String, JobSketch.End> end =
-        topic -> new JobSketch.End(operator, topic, schema, message, registry, fields);
+        topic -> new JobSketch.End(operator, topic, schema, message, registry, fields, changelog);
     boolean kafka =
         ClassUtils.getAllSuperclasses(connector.getClass()).toString().contains(".kafka.")
             || connector.getClass().getName().contains(".kafka.");
@@ -40,9 +40,31 @@ final class Ends {
     return ends.isEmpty() || !kafka ? List.of(end.apply(null)) : ends;
   }
 
+  static boolean usesRegistry(Object holder) {
+    return new Contents(holder)
+        .all(Object.class, ".*")
+        .anyMatch(v -> v.getClass().getName().matches("(?!.*(Glue|protobuf)).*Registry.*"));
+  }
+
+  /**
+   * Whether a sink writes to PostgreSQL or MySQL. Flink's connector holds no address if a function
+   * makes its data source, and a sink of the job's own is known only by its address.
+   */
+  static boolean writesToDatabase(Object sink) {
+    Contents contents = new Contents(sink);
+    List<String> addresses =
+        contents.all(String.class, ".*").filter(text -> text.startsWith("jdbc:")).toList();
+    return addresses.isEmpty()
+        ? contents
+            .all(Object.class, ".*")
+            .anyMatch(part -> part.getClass().getName().startsWith(JDBC_CONNECTOR))
+        : addresses.stream().allMatch(url -> url.matches("jdbc:(postgresql|mysql):.*"));
+  }
+
+  /** That of the values. A table's connector may hold another for its keys. */
   private static @Nullable String schema(Contents contents) {
     return contents
-        .all(Object.class, ".*")
+        .all(Object.class, "(?!.*\\.key(Des|S)erialization\\b).*")
         .map(Ends::asSchema)
         .flatMap(Optional::stream)
         .findFirst()

@@ -17,9 +17,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.state.CheckpointListener;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.connector.sink2.SupportsCommitter;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
@@ -180,21 +182,21 @@ public final class Sketcher {
             .map(Enum::name)
             .orElse(commits(sink) ? "EXACTLY_ONCE" : null);
     String name = numbered(node);
+    Optional<TypeInformation<?>> elements =
+        unbound.elementsOf(graph.getSourceVertex(node.getInEdges().get(0)));
     List<JobSketch.End> ends =
         Ends.of(
             name,
             sink,
             node.getTypeSerializersIn()[0],
-            unbound
-                .elementsOf(graph.getSourceVertex(node.getInEdges().get(0)))
-                .map(Fields::of)
-                .orElse(Map.of()));
+            elements.map(Fields::of).orElse(Map.of()),
+            Changelogs.writtenBy(new Contents(sink), elements.orElse(null)));
     for (JobSketch.End other : ends.subList(1, ends.size())) {
       leftOut.add(
           "the sink \"%s\" also names the topic %s. If it writes there, add that output."
               .formatted(name, other.topic()));
     }
-    return Stream.of(new JobSketch.Output(ends.get(0), rows, guarantee, stages.into(node)));
+    return Stream.of(new JobSketch.Output(ends.get(0), rows, guarantee, stages.into(node), Ends.writesToDatabase(sink)));
   }
 
   /** The first operator of a sink that one of Apache's projects builds from several. */
