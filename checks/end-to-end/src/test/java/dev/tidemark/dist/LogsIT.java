@@ -26,7 +26,7 @@ import org.junit.jupiter.api.io.TempDir;
 class LogsIT {
   private static final String CLUSTER = "--cluster=c/client.yaml";
   private static final String TRADES =
-      "key: symbol, time: time, fields: {price: double 1..500, quantity: int 1..100}";
+      "key: symbol, time: time, time-unit: millis, fields: {price: double 1..500, quantity: int 1..100}";
 
   @TempDir Path parent;
 

@@ -62,7 +62,11 @@ class RecordedBugsIT {
   private static Harness open(String... sets) {
     Stream<String> files =
         Stream.of("trades", "limits")
-            .map(input -> "workload.inputs.%s.recorded=%s".formatted(input, folder.resolve(input)));
+            .flatMap(
+                input ->
+                    Stream.of(
+                        "workload.inputs.%s.recorded=%s".formatted(input, folder.resolve(input)),
+                        "contract.inputs.%s.time-unit=millis".formatted(input)));
     LoadedSpec loaded =
         SpecFile.load(Path.of(Tidemark.SPEC), Stream.concat(files, Stream.of(sets)).toList());
     return Harness.open(loaded.spec(), loaded.jars());

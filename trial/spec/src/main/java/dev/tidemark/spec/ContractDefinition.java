@@ -108,6 +108,10 @@ final class ContractDefinition {
               TEXT,
               "The field that holds the event time. Without one, only the record's timestamp in the log does."),
           optional(
+              "time-unit",
+              choice(TimeUnit.class),
+              "What `time` counts since 1970, where no schema or mapping says so. A [recorded](logs.md#recorded-inputs) input must say it. Generated times are by default in `millis`."),
+          optional(
               "timestamp",
               choice(Contract.Timestamp.class),
               "What a record's [timestamp in the log](workloads.md#timestamps) is. By default `send-time`, or `event-time` if there is no `time`."),

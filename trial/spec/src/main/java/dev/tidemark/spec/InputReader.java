@@ -51,6 +51,10 @@ final class InputReader {
           .error("a key has at most " + MAX_KEY_FIELDS + " fields, each of them once");
     }
     time = node.at("time").textOrNull();
+    if (time == null && node.at("time-unit").given()) {
+      throw node.at("time-unit")
+          .error("it is the unit of the field that 'time' names, so name one");
+    }
     envelope = new EnvelopeReader(node, folder);
     Map<String, Node> listed = node.at("versions").entries();
     if (listed.isEmpty()) {

@@ -110,6 +110,10 @@ final class LogsReader {
     } else if (from.given()) {
       throw origin.error("the input comes 'from' another job, so it cannot be recorded too");
     } else {
+      // A script's DDL says how each of its times is read.
+      if (!spec.pipeline().isScript()) {
+        TimeUnit.requireFor(input, terms);
+      }
       int partitions = feed.at("partitions").given() ? feed.at("partitions").asInt() : 1;
       recorded.put(name, origin.attempt(() -> record(origin, partitions, routes)));
     }

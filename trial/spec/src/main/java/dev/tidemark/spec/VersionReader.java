@@ -248,6 +248,7 @@ final class VersionReader {
       }
     }
     sources.putAll(mapped);
+    sources.replaceAll((column, syntax) -> TimeUnit.appliedTo(syntax, column(column), input));
     checkTemplate(sources.keySet());
     return place.attempt(
         () -> {

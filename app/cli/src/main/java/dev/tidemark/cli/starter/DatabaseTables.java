@@ -7,10 +7,13 @@ import dev.tidemark.spec.Assumption;
 import java.util.List;
 
 /**
- * The outputs whose sinks run on a database once the spec has their tables. A job does not hold
- * its tables' keys and constraints, which decide what a replay does, so the draft asks for them.
+ * The outputs whose sinks run on a database once the spec has their tables. A job does not hold its
+ * tables' keys and constraints, which decide what a replay does, so the draft asks for them.
  */
 record DatabaseTables(List<String> outputs) {
+  /** Only the table shows whether rows replace each other, so this line becomes a blank too. */
+  static final String GUARANTEE_WHILE_TRIED = "guarantee: exactly-once # of the stand-in";
+
   static DatabaseTables of(JobSketch job) {
     return new DatabaseTables(
         job.outputs().stream()
@@ -39,7 +42,16 @@ record DatabaseTables(List<String> outputs) {
           Yaml.quoted(output) + ": " + SpecOptions.FILL_IN,
           "its CREATE TABLE as production has it, with keys and constraints");
     }
+    Yaml guarantee = new Yaml();
+    guarantee.line(
+        3,
+        "guarantee: " + SpecOptions.FILL_IN,
+        "exactly-once, at-least-once, or upsert with its `key` if rows overwrite each other");
     String pipeline = job.pipeline();
-    return pipeline + yaml + draft.substring(pipeline.length());
+    return pipeline
+        + yaml
+        + draft
+            .substring(pipeline.length())
+            .replace(GUARANTEE_WHILE_TRIED, guarantee.toString().strip());
   }
 }

@@ -165,7 +165,9 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       }
       return new Draft(
           tables.askedIn(drafted, job) + assumptions(List.of(), survey),
-          spec.leftOut(), "", Optional.of(String.valueOf(refusal.getMessage())));
+          spec.leftOut(),
+          "",
+          Optional.of(String.valueOf(refusal.getMessage())));
     }
   }
 
@@ -214,7 +216,10 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static String assumptions(List<Hazard> hazards, Survey survey) {
     Yaml yaml = new Yaml();
     if (survey.inputs().stream().anyMatch(DraftedInput::isCdc)) {
-      yaml.weaken(1, Assumption.NO_NULL_VALUES + ": true", "a CDC source gives no tombstones. Does no other input?");
+      yaml.weaken(
+          1,
+          Assumption.NO_NULL_VALUES + ": true",
+          "a CDC source gives no tombstones. Does no other input?");
     }
     hazards.stream()
         .map(Hazard::assumption)

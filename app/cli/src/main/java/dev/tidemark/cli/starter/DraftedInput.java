@@ -61,12 +61,12 @@ final class DraftedInput {
 
   private List<Field> fitForAKey() {
     return samples.fields().stream()
-            .filter(
-                field ->
-                    (isWhole(field) || field.type().kind() == Type.Kind.TEXT)
-                        && field.draw() != Field.Draw.TIME
-                        && !time.equals(Optional.of(field.name())))
-            .toList();
+        .filter(
+            field ->
+                (isWhole(field) || field.type().kind() == Type.Kind.TEXT)
+                    && field.draw() != Field.Draw.TIME
+                    && !time.equals(Optional.of(field.name())))
+        .toList();
   }
 
   /** A changelog must have one, so where only the database knows it, a person confirms a guess. */
@@ -171,7 +171,8 @@ final class DraftedInput {
           "the job cannot read these records: correct them and delete this line, or name a Codec");
     }
     // Each table describes a primary key of its own.
-    layout(keyed || isChangelog() ? key : List.of(), equals(first) || isChangelog()).write(topic, yaml);
+    layout(keyed || isChangelog() ? key : List.of(), equals(first) || isChangelog())
+        .write(topic, yaml);
     if (!hasUnknownTime() && eventTime) {
       watermarks(yaml);
     }

@@ -91,7 +91,8 @@ final class Layouts {
     Map<String, String> leaves = new LinkedHashMap<>(members);
     leaves
         .keySet()
-        .removeIf(name -> members.keySet().stream().anyMatch(other -> other.startsWith(name + ".")));
+        .removeIf(
+            name -> members.keySet().stream().anyMatch(other -> other.startsWith(name + ".")));
     return leaves;
   }
 

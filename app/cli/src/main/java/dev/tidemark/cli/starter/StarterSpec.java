@@ -290,6 +290,10 @@ final class StarterSpec {
       upsert(table);
       return;
     }
+    if (output.inDatabase()) {
+      yaml.line(3, DatabaseTables.GUARANTEE_WHILE_TRIED);
+      return;
+    }
     boolean weaker = output.guarantee() != null && !output.guarantee().equals("EXACTLY_ONCE");
     yaml.confirm(
         3,

@@ -12,30 +12,38 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class DraftedLinesTest {
-  private static JobSketch.End end(String topic) {
-    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "float"), null);
+  private static JobSketch.End end(String topic, JobSketch.@Nullable Changelog changelog) {
+    return new JobSketch.End(topic, topic, null, null, false, Map.of("price", "float"), changelog);
   }
 
-  @ParameterizedTest
-  @CsvSource({"COMPARE, tolerance:", "STAGES, tolerance:", "WINDOW, lineage: values-only"})
-  void onlyAnEditConfirmsALineThatChecksLess(StarterSpec.Form form, String setting) {
+  private static String draft(StarterSpec.Form form, JobSketch.@Nullable Changelog written) {
     JobSketch.Input input =
         new JobSketch.Input(
-            end("trades"), null, null, 1, Set.of(), List.of(), List.of(), List.of(), Map.of());
+            end("trades", null),
+            null,
+            null,
+            1,
+            Set.of(),
+            List.of(),
+            List.of(),
+            List.of(),
+            Map.of());
     JobSketch job =
         new JobSketch(
             List.of(input),
             List.of(
                 new JobSketch.Output(
-                    end("sums"),
+                    end("sums", written),
                     JobSketch.Rows.RESULTS,
                     null,
-                    List.of(new JobSketch.Flow(JobSketch.Flow.Origin.INPUT, 0)), false)),
+                    List.of(new JobSketch.Flow(JobSketch.Flow.Origin.INPUT, 0)),
+                    false)),
             List.of(),
             List.of(new JobSketch.Join("join", Map.of())),
             List.of(),
@@ -45,11 +53,31 @@ class DraftedLinesTest {
             List.of(),
             Map.of());
     Survey survey = new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())));
+    return new StarterSpec(survey, form, Map.of()).write("");
+  }
 
-    assertThat(new StarterSpec(survey, form, Map.of()).write("").lines())
+  @ParameterizedTest
+  @CsvSource({"COMPARE, tolerance:", "STAGES, tolerance:", "WINDOW, lineage: values-only"})
+  void onlyAnEditConfirmsALineThatChecksLess(StarterSpec.Form form, String setting) {
+    assertThat(draft(form, null).lines())
         .filteredOn(line -> line.contains(setting))
         .isNotEmpty()
         .allMatch(DraftMark.BY_HAND::isIn);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"COMPARE, true, false", "STAGES, true, true", "WINDOW, false, true"})
+  void anUpsertHasTheLinesThatItsKindOfContractTakes(
+      StarterSpec.Form form, boolean hasKey, boolean saysWhatItWrites) {
+    String draft =
+        draft(
+            form,
+            new JobSketch.Changelog(
+                JobSketch.Changelog.Form.UPSERT, List.of("a", "b"), null, true));
+
+    assertThat(draft).contains("guarantee: upsert");
+    assertThat(draft.contains("key: [a, b]")).isEqualTo(hasKey);
+    assertThat(draft.contains("writes: each-update")).isEqualTo(saysWhatItWrites);
   }
 
   @ParameterizedTest

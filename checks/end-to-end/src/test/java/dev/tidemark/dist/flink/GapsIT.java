@@ -138,7 +138,9 @@ class GapsIT {
                         "{\"key\": \"a\", \"time\": %d, \"amount\": 1}\n"
                             .formatted(1_767_600_000_000L + 5_000L * n))
                 .collect(Collectors.joining()));
-        List<String> recorded = List.of(CALM, "workload.inputs.events.recorded=events.jsonl");
+        List<String> recorded =
+            List.of(
+                CALM, EVENTS + "time-unit=millis", "workload.inputs.events.recorded=events.jsonl");
         check(
             "no record has that field",
             run(

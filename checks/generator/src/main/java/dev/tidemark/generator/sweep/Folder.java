@@ -53,6 +53,10 @@ public final class Folder {
           path.resolve(each.name() + ".jsonl"),
           RecordedTrades.lines(each.job(), each.isPunctual()));
       Relay.at(spec, "workload", "inputs", "trades").put("recorded", each.kind() + ".jsonl");
+      Map<String, Object> trades = Relay.at(spec, "contract", "inputs", "trades");
+      if (trades.containsKey("time")) {
+        trades.put("time-unit", "millis");
+      }
     }
     List<Map<String, Object>> chain =
         new ArrayList<>(each.origin() == Origin.CHAINED ? Relay.specs(each) : List.of());

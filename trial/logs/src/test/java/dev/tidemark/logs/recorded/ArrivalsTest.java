@@ -35,7 +35,8 @@ class ArrivalsTest {
   private static final long HOUR = 3_600_000;
   private static final int RECORDS = 1_000;
   private static final int PARTITIONS = 4;
-  private static final String TIMED = "{key: k, time: at, max-ahead: 1h, unreadable: dropped}";
+  private static final String TIMED =
+      "{key: k, time: at, time-unit: millis, max-ahead: 1h, unreadable: dropped}";
   private static final String COMPARED = "compare: fault-free, outputs: {rows: {}}";
 
   @TempDir Path folder;
@@ -127,7 +128,9 @@ class ArrivalsTest {
     IntStream.range(after, RECORDS).forEach(n -> stamps[n] += silentHours * HOUR);
     for (String watermarks : List.of("5s", "{disorder: 5s, idleness: 1m}")) {
       Workload played =
-          play("log: {key: k, time: at, watermarks: %s}".formatted(watermarks), stamps);
+          play(
+              "log: {key: k, time: at, time-unit: millis, watermarks: %s}".formatted(watermarks),
+              stamps);
       for (int tenth = 1; tenth < 10; tenth++) {
         long millis = played.traffic().atMillis(played.durationMillis() * tenth / 10);
         assertThat(
@@ -156,7 +159,8 @@ class ArrivalsTest {
   @CsvSource({"0, 1", "1, 1", "0, 7200000"})
   void aRecordedTableLeavesGeneratedEventsTheirSpan(int place, long stepMillis) throws IOException {
     String inputs = place == 0 ? "pay: %s, log: {key: k}" : "log: {key: k}, pay: %s";
-    Workload played = play(inputs.formatted("{key: k, time: at}"), stamps(stepMillis));
+    Workload played =
+        play(inputs.formatted("{key: k, time: at, time-unit: millis}"), stamps(stepMillis));
 
     assertThat(
             IntStream.range(0, played.partitions(place))
@@ -171,7 +175,7 @@ class ArrivalsTest {
     Scenarios all =
         scenarios(
             """
-            inputs: {pay: {key: k, time: at, watermarks: 5s, fields: {n: long 1..1e9}, filter: n > 777}, log: {key: k, watermarks: 5s}},
+            inputs: {pay: {key: k, time: at, time-unit: millis, watermarks: 5s, fields: {n: long 1..1e9}, filter: n > 777}, log: {key: k, watermarks: 5s}},
               window: {tumbling: 1m, late: dropped, input: pay}, outputs: {rows: {fields: {k: key, end: window.end, n: sum(n)}}}\
             """,
             stamps(1));
@@ -187,7 +191,7 @@ class ArrivalsTest {
     Scenarios all =
         scenarios(
             """
-            inputs: {log: {key: k, time: at, watermarks: 5s, fields: {n: long 1..1e9}, filter: n > 777}},
+            inputs: {log: {key: k, time: at, time-unit: millis, watermarks: 5s, fields: {n: long 1..1e9}, filter: n > 777}},
               window: {tumbling: 1m, late: dropped}, outputs: {rows: {fields: {k: key, end: window.end, n: sum(n)}}}\
             """,
             stamps(1));

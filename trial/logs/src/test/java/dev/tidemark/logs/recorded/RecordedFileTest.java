@@ -70,7 +70,7 @@ class RecordedFileTest {
       """;
   private static final String AVRO = "{schema: trade.avsc, key: account, time: at, watermarks: 5s}";
   private static final String JSON =
-      "{key: account, time: at, fields: {price: decimal 0.01..99.99, note: string or null}, watermarks: 5s}";
+      "{key: account, time: at, time-unit: millis, fields: {price: decimal 0.01..99.99, note: string or null}, watermarks: 5s}";
   private static final String FIRST =
       "{\"account\": \"Zoë\", \"at\": 1767600000000, \"price\": 12.5}";
 
@@ -215,6 +215,37 @@ class RecordedFileTest {
         .containsExactly("{account=Zoë, at=1767600000000, note=x, price=12.50}");
     assertThat(values(AVRO, text.replace("\uFEFF", "").getBytes(StandardCharsets.UTF_16)))
         .isEqualTo(values(AVRO, text.getBytes(UTF_8)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          time-unit: millis                                            | 1767600000000
+          time-unit: seconds                                           | 1767600000
+          time-unit: seconds, versions: {v1: {fields: {at: at as text}}} | "1767600000"
+          versions: {v1: {fields: {at: at as seconds}}}                | 1767600000
+          versions: {v1: {fields: {at: at / 1000}}}                    | 1767600000
+          versions: {v1: {fields: {at: at * 1000}}}                    | 1767600000000000
+          time-unit: seconds, versions: {v1: {fields: {at: at * 1000}}} | 1767600000000000
+          """)
+  void aTimeIsReadInTheUnitThatTheSpecSays(String terms, String time) throws IOException {
+    assertThat(values("{time: at, " + terms + "}", ("{\"at\": " + time + "}").getBytes(UTF_8)))
+        .containsExactly("{at=1767600000000}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "{time: at}",
+        "{time: at, versions: {v1: {fields: {when: at as text}}}}",
+        "{time: at, versions: {v1: {}, v2: {fields: {when: at as iso}}}}",
+        "{time: cents, schema: trade.desc, message: Trade}"
+      })
+  void aRecordingWhoseTimeIsABareNumberIsRefusedWithTheLineThatSaysItsUnit(String input) {
+    assertThatThrownBy(() -> values(input, "{\"at\": 1767600000}".getBytes(UTF_8)))
+        .hasMessageContainingAll("contract.inputs.trades.time", "'time-unit: seconds'");
   }
 
   @ParameterizedTest

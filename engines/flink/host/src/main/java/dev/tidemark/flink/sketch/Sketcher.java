@@ -196,7 +196,9 @@ public final class Sketcher {
           "the sink \"%s\" also names the topic %s. If it writes there, add that output."
               .formatted(name, other.topic()));
     }
-    return Stream.of(new JobSketch.Output(ends.get(0), rows, guarantee, stages.into(node), Ends.writesToDatabase(sink)));
+    return Stream.of(
+        new JobSketch.Output(
+            ends.get(0), rows, guarantee, stages.into(node), Ends.writesToDatabase(sink)));
   }
 
   /** The first operator of a sink that one of Apache's projects builds from several. */

@@ -123,7 +123,11 @@ final class SourceSketch {
         Fields.of(
             typed.equals(node) ? connector.site().elements() : job.elementsOf(typed).orElseThrow());
     return Ends.of(
-            connector.site().name(), connector.source(), typed.getTypeSerializerOut(), fields, Changelogs.readBy(source, connector.site().elements()))
+            connector.site().name(),
+            connector.source(),
+            typed.getTypeSerializerOut(),
+            fields,
+            Changelogs.readBy(source, connector.site().elements()))
         .stream()
         .map(
             end ->

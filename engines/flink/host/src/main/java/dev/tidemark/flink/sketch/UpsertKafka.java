@@ -59,10 +59,15 @@ final class UpsertKafka {
         Form.UPSERT, key.stream().map(names::get).toList(), null, value.containsAll(key));
   }
 
-  /** Gives the columns of a record's key or value their format's names, and returns their places. */
+  /**
+   * Gives the columns of a record's key or value their format's names, and returns their places.
+   */
   private static List<Integer> rename(List<String> names, Contents serializer, String part) {
     List<Integer> places =
-        Stream.of(serializer.first(RowData.FieldGetter[].class, "\\." + part + "FieldGetters").orElseThrow())
+        Stream.of(
+                serializer
+                    .first(RowData.FieldGetter[].class, "\\." + part + "FieldGetters")
+                    .orElseThrow())
             .map(UpsertKafka::placeOf)
             .toList();
     serializer
@@ -70,7 +75,9 @@ final class UpsertKafka {
         .map(RowType::getFieldNames)
         .filter(own -> own.size() == places.size())
         .ifPresent(
-            own -> IntStream.range(0, own.size()).forEach(at -> names.set(places.get(at), own.get(at))));
+            own ->
+                IntStream.range(0, own.size())
+                    .forEach(at -> names.set(places.get(at), own.get(at))));
     return places;
   }
 
