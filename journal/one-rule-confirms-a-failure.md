@@ -52,7 +52,7 @@ Of 3,000 histories, the two above broke a promise. After their fix I ran those t
 
 ## Tests that changed
 
-The simulation used to demand that any run which one sound worker could finish is not abandoned, but for a throwing job. That no longer holds by design. It now allows an unconfirmed failure only where it can tell from the true executions that the machines cannot decide, and demands an answer once the operator has acted. Its check that two machines are heeded now holds across elections and faults, and for exceptions.
+The simulation used to demand that any run which one sound worker could finish is not abandoned, but for a throwing job. That no longer holds by design. It now allows an unconfirmed failure only where it can tell from the true executions that the machines cannot decide, and demands an answer once the operator has acted. Its check that two machines are heeded now holds across elections and faults, and for exceptions. One submission may complete as two runs only if a seed was open, and the commit had no failure, when the second was accepted. At first I waived that rule for any commit that had ever had an unconfirmed result, which a model that read the change found too wide.
 
 `one-sick-worker` waits for "throws on machine third" in place of "throws on worker third". The fault suite states one witness when it has one real worker.
 

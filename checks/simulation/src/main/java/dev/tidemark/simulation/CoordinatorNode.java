@@ -77,13 +77,16 @@ final class CoordinatorNode {
                 .map(run -> run.plan().commit())
                 .filter(id -> !cluster.knows(id))
                 .forEach(id -> cluster.bound(queries.commit(id)));
+    Effects.Listener runs =
+        effects ->
+            effects.runs().forEach(run -> cluster.promises.changed(run.plan().id(), queries));
     LogMember log =
         new LogMember(
             host,
             process,
             url,
             cluster.log,
-            new Ledger(store, List.of(commits, leadership, watchers), () -> true));
+            new Ledger(store, List.of(commits, runs, leadership, watchers), () -> true));
     Executor pool = task -> process.after(cluster.events.between(0, 3), task);
     Proposer proposer = new Proposer(log, queries, pool);
     services =

@@ -60,8 +60,10 @@ final class Promises {
   /** By commit, when a failure of it was first acknowledged. */
   private final Map<String, Long> failedAtMillis = new HashMap<>();
 
-  /** The commits that have had an unconfirmed failure, which a new run may take up. */
-  private final Set<String> doubted = new HashSet<>();
+  private final Set<String> begun = new HashSet<>();
+
+  /** Runs that were accepted while a seed of their commit was open, and it had no failure. */
+  private final Set<String> retaking = new HashSet<>();
 
   final Corroborations corroborations = new Corroborations();
   private History.@Nullable Breach breach;
@@ -130,7 +132,6 @@ final class Promises {
         if (isConclusive(verdict) && !isDistrusted) {
           corroborations.unconfirmed(
               report.results().get(i).commit(), verdict, cluster.events.nowMillis());
-          doubted.add(report.results().get(i).commit());
         }
         continue;
       }
@@ -193,6 +194,21 @@ final class Promises {
         Promise.NO_FALSE_PASS,
         "A machine's exception became a verdict",
         verdict);
+  }
+
+  /** A replica has just applied an entry that changed the run. The first such entry began it. */
+  void changed(String run, Queries state) {
+    if (!begun.add(run)) {
+      return;
+    }
+    RunStatus first = state.status(run, any -> Optional.empty());
+    if (!first.unconfirmed().isEmpty()
+        && begun.stream()
+            .map(other -> state.status(other, any -> Optional.empty()))
+            .filter(other -> other.commitId().equals(first.commitId()))
+            .noneMatch(other -> other.failed() + other.failedReruns() > 0)) {
+      retaking.add(run);
+    }
   }
 
   void accepted(Submission submission, Pipeline pipeline, RunStatus run) {
@@ -395,8 +411,8 @@ final class Promises {
               commit);
           require(
               run.state() != RunStatus.State.COMPLETE
-                  || standing.put(List.of(run.commit(), submission.options().trials()), id) == null
-                  || doubted.contains(run.commitId()),
+                  || retaking.contains(id)
+                  || standing.put(List.of(run.commit(), submission.options().trials()), id) == null,
               Promise.ONE_VERDICT_PER_SEED,
               "One submission completed as two runs",
               id);

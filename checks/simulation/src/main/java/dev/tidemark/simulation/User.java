@@ -134,7 +134,12 @@ final class User {
     }
     if (!done) {
       // An alarm ends each new run at once, and nobody would try again ten times a second.
-      process.after(run.state() == RunStatus.State.ABANDONED ? RETRY_MILLIS : 0, this::submit);
+      if (run.state() == RunStatus.State.ABANDONED
+          && String.valueOf(run.reason()).startsWith("Determinism alarm")) {
+        process.after(RETRY_MILLIS, this::submit);
+      } else {
+        submit();
+      }
     }
   }
 

@@ -75,6 +75,19 @@ class SickWorkersTest {
     assertThat(ended.outcome()).isEqualTo(Result.PASS);
   }
 
+  @Test
+  void oneSickAndOneSoundWorkerFailNoRightJob_whichPassesOnceTheSickOneIsDistrusted() {
+    fleet.add(1, 2, 50).get(0).verdict = DISK_ERROR;
+    fleet.add(1, 2, 500);
+
+    RunStatus tied = fleet.finish(fleet.submit("a", 200));
+    assertThat(tied.outcome()).isEqualTo(Result.INCONCLUSIVE);
+    assertThat(tied.failed()).isZero();
+
+    fleet.change(Trust.Change.distrusting("worker-0"));
+    assertThat(fleet.finish(fleet.submit("a", 200)).outcome()).isEqualTo(Result.PASS);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.01, 1})
   void aSickWorkerDoesNotConfirmItselfWhileTheSoundOnesAreAway(double recheck) {
