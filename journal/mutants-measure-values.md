@@ -41,3 +41,28 @@ Trials of over 200,000 events play only at one seed in 16 and below 64. A run's 
 
 - The variation changed only the first event of each partition at first, since it drew a draft while it walked the same buffer. The search still told 234 of 245 mutants apart, which hid that. The end-to-end script with `ABS(SUM(qty))` showed it.
 - A mutant that loses a join's key pairs all rows with all, and nothing bounds a join's steps. Such mutants are not made. Any trial shows them.
+- A model's copy at first saw the real environment, since only the job's own loader rewrites classes. A model that read a variable could not be made. The copies now pass through the sandbox's rewriting. The aiming's copies still do not.
+- Each scene at first had its own turn in the sandbox, and loaded each mutant of a model anew. Seven jobs of the corpus then took 245 CPU-seconds, and 50 with one turn for the whole search.
+- An endless mutant of a model was at first left uncounted, and so was tried again on every scene, for minutes. It now counts once it has taken 20 times the model's steps.
+- Scenes had fewer keys than the spec, and a team's generator divided by `keys / 4`. A sweep of right jobs found that, and the corpus had not. With a generator, scenes now have the spec's keys, and one that it refuses is left out.
+
+## What was measured
+
+The machine was heavily loaded, so the times are CPU times of single runs.
+
+| What | Result |
+|---|---|
+| The probe's 40 queries, with the first search | 245 mutants, and 235 told apart. By a model's reading 7 of the other 10 are equivalent or need nearly equal doubles, and 3 are real: a limit on a product that is one cent higher, and two roundings of a product of three fields |
+| The same, time for one query | Up to 1 s to compile its mutants, and up to 2 s to search |
+| Each mutant as a Flink script, for 2 drawn contracts | 20 counted mutants failed, and 7 survivors passed. The aim was 100 contracts, which `MutantsAsJobsIT` runs with `-Dcontracts=100` |
+| The corpus, before models had mutants | No right job turned. Two wrong jobs that had passed at one seed fail there now |
+| `reference`, 100 small trials in one JVM | 41.8 s in all, of which 0.6 s played its one scene, and 0.7 s searched. With 200 trials on 8 runners the play would be about 5% |
+| `flink-changelog` and `flink-desks`, just after a cold first trial | They searched for 0.8 s and 12.6 s, and played for 4.3 s and 5.2 s, with the compiler's threads counted. `flink-desks` has a model and a generator, so each runner searches |
+
+## What is left
+
+- **No special case was deleted.** The first scenes are aimed by the same code, so `Signs`, `TimeSamples` and the rest still supply inputs. `Witnesses` and the models' reaches also owe what needs a trial of full size, or a log. To delete one, turn it off, and require the same survivors on the 40 queries and on the corpus.
+- **Recorded and chained inputs have no scenes.** Their results say so. `GeneratedTwin` could play the scenes, with its rule that a failure on generated events is only undecided. A short recording that misses a join's bound is still not named.
+- **Isolated runners, and contracts with the user's classes, search again in each runner that plays.** A worker could keep a commit's programme, and hand it to that commit's runners.
+- **The cache has no test,** and its files are never removed. Each has a few kilobytes.
+- [A script's `DECIMAL` is never negative in a scene](bugs/scripts-decimal-is-never-negative-in-a-scene.md).

@@ -8,6 +8,8 @@ import dev.tidemark.spec.SpecFile;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.mutants.Programme;
 import dev.tidemark.workload.mutants.SceneSearch;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,7 +39,10 @@ class QueryMutantsTest {
 
   private record Searched(Spec spec, List<String> sets, Query query, Programme programme) {
     static Searched of(String sql, String... sets) {
-      Spec spec = specOf(sql, sets);
+      return of(specOf(sql, sets), sets);
+    }
+
+    static Searched of(Spec spec, String... sets) {
       Query query = new Query(spec.contract(), "out");
       return new Searched(
           spec,
@@ -147,6 +153,27 @@ class QueryMutantsTest {
     assertThat(Searched.of("SELECT v FROM o WHERE v <= 500").scenes())
         .isNotEmpty()
         .allMatch(scene -> scene.freed() == null);
+  }
+
+  @Test
+  void aScriptsDecimalIsNeverNegativeInAScene(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        CREATE TABLE o (k STRING, price DECIMAL(10, 2)) WITH ('connector' = 'kafka', 'topic' = 'o', 'format' = 'json');
+        CREATE TABLE `out` (price DECIMAL(10, 2)) WITH ('connector' = 'kafka', 'topic' = 'out', 'format' = 'json');
+        INSERT INTO `out` SELECT price FROM o WHERE price <= 500;
+        """);
+    String yaml =
+        """
+        pipeline: {sql: job.sql}
+        workload: {events: 1000, keys: 20}
+        contract: {outputs: {out: {query: SELECT price FROM o WHERE price BETWEEN 0 AND 500}}}
+        """;
+
+    assertThat(Searched.of(SpecFile.parse(yaml, folder, List.of())).survivors())
+        .as("expected to fail: scripts-decimal-is-never-negative-in-a-scene")
+        .anyMatch(name -> name.endsWith("-> price <= 500 in the query of out"));
   }
 
   @Test

@@ -64,7 +64,8 @@ public record Scene(
   public static Scene of(Spec spec, int events, int keys, int spanDivisor, boolean varied) {
     WorkloadSpec whole = spec.workload();
     int count = (int) Math.min(events, whole.events());
-    int fewestKeys = keys;
+    // A user's generator may deal out the spec's keys in a way that needs them all.
+    int fewestKeys = whole.generator() == null ? keys : whole.keys();
     long spanMillis = Math.max(SHORTEST_SPAN_MILLIS, whole.spanMillis() / spanDivisor);
     for (var input : feedsOf(spec, count).entrySet()) {
       Feed feed = input.getValue();

@@ -25,6 +25,7 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -246,17 +247,38 @@ public final class Scenarios {
 
   /**
    * The events that a trial of a scene would have. These must be the scenarios of one of its size.
+   * It is empty if the user's generator or logic, which was written for the spec's size, throws.
    */
-  public SceneEvents eventsOf(Scene scene, ClassLoader userCode) {
+  public Optional<SceneEvents> eventsOf(Scene scene, ClassLoader userCode) {
     UserCode user = new UserCode(model.spec(), userCode);
     Formats formats = formatsOf(scene.seed(), user);
     Model drawn = model.playing(scene).forSeed(scene.seed(), formats.texts());
     SeededWorkload events =
         new SeededWorkload(drawn, scene.seed(), 0, formats, user, new BoundaryWatch());
+    if (hasOwnEvents() && !canMakeAll(events)) {
+      return Optional.empty();
+    }
     if (model.spec().contract().basis() != Contract.Basis.MODEL) {
       events.dropFilters();
     }
-    return new SceneEvents(drawn.spec(), events, events.forAiming(drawn), formats.texts());
+    return Optional.of(
+        new SceneEvents(drawn.spec(), events, events.forAiming(drawn), formats.texts()));
+  }
+
+  private boolean canMakeAll(Workload workload) {
+    Event event = workload.newEvent();
+    try {
+      for (int input = 0; input < model.inputs().size(); input++) {
+        for (int partition = 0; partition < workload.partitions(input); partition++) {
+          for (int offset = 0; offset < workload.length(input, partition); offset++) {
+            workload.load(EventIds.of(input, partition, offset), event);
+          }
+        }
+      }
+      return true;
+    } catch (RuntimeException | AssertionError refused) {
+      return false;
+    }
   }
 
   private Workload withLogs(Workload seeded, long seed, @Nullable PlayedLog[] played) {

@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.api.contract.EventGenerator;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
@@ -88,6 +89,29 @@ class RuleMutantsTest {
 
     assertThat(programme.mutants()).contains("n >= 2 -> n > 2 in the filter of long-ones");
     assertThat(survivorsOf(programme)).isEmpty();
+  }
+
+  /** It needs a key for each partition, and refuses the amount that a mutant needs. */
+  public static final class Dealer implements EventGenerator {
+    @Override
+    public void generate(String input, Draft event) {
+      int perPartition = event.keys() / 8;
+      event.setKey(event.partition() * perPartition + (int) (event.offset() % perPartition));
+      if (event.offset() == 0 && event.getLong("v") < 0) {
+        throw new IllegalStateException("no account begins in debt");
+      }
+    }
+  }
+
+  @Test
+  void aGeneratorKeepsTheSpecsKeys_andASceneThatItRefusesIsLeftOut() {
+    Programme programme =
+        searched(
+            WINDOW.formatted("abs(sum(v)) + abs(sum(qty))"),
+            "workload.keys=16",
+            "workload.generator=" + Dealer.class.getName());
+
+    assertThat(programme.scenes()).isNotEmpty().allMatch(each -> each.scene().keys() == 16);
   }
 
   @Test

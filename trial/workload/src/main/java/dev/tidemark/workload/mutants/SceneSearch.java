@@ -166,7 +166,12 @@ public final class SceneSearch {
     Scenarios scenarios =
         bySize.computeIfAbsent(scene.drawn(0, null), any -> scenariosOf.apply(any.appliedTo(spec)));
     Supplier<BitSet> answer =
-        userCode.run(loader -> mutants.toldApartBy(scenarios.eventsOf(scene, loader), asked));
+        userCode.run(
+            loader ->
+                scenarios
+                    .eventsOf(scene, loader)
+                    .map(events -> mutants.toldApartBy(events, asked))
+                    .orElse(BitSet::new));
     return answer.get();
   }
 }
