@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.SeenJob;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
 import java.nio.file.Files;
@@ -124,6 +125,15 @@ class GapsIT {
               WINDOW,
               List.of(CALM, "contract.outputs.results.filter=count() < 900"),
               "assume.unreached-boundaries=[count() < 900]");
+      case UNPLAYED_SCENE -> {
+        String[] large = {CALM, "workload.events=200001"};
+        TimeRun playing = TimeRun.ofSeed(folder, WINDOW, 100L * Scene.SEEDS_PER_PLAY, large);
+        TimeRun other = TimeRun.ofSeed(folder, WINDOW, 100L * Scene.SEEDS_PER_PLAY + 1, large);
+        check(
+            "play their scenes only at one seed in",
+            other,
+            new TimeRun(List.of(other.verdicts().get(0), playing.verdicts().get(0))));
+      }
       case LAST_DELETE ->
           check(
               "no key ended with one",
