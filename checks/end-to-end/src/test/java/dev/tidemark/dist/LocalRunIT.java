@@ -70,7 +70,7 @@ class LocalRunIT {
 
   @Test
   void aReplayThatDiffersFromTheSavedDigestsSaysSoLoudly() throws Exception {
-    tidemark.run("run", SPEC, SMALL, "--trials=1", "--seed=987654").expect(0);
+    tidemark.run("run", SPEC, SMALL, "--trials=1", "--seed=987654", "--no-extra-seed").expect(0);
     for (Path saved : Folders.list(Tidemark.CACHE.resolve("history-1"))) {
       String text = saved.toString().endsWith(".jsonl") ? Files.readString(saved) : "";
       if (text.contains("\"987654\"")) {
