@@ -238,7 +238,12 @@ class NeverWritesIT {
   @Test
   void aLongWindowDoesNotExcuseAnotherOutputsTimer() throws Exception {
     assertThat(besideAWeeklyWindow("PT16H").shortfall()).contains("output results");
-    assertThat(besideAWeeklyWindow("PT1M").shortfall()).doesNotContain("output");
+    // A comparison with no faults proves nothing of any rows, but neither output is missed.
+    assertThat(besideAWeeklyWindow("PT1M").shortfall().lines())
+        .filteredOn(line -> line.contains("output"))
+        .singleElement()
+        .asString()
+        .contains("every output: nothing was proved of any");
   }
 
   private TimeRun besideAWeeklyWindow(String firesAfter) throws Exception {
