@@ -23,6 +23,8 @@ class PendingWorkTest {
       one.execute(a); one.submit(b); -> |ab|
       one.submit(a).get(); one.submit(b); -> a|ab|
       one.submit(a); one.submit(b).get(1, TimeUnit.SECONDS); -> ab|ab|
+      one.submit(a); two.submit(b); two.submit(c).get(); -> bc|bca|
+      Future<?> first = one.submit(a); two.submit(b); first.get(); -> ba|ba|
       CompletableFuture.runAsync(a, one).thenRunAsync(b, one).join(); -> ab|ab|
       one.execute(() -> { one.execute(c); a.run(); }); one.execute(b); -> |ab|
       var done = new CountDownLatch(1); one.execute(a); one.execute(done::countDown); one.execute(b); done.await(); -> a|ab|
@@ -58,6 +60,7 @@ class PendingWorkTest {
       final StringBuffer done = new StringBuffer();
       final Runnable a = adds(done, "a"), b = adds(done, "b"), c = adds(done, "c");
       final ExecutorService one = Executors.newSingleThreadExecutor();
+      final ExecutorService two = Executors.newSingleThreadExecutor();
       final List<Integer> batch = new ArrayList<>();
       final ConcurrentLinkedQueue<Integer> queue = new ConcurrentLinkedQueue<>();
       int plain;
@@ -138,6 +141,11 @@ class PendingWorkTest {
               @Override
               public void runAside(Runnable work) {
                 work.run();
+              }
+
+              @Override
+              public int draw(int bound) {
+                return bound - 1;
               }
             });
     try {

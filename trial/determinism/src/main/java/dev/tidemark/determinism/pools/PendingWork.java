@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one task has handed to executors, and they have not begun. It runs oldest first, in a later
+ * What one task has handed to executors, and they have not begun. Each runs its oldest first, in a later
  * step of that task, or earlier if the task waits. So it can be pending at a barrier, and a crash
  * loses it.
  */
@@ -25,6 +25,9 @@ public final class PendingWork {
 
     /** Runs the work now, as something that the record in the task's hands has not caused. */
     void runAside(Runnable work);
+
+    /** A number below the bound, from the seed. */
+    int draw(int bound);
   }
 
   /**
@@ -39,6 +42,9 @@ public final class PendingWork {
   private boolean awaitsStep;
   private boolean hasSlept;
   private boolean closes;
+
+  /** Some work of the executor that goes on while the task waits. */
+  private Pools.@Nullable Work favoured;
 
   public PendingWork(Task task) {
     this.task = task;
@@ -69,6 +75,7 @@ public final class PendingWork {
     entries.add(new Entry(work, enqueue(work)));
     announce();
     hasSlept = false;
+    favoured = null;
     if (!awaitsStep) {
       awaitsStep = true;
       task.stepWithin(Long.MAX_VALUE);
@@ -107,9 +114,32 @@ public final class PendingWork {
     }
   }
 
-  /** Runs as little as may end the wait, and returns whether there was any. */
+  /**
+   * Runs as little as may end the wait, and returns whether there was any. One executor goes on
+   * while the others stall, or waiting for one would pass for waiting for all. What the task waits
+   * for is not known here, so the seed chooses that executor.
+   */
   boolean callerWaits() {
-    return runOldest(any -> true);
+    if (runFavoured()) {
+      return true;
+    }
+    List<Pools.Work> oldestOfEach = new ArrayList<>();
+    for (Entry entry : entries) {
+      if (!isBusy(entry.work.pool)
+          && oldestOfEach.stream().noneMatch(work -> isOf(work.pool, entry.work.pool))) {
+        oldestOfEach.add(entry.work);
+      }
+    }
+    if (oldestOfEach.isEmpty()) {
+      return false;
+    }
+    favoured = oldestOfEach.get(oldestOfEach.size() == 1 ? 0 : task.draw(oldestOfEach.size()));
+    return runFavoured();
+  }
+
+  private boolean runFavoured() {
+    Pools.Work sample = favoured;
+    return sample != null && runOldest(entry -> isOf(entry.work.pool, sample.pool));
   }
 
   /** One sleep runs nothing, or sleeping would pass for flushing. A loop of them does. */

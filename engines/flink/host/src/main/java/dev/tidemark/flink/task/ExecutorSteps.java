@@ -45,6 +45,11 @@ final class ExecutorSteps implements PendingWork.Task {
     takeRecordUp.run();
   }
 
+  @Override
+  public int draw(int bound) {
+    return random.nextInt(bound);
+  }
+
   /** A trial ends with its last checkpoint, but in production the executors would go on. */
   void catchUpAtTheEnd() {
     if (!pending.isEmpty() && host.inputEnded()) {
