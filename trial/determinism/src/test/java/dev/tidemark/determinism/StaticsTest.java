@@ -135,6 +135,15 @@ class StaticsTest {
       ConfiguredMapper .F configures: static final ObjectMapper F = new ObjectMapper();
         void use() { F.setDateFormat(new java.text.SimpleDateFormat()); }
 
+      MapperWithoutNulls .F configures: static final ObjectMapper F = new ObjectMapper();
+        void use() { F.setDefaultPropertyInclusion(com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL); }
+
+      MapperWithComments .F configures: static final ObjectMapper F = new ObjectMapper();
+        void use() { F.enable(com.fasterxml.jackson.core.JsonParser.Feature.ALLOW_COMMENTS); }
+
+      MapperWithAMixIn .F configures: static final ObjectMapper F = new ObjectMapper().addMixIn(Long.class, Object.class);
+        void use() { F.addMixIn(Integer.class, Object.class); }
+
       ReaderOfEachSchema .F configures: static final org.apache.avro.generic.GenericDatumReader<Object> F = new org.apache.avro.generic.GenericDatumReader<>();
         void use() { F.setSchema(org.apache.avro.Schema.create(org.apache.avro.Schema.Type.INT)); }
 

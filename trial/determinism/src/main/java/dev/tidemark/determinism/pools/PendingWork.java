@@ -13,9 +13,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one task has handed to executors, and they have not begun. Each runs its oldest first, in a later
- * step of that task, or earlier if the task waits. So it can be pending at a barrier, and a crash
- * loses it.
+ * What one task has handed to executors, and they have not begun. Each runs its oldest first, in a
+ * later step of that task, or earlier if the task waits. So it can be pending at a barrier, and a
+ * crash loses it.
  */
 public final class PendingWork {
   /** The task, as its engine runs it. */

@@ -83,9 +83,10 @@ final class Fields {
 
   /** A primitive value counts as null, since it reaches nothing. */
   static @Nullable Object valueOf(Field field, @Nullable Object owner) {
-    if (field.getType().isPrimitive()) {
-      return null;
-    }
+    return field.getType().isPrimitive() ? null : read(field, owner);
+  }
+
+  static @Nullable Object read(Field field, @Nullable Object owner) {
     if (owner != null && !field.trySetAccessible()) {
       return JdkFields.read(field, owner);
     }

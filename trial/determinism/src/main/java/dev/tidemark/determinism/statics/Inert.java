@@ -10,12 +10,14 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -29,10 +31,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Inert {
   /** A field that the object's setters change, with the value that it had when it was reached. */
-  private record Setting(Object owner, Field field, @Nullable Object value) {
+  private record Setting(Object safe, Object owner, Field field, @Nullable Object value, int size) {
+    static int sizeOf(@Nullable Object value) {
+      return value instanceof Map<?, ?> map
+          ? map.size()
+          : value instanceof Collection<?> items ? items.size() : 0;
+    }
+
     @SuppressWarnings("ReferenceEquality") // A setter puts in another object, perhaps an equal one.
     boolean hasChanged() {
-      return Fields.valueOf(field, owner) != value;
+      Object now = Fields.read(field, owner);
+      return field.getType().isPrimitive()
+          ? !Objects.equals(now, value)
+          : now != value || sizeOf(now) != size;
     }
   }
 
@@ -59,8 +70,7 @@ final class Inert {
   Optional<String> objection() {
     for (Setting setting : settings) {
       if (setting.hasChanged()) {
-        objections.add(
-            "holds %s that a task configures".formatted(a(setting.field.getDeclaringClass())));
+        objections.add("holds %s that a task configures".formatted(a(setting.safe.getClass())));
       }
     }
     return objections.stream().findFirst();
@@ -117,10 +127,21 @@ final class Inert {
           visitField(field, value);
         }
       } else if (SafeTypes.isSetting(field)) {
-        settings.add(new Setting(value, field, Fields.valueOf(field, value)));
+        watch(value, value, field);
       } else if (SafeTypes.holdsAFunction(field)) {
         reach(Fields.valueOf(field, value));
       }
+    }
+  }
+
+  /** Some setters change an object that the safe one holds, so its settings are watched too. */
+  private void watch(Object safe, Object owner, Field field) {
+    Object held = Fields.read(field, owner);
+    settings.add(new Setting(safe, owner, field, held, Setting.sizeOf(held)));
+    if (held != null && !Fields.isJdk(held.getClass())) {
+      Fields.ofInstances(held.getClass()).stream()
+          .filter(SafeTypes::isSetting)
+          .forEach(inner -> watch(safe, held, inner));
     }
   }
 

@@ -82,7 +82,21 @@ final class SafeTypes {
           words(
               """
               _serializationConfig _deserializationConfig _serializerFactory _serializerProvider
-              _deserializationContext _injectableValues _typeFactory"""),
+              _deserializationContext _injectableValues _typeFactory _configOverrides
+              _coercionConfigs _jsonFactory _mixIns _subtypeResolver"""),
+          "ConfigOverrides",
+          words(
+              """
+              _overrides _defaultInclusion _defaultSetterInfo _visibilityChecker _defaultMergeable
+              _defaultLeniency"""),
+          "CoercionConfigs",
+          words("_perTypeCoercions _perClassCoercions"),
+          "JsonFactory",
+          words("_factoryFeatures _parserFeatures _generatorFeatures _characterEscapes"),
+          "SimpleMixInResolver",
+          words("_localMixIns"),
+          "StdSubtypeResolver",
+          words("_registeredSubtypes"),
           "StateDescriptor",
           words("ttlConfig"),
           "GenericDatumReader",
