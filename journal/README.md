@@ -237,6 +237,9 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 ## Decisions and checks of 0.9.0
 
+- [Drafts take what the connectors know](drafts-from-connectors.md)
+- [Life cycles of keys](life-cycles-of-keys.md)
+- [Sweeping the right jobs](sweeping-the-right-jobs.md)
 - [Faults that operators cause](faults-that-operators-cause.md)
 - [A commit is what a trial sees](a-commit-is-what-a-trial-sees.md)
 - [A run's outcome does not depend on who leads](an-outcome-is-stored.md)

@@ -2,6 +2,13 @@
 
 A page says how the bug was found, its cause, and its status. [The known issues](../../docs/known-issues.md) are those that are open today.
 
+## Bugs that were found in 0.9.0
+
+- [A draft took tables for logs, and replaced JDBC sinks](draft-ignores-what-connectors-know.md)
+- [A right job fails if it relies on each key's life cycle](keys-have-no-life-cycle.md)
+- [A recording in seconds was read as January 1970](recording-in-seconds-passes.md)
+- [A script that loses a lower bound of 0 on a `DECIMAL` passes](scripts-decimal-is-never-negative-in-a-scene.md)
+
 ## Bugs that were open in 0.8.0
 
 - [A script's changed idle time-out becomes its contract](changed-idle-time-out-is-adopted.md)
