@@ -39,13 +39,15 @@ public final class TestCluster implements AutoCloseable {
   /** Whether each node is told at its first start that the cluster may be new. */
   boolean foundsItself = true;
 
+  private final PortClaim ports;
   private final Map<String, Coordinator> running = new ConcurrentHashMap<>();
   private final Map<String, CoordinatorConfig> startedWith = new ConcurrentHashMap<>();
   private final Deque<AutoCloseable> opened = new ConcurrentLinkedDeque<>();
 
   public TestCluster(Path folder, int size) throws IOException {
     this.folder = folder;
-    members = ClusterSetup.loopbackMembers(size);
+    ports = PortClaim.forNewMembers(size);
+    members = ports.members;
     ClusterSetup.create(folder, members);
   }
 
@@ -213,5 +215,6 @@ public final class TestCluster implements AutoCloseable {
           stop(id);
           return id;
         });
+    ports.close();
   }
 }
