@@ -61,3 +61,5 @@ The planted mistake that forgets every worker which said goodbye was no longer c
 ## Under real faults
 
 A short run of the fault suite had three coordinators, two real workers and six scenarios, with 135,842 verdicts saved. The five promises held. One limit of time did not: the first loss of a leader cost 3,448 ms, where 3,000 are allowed. The suite shared seven cores with other work, at a load of about 80 on 32 cores, so I cannot say whether that was the product. At that pace 500 faults would have taken over two hours, and were not run.
+
+`rolling-upgrade` from 0.8.0 ran for 40 minutes on the same cores, and I stopped it in its replays of old seeds. By then it had upgraded three coordinators and both workers under load, killed all coordinators and wiped one. The suite's checker held 89,000 recorded events of 108 runs to its rules, and none broke. All 27 gates of the load passed, each of 37 repeated submissions kept one run, and 37 replays exited with 0. The script's own tally was lost when I stopped it, and its last steps did not run: the restart without workers, the old cases and the two restores.
