@@ -35,5 +35,6 @@ MySQL's driver 5.1 hands an endless clean-up loop to an executor as it loads. Ru
 - A refusal inside `take()` did not stop a loop that catches `Exception`. The queue's `unlock` threw over it, since the wait had given the lock up. The next wait is now refused before that.
 - Taking the work out with `pool.remove` let a pool that was shut down terminate first, and a scheduled pool then cancelled the work.
 - The first version watched fields in `close` too, where a sink closes the connection that its thread uses. That added the hazard to 25 of the faulty sink's 32 seeds, for a race that spoils no checkpoint.
-- A wait first ran the oldest work of any executor. A model, testing this, wrote a sink with two threads that waits for only one, and it passed 32 of 32. Now the seed chooses the one executor that goes on.
+- A wait first ran the oldest work of any executor. A model, testing this, wrote a sink with two threads that waits for only one, and it passed 32 of 32. Now the seed chooses the one executor that goes on. That sink then lost rows in only 2 seeds of 32, which `compare` called inconclusive. One that waits for an idle executor failed 5.
+- The same model wrote totals on two one-thread executors in turn, and the job passed with its order proved. Two such executors are several threads, so they now need the line.
 - The job's `wait()` with no time-out went straight to the JVM, past the hook that runs pending work.

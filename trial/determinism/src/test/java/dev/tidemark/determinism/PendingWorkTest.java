@@ -23,8 +23,9 @@ class PendingWorkTest {
       one.execute(a); one.submit(b); -> |ab|
       one.submit(a).get(); one.submit(b); -> a|ab|
       one.submit(a); one.submit(b).get(1, TimeUnit.SECONDS); -> ab|ab|
-      one.submit(a); two.submit(b); two.submit(c).get(); -> bc|bca|
-      Future<?> first = one.submit(a); two.submit(b); first.get(); -> ba|ba|
+      one.submit(a); two.submit(b); two.submit(c).get(); -> bc|bca|several threads
+      Future<?> first = one.submit(a); two.submit(b); first.get(); -> ba|ba|several threads
+      one.submit(a).get(); two.submit(b).get(); -> ab|ab|
       CompletableFuture.runAsync(a, one).thenRunAsync(b, one).join(); -> ab|ab|
       one.execute(() -> { one.execute(c); a.run(); }); one.execute(b); -> |ab|
       var done = new CountDownLatch(1); one.execute(a); one.execute(done::countDown); one.execute(b); done.await(); -> a|ab|

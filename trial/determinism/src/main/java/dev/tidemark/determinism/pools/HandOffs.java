@@ -56,10 +56,12 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
       untested.putIfAbsent(method, "hands work to another thread, outside any task");
       return false;
     }
-    if (PendingWork.hasOneThread(work.pool)) {
-      toOneThread.add(method);
-    } else {
+    if (!PendingWork.hasOneThread(work.pool)) {
       untested.putIfAbsent(method, "hands work to a pool of several threads");
+    } else if (task.isPendingBeside(work.pool)) {
+      untested.putIfAbsent(method, "has work on several threads at once");
+    } else {
+      toOneThread.add(method);
     }
     task.add(work);
     return true;

@@ -54,6 +54,11 @@ public final class PendingWork {
     return entries.isEmpty();
   }
 
+  /** Whether another executor has work, which could run before, after or beside this one's. */
+  boolean isPendingBeside(@Nullable Executor pool) {
+    return entries.stream().anyMatch(entry -> !isOf(entry.work.pool, pool));
+  }
+
   boolean isRunning() {
     return !running.isEmpty();
   }
