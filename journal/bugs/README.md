@@ -4,6 +4,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 
 ## Bugs that were found in 0.9.0
 
+- [Another Flink runs than the team's](another-flink-runs-than-the-teams.md)
 - [A draft took tables for logs, and replaced JDBC sinks](draft-ignores-what-connectors-know.md)
 - [A right job fails if it relies on each key's life cycle](keys-have-no-life-cycle.md)
 - [A recording in seconds was read as January 1970](recording-in-seconds-passes.md)
