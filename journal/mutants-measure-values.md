@@ -40,6 +40,8 @@ Trials of over 200,000 events play only at one seed in 16 and below 64. A run's 
 ## Wrong guesses
 
 - The variation changed only the first event of each partition at first, since it drew a draft while it walked the same buffer. The search still told 234 of 245 mutants apart, which hid that. The end-to-end script with `ABS(SUM(qty))` showed it.
+- A scene's hazards were dropped, on the guess that the seed's own events raise the same. A job that wrote a static buffer only for negative balances passed 8 of 8, though a scene ran that branch. Now the four hazards of reached code (statics, pools, parallel streams, weak references) make the trial inconclusive. The others stay with the seed's own events, since a scene raises `fixed-partitions` only because it adds no partition. A scene that ends with any hazard is played once more, to read them.
+- Whole numbers were taken to be exact, so 119.0 and 119.003 differed under any tolerance, and a lost `ROUND` was counted while the script with it passed. The search now has the oracle's rule: the tolerance is for every number of a field that is fractional on either side.
 - A mutant that loses a join's key pairs all rows with all, and nothing bounds a join's steps. Such mutants are not made. Any trial shows them.
 - A model's copy at first saw the real environment, since only the job's own loader rewrites classes. A model that read a variable could not be made. The copies now pass through the sandbox's rewriting. The aiming's copies still do not.
 - Each scene at first had its own turn in the sandbox, and loaded each mutant of a model anew. Seven jobs of the corpus then took 245 CPU-seconds, and 50 with one turn for the whole search.

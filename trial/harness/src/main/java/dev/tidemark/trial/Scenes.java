@@ -1,6 +1,9 @@
 package dev.tidemark.trial;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
@@ -10,6 +13,7 @@ import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
@@ -21,6 +25,7 @@ import dev.tidemark.workload.mutants.SceneSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +48,22 @@ final class Scenes {
 
   private static final String SUBJECT = "the contract's mutants";
 
+  /**
+   * Hazards of code that only some values reach. The others come from the job's settings, so a
+   * seed's own events show them, and a scene's workload may raise one that the spec's does not.
+   */
+  private static final Set<Assumption> OF_REACHED_CODE =
+      Set.of(
+          Assumption.HARMLESS_STATICS,
+          Assumption.HARMLESS_POOLS,
+          Assumption.HARMLESS_PARALLEL_STREAMS,
+          Assumption.HARMLESS_WEAK_REFERENCES);
+
   private final Commit commit;
   private final Spec spec;
   private final Player player;
   private final List<Played> played = new ArrayList<>();
+  private final Hazards reached = new Hazards();
   private @Nullable Programme programme;
   private @Nullable Map<String, QuerySketch> sketches;
 
@@ -82,6 +99,9 @@ final class Scenes {
     }
     for (Programme.Entry entry : all.scenes().subList(played.size(), all.scenes().size())) {
       Verdict verdict = play(entry.scene(), progress, Recording.NOTHING);
+      if (verdict.ending() == Ending.Kind.UNASSUMED) {
+        verdict = playedForItsHazards(entry.scene(), progress);
+      }
       if (!verdict.ending().repeatable()) {
         return cutShort(own, verdict);
       }
@@ -92,7 +112,46 @@ final class Scenes {
         .filter(each -> each.verdict.outcome() == Outcome.FAIL)
         .findFirst()
         .map(failed -> failedBy(failed, counted, progress, recording))
-        .orElse(counted);
+        .orElseGet(() -> withReachedHazards(counted, recording));
+  }
+
+  /** A verdict has its hazards only in words, so they are taken from a recording. */
+  private Verdict playedForItsHazards(Scene scene, Progress progress) {
+    List<Hazards> reported = new ArrayList<>();
+    Verdict verdict =
+        play(
+            scene,
+            progress,
+            new Recording() {
+              @Override
+              public void hazards(Hazards hazards) {
+                reported.add(hazards);
+              }
+            });
+    if (verdict.ending().repeatable()) {
+      reported.stream()
+          .flatMap(hazards -> Unassumed.among(hazards, spec.assume()).stream())
+          .filter(hazard -> OF_REACHED_CODE.contains(hazard.assumption()))
+          .forEach(
+              hazard ->
+                  reached.notModelled(
+                      hazard.assumption(), requireNonNull(hazard.subject()), hazard.detail()));
+    }
+    return verdict;
+  }
+
+  private Verdict withReachedHazards(Verdict own, Recording recording) {
+    String why = Unassumed.reason(reached, spec.assume());
+    if (why == null) {
+      return own;
+    }
+    recording.hazards(reached);
+    Verdict barred =
+        own.withCells(new Scope(List.of(), Unassumed.gaps(reached, spec.assume()), null).cells());
+    return own.outcome() == Outcome.PASS
+        ? Answers.revised(
+            barred, List.of(), new Ending(Ending.Kind.UNASSUMED, why), true, List.of())
+        : barred;
   }
 
   private @Nullable String whyNotMeasured() {

@@ -7,7 +7,6 @@ import static dev.tidemark.verdict.Check.NOTHING_WRITTEN_TWICE;
 import static dev.tidemark.verdict.Check.TOTALS_RIGHT;
 
 import dev.tidemark.oracle.model.Route;
-import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
@@ -297,9 +296,7 @@ final class TrialScope {
     hazards.gaps().forEach(this::add);
     Proofs.replacedSinks(hazards)
         .forEach(output -> Proofs.gapsOfAReplacedSink(output).forEach(this::add));
-    for (Hazard hazard : Unassumed.among(hazards, spec.assume())) {
-      add(GapKind.HAZARD, "hazard " + hazard.name(), "it is neither simulated nor assumed");
-    }
+    Unassumed.gaps(hazards, spec.assume()).forEach(this::add);
   }
 
   private void lateEvents(Seen seen) {

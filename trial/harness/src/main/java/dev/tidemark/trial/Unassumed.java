@@ -7,6 +7,8 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.LinkedTopics;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.AgreedTables;
+import dev.tidemark.verdict.GapKind;
+import dev.tidemark.verdict.Scope;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +34,14 @@ final class Unassumed {
   static List<Hazard> among(Hazards hazards, Assume assume) {
     return hazards.all().stream()
         .filter(hazard -> !hazard.modelled() && !hazard.assumedBy(assume))
+        .toList();
+  }
+
+  static List<Scope.Gap> gaps(Hazards hazards, Assume assume) {
+    return among(hazards, assume).stream()
+        .map(
+            hazard ->
+                GapKind.HAZARD.of("hazard " + hazard.name(), "it is neither simulated nor assumed"))
         .toList();
   }
 

@@ -132,6 +132,21 @@ class QueryMutantsTest {
         .containsExactly("ABS(qty) -> qty in the query of out");
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.01, true", "1e-9, false"})
+  void aMutantSurvivesWithinTheTolerance_thoughItsRoundingGivesWholeNumbers(
+      String tolerance, boolean survives) {
+    Searched right =
+        Searched.of(
+            "SELECT id, ROUND(CAST(qty AS DOUBLE) * 1.001, 0) AS n FROM o",
+            "contract.inputs.o.fields.qty=long 1001..1999",
+            "contract.outputs.out.tolerance=" + tolerance);
+
+    assertThat(right.survivors().stream().anyMatch(name -> name.startsWith("ROUND(")))
+        .as("%s", right.survivors())
+        .isEqualTo(survives);
+  }
+
   @Test
   void aMutantThatOnlyBreaksATieOtherwiseSurvives() {
     String sql =

@@ -92,6 +92,27 @@ class ClusterMistakesIT {
     assertThat(verdict.reason()).contains(words);
   }
 
+  /** Ordinary trials draw no negative amount, and the scene for a lost abs does. */
+  @ParameterizedTest
+  @CsvSource({"ClusterJob$Spell.LATEST, INCONCLUSIVE", "ClusterJob$Spell.SCRATCH, PASS"})
+  void aStaticThatOnlyASceneTouchesMustBeAssumed(String assumed, Outcome outcome) throws Exception {
+    LoadedSpec spec =
+        SpecFile.load(
+            writeSpec(),
+            List.of(
+                MISTAKE + "static-if-negative",
+                "contract.inputs.events.fields.amount=long",
+                "contract.outputs.results.fields.amount=abs(min(amount))",
+                "assume.harmless-statics=" + assumed));
+    try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
+      Verdict verdict = harness.run(0, new Progress());
+
+      assertThat(verdict.outcome()).as("%s", verdict).isEqualTo(outcome);
+      assertThat(String.valueOf(verdict.reason()).contains("ClusterJob$Spell.SCRATCH"))
+          .isEqualTo(outcome != Outcome.PASS);
+    }
+  }
+
   @Test
   void aPassSaysWhatOneThreadHides() throws Exception {
     try (Harness harness = open("none", null)) {

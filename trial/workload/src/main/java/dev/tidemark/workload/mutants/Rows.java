@@ -7,8 +7,10 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,12 +28,38 @@ public final class Rows {
   @SuppressWarnings("ArrayRecordComponent") // Never compared with equals.
   private record Row(long exact, double[] near) {}
 
+  private record Cell(Object field, Number value) {}
+
+  /** A row with the numbers that may turn out to have the tolerance, and a hash of the rest. */
+  private record Given(long rest, List<Cell> numbers) {
+    Row toRow(Set<Object> nearFields) {
+      long exact = rest;
+      DoubleArrayList near = new DoubleArrayList(0);
+      for (Cell cell : numbers) {
+        if (nearFields.contains(cell.field)) {
+          near.add(cell.value.doubleValue());
+        } else {
+          exact = Dice.mix(exact) + hashOf(cell.value);
+        }
+      }
+      return new Row(exact, near.toDoubleArray());
+    }
+  }
+
   private static final Comparator<Row> ORDER =
       Comparator.comparingLong(Row::exact).thenComparing(Row::near, Arrays::compare);
 
   private final Contract.Output output;
-  private final List<Row> rows = new ArrayList<>();
-  private boolean settled;
+  private final List<Given> given = new ArrayList<>();
+
+  /**
+   * As in a trial, the tolerance is for each number of a field that is fractional on either side.
+   * One side may have 119 where the other has 119.003.
+   */
+  private final Set<Object> fractional = new HashSet<>();
+
+  private List<Row> rows = List.of();
+  private @Nullable Set<Object> settledFor;
 
   public Rows(Contract.Output output) {
     this.output = output;
@@ -43,33 +71,50 @@ public final class Rows {
 
   /** Takes values, or the entries of a map. */
   void add(List<?> values) {
-    if (rows.size() == MOST) {
+    if (given.size() == MOST) {
       throw new TooMany();
     }
     long exact = 0;
-    DoubleArrayList near = new DoubleArrayList(0);
-    for (Object each : values) {
-      if (each instanceof Map.Entry<?, ?> field) {
-        exact = Dice.mix(exact + field.getKey().hashCode()) + hashOf(field.getValue(), near);
+    List<Cell> numbers = new ArrayList<>(0);
+    for (int place = 0; place < values.size(); place++) {
+      Object field = place;
+      Object value = values.get(place);
+      if (value instanceof Map.Entry<?, ?> entry) {
+        field = entry.getKey();
+        value = entry.getValue();
+      }
+      exact = Dice.mix(exact + Dice.GAMMA + field.hashCode());
+      if (output.tolerance() > 0
+          && value instanceof Number number
+          && Double.isFinite(number.doubleValue())) {
+        numbers.add(new Cell(field, number));
+        if (isFractional(number)) {
+          fractional.add(field);
+        }
       } else {
-        exact = Dice.mix(exact + Dice.GAMMA) + hashOf(each, near);
+        exact += hashOf(value);
       }
     }
-    rows.add(new Row(exact, near.toDoubleArray()));
+    given.add(new Given(exact, numbers));
   }
 
-  private long hashOf(@Nullable Object value, DoubleArrayList near) {
+  private static boolean isFractional(Number number) {
+    return number instanceof Double
+        || number instanceof Float
+        || (number instanceof BigDecimal decimal && decimal.scale() != 0);
+  }
+
+  private static long hashOf(@Nullable Object value) {
     if (!(value instanceof Number number)) {
       return String.valueOf(value).hashCode();
     }
     double approximate = number.doubleValue();
     if (value instanceof Long || approximate == Math.rint(approximate)) {
       return Dice.mix(number.longValue());
-    } else if (value instanceof BigDecimal exact && output.tolerance() == 0) {
-      return exact.stripTrailingZeros().hashCode();
     }
-    near.add(approximate);
-    return 1;
+    return value instanceof BigDecimal exact
+        ? exact.stripTrailingZeros().hashCode()
+        : Dice.mix(Double.doubleToLongBits(approximate));
   }
 
   /**
@@ -77,25 +122,26 @@ public final class Rows {
    * Two readings differ where the contract leaves a tie to the order of arrival.
    */
   public boolean differFrom(Rows oneReading, Rows otherReading) {
-    List<Row> one = oneReading.settled();
-    List<Row> other = otherReading.settled();
+    Set<Object> near = new HashSet<>(fractional);
+    near.addAll(oneReading.fractional);
+    near.addAll(otherReading.fractional);
+    List<Row> own = settled(near);
+    List<Row> one = oneReading.settled(near);
+    List<Row> other = otherReading.settled(near);
     List<Row> certain = common(one, other);
-    return common(certain, settled()).size() < certain.size()
-        || settled().size() > Math.max(one.size(), other.size())
-        || settled().size() < Math.min(one.size(), other.size());
+    return common(certain, own).size() < certain.size()
+        || own.size() > Math.max(one.size(), other.size())
+        || own.size() < Math.min(one.size(), other.size());
   }
 
-  private List<Row> settled() {
-    if (!settled) {
-      settled = true;
-      rows.sort(ORDER);
-      if (output.guarantee() != Contract.Guarantee.EXACTLY_ONCE) {
-        List<Row> all = List.copyOf(rows);
-        rows.clear();
-        for (Row row : all) {
-          if (rows.isEmpty() || !areAlike(row, rows.get(rows.size() - 1))) {
-            rows.add(row);
-          }
+  private List<Row> settled(Set<Object> near) {
+    if (!near.equals(settledFor)) {
+      settledFor = near;
+      rows = new ArrayList<>();
+      boolean repeatsCount = output.guarantee() == Contract.Guarantee.EXACTLY_ONCE;
+      for (Row row : given.stream().map(each -> each.toRow(near)).sorted(ORDER).toList()) {
+        if (repeatsCount || rows.isEmpty() || !areAlike(row, rows.get(rows.size() - 1))) {
+          rows.add(row);
         }
       }
     }

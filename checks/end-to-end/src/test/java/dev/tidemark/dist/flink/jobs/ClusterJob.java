@@ -184,6 +184,9 @@ public final class ClusterJob {
         LATEST.put(row.key, row.start);
       } else if (mistake.equals("static-object")) {
         SCRATCH.amount = row.amount;
+      } else if (mistake.equals("static-if-negative") && row.amount < 0) {
+        SCRATCH.amount = -row.amount;
+        row.amount = SCRATCH.amount;
       } else if (mistake.equals("cached-format")) {
         row.count = formatOf("yyyy").format(new Date(row.start)).length();
       } else if (mistake.equals("thread-local")) {
