@@ -80,6 +80,35 @@ class OwnManifestTest {
   }
 
   @Test
+  void aJobThatAsksForAHiddenLineAsOfAMapIsNotRefused() throws Exception {
+    Stamps stamps =
+        new Stamps() {
+          @Override
+          public byte[] without(String name, byte[] content) {
+            return content;
+          }
+
+          @Override
+          public boolean isRemoved(byte[] shown) {
+            return false;
+          }
+
+          @Override
+          public boolean hidesLine(String name) {
+            return name.equals("Build-Time");
+          }
+        };
+    String asking =
+        JAR
+            + ".getManifest().getMainAttributes().get(new java.util.jar.Attributes.Name(\"Build-Time\")) == null";
+    try (Sandbox sandbox = open(asking).hiding(stamps)) {
+      assertThat(run(sandbox))
+          .as("expected to fail: manifest-get-is-not-refused")
+          .isEqualTo("true");
+    }
+  }
+
+  @Test
   void aPackageKnowsItsVersion() throws Exception {
     try (Sandbox sandbox = open("Job.class.getPackage().getImplementationVersion()")) {
       assertThat(run(sandbox)).isEqualTo("1.4");

@@ -100,9 +100,9 @@ public final class WorkerCommand implements Callable<Integer> {
     if (file.identity() == null) {
       throw new BadInputException(cluster + " is a client's file. A worker needs worker.yaml.");
     }
-    String id = name == null ? hostName() + "-" + lasting("name", randomEnding()) : name;
+    String id = id();
     SubmissionRules.checkName("The worker's name", id);
-    String machineId = machine == null ? lasting("machine", id) : machine;
+    String machineId = machineId();
     SubmissionRules.checkName("The machine's id", machineId);
     Bounds.require("--peer-port", peerPort, 0, 65_535);
     Bounds.require("--notice-seconds", noticeSeconds, 0, 3_600);
@@ -156,6 +156,14 @@ public final class WorkerCommand implements Callable<Integer> {
       LoggerFactory.getLogger(Worker.class)
           .warn("Fetching jars could not be warmed up: {}", failure.toString());
     }
+  }
+
+  private String id() throws IOException {
+    return name == null ? hostName() + "-" + lasting("name", randomEnding()) : name;
+  }
+
+  String machineId() throws IOException {
+    return machine == null ? lasting("machine", id()) : machine;
   }
 
   private static String randomEnding() {

@@ -37,7 +37,11 @@ record GateRule(
   /** Beside a saved failure, those that wait would tell nothing more. */
   @Override
   public List<Confirmation> unconfirmed() {
-    return run.hasFailure() || !known.failures().isEmpty() ? List.of() : unconfirmed;
+    return hasSavedFailure() ? List.of() : unconfirmed;
+  }
+
+  private boolean hasSavedFailure() {
+    return run.hasFailure() || !known.failures().isEmpty();
   }
 
   Obstacles obstacles() {
@@ -67,6 +71,7 @@ record GateRule(
         .filter(any -> run.hasFailure())
         .map(why -> "In some trials, " + why)
         .or(this::disagreement)
+        .or(this::unwitnessed)
         .or(this::untestedRebuild)
         .orElse(conclusion.shortfall());
   }
@@ -97,18 +102,25 @@ record GateRule(
     if (!run.unverified.isEmpty()) {
       return Optional.of("The recheck of seed " + run.unverified.get(0) + " was inconclusive");
     }
-    if (!run.running() && !unconfirmed().isEmpty()) {
-      return Optional.of(ConfirmationText.reason(unconfirmed.get(0)));
-    }
-    if (!run.hasFailure() && known.failures().isEmpty() && !known.unconfirmed().isEmpty()) {
-      Plan other = known.unconfirmed().get(0);
-      return Optional.of(
-          "A trial of the same build failed in run %s, and waits for a witness. If that run has ended, submit %s again"
-              .formatted(other.id(), other.label()));
+    if (!hasSavedFailure() && unwitnessed().isPresent()) {
+      return unwitnessed();
     }
     return known.alarms().stream()
         .findFirst()
         .map(other -> alarm.formatted(other.seed()) + " in run " + other.run().id());
+  }
+
+  /** It is a doubt beside saved failures too, since a list may excuse those and not this one. */
+  private Optional<String> unwitnessed() {
+    if (!run.running() && !unconfirmed.isEmpty()) {
+      return Optional.of(ConfirmationText.reason(unconfirmed.get(0)));
+    }
+    return known.unconfirmed().stream()
+        .findFirst()
+        .map(
+            other ->
+                "A trial of the same build failed in run %s, and waits for a witness. If that run has ended, submit %s again"
+                    .formatted(other.id(), other.label()));
   }
 
   /** What the counts of its trials do not show. */

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.Stubs;
@@ -86,6 +87,24 @@ class OpenFindingsTest {
     fleet.add(2, 1, 50).forEach(each -> each.verdict = isWrong ? finder.verdict : Stubs::pass);
 
     assertThat(fleet.finish(fleet.submit("a", 3)).outcome()).isEqualTo(outcome);
+  }
+
+  @Test
+  void aFindingThatWaitsIsADoubtBesideASavedFailureOfItsBuild() {
+    List<Model> both = fleet.add(2, 1, 50);
+    both.forEach(worker -> worker.verdict = OpenFindingsTest::lost);
+    RunStatus listed = fleet.finish(fleet.state.submitAt("pr", RunOptions.of(4, 0L, 0)));
+    assertThat(listed.outcome()).isEqualTo(Result.FAIL);
+    assertThat(requireNonNull(listed.obstacles()).doubt()).isNull();
+
+    both.get(1).alive = false;
+    both.get(0).verdict = seed -> Stubs.fail(seed, FindingKind.DUPLICATE);
+    fleet.runFor(5_000);
+    RunStatus nightly = fleet.state.submitAt("nightly", RunOptions.of(4, 0L, 0));
+    fleet.runFor(5_000);
+
+    assertThat(requireNonNull(fleet.state.status(listed.run()).obstacles()).doubt())
+        .contains(nightly.run(), "waits for a witness");
   }
 
   @Test

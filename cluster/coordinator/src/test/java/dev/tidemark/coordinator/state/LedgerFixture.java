@@ -72,6 +72,14 @@ public final class LedgerFixture implements AutoCloseable {
     return submit(quick.withJars(quick.jars(), uploadMillis));
   }
 
+  /** Each size is another commit of one build. */
+  public RunStatus submitAt(String size, RunOptions options) {
+    List<Jar> jars = submission(size, "build", options).jars();
+    return share(
+        new Submission("risk", size, TestCluster.HARNESS, size, jars, options, 7)
+            .withBuild(new Submission.Build(Stubs.digest("spec", 0), 1, null)));
+  }
+
   /** To a pipeline that is named after the team. */
   public RunStatus submitAs(String team, String label, RunOptions options) {
     var submission =
