@@ -1,6 +1,6 @@
 # A list of known problems hid a failure that waited for a witness
 
-Status: mended.
+Status: fixed.
 
 Found by a model, testing the cluster. A build had a listed problem, and a larger run of it found an unlisted crash on one machine. While that waited for a witness, `run --known` exited with 4.
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -189,6 +190,32 @@ class QueryMutantsTest {
     assertThat(Searched.of(SpecFile.parse(yaml, folder, List.of())).survivors())
         .as("expected to fail: scripts-decimal-is-never-negative-in-a-scene")
         .anyMatch(name -> name.endsWith("-> price <= 500 in the query of out"));
+  }
+
+  @Test
+  void aColumnIsNullOnlyIfTheQueryTestsItsBareName(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        CREATE TABLE o (k STRING, qty INT) WITH ('connector' = 'kafka', 'topic' = 'o', 'format' = 'json');
+        CREATE TABLE `out` (k STRING) WITH ('connector' = 'kafka', 'topic' = 'out', 'format' = 'json');
+        INSERT INTO `out` SELECT k FROM o WHERE qty <= 500;
+        """);
+    String yaml =
+        """
+        pipeline: {sql: job.sql}
+        contract: {outputs: {out: {query: SELECT k FROM o WHERE %s}}}
+        """;
+    var inputs =
+        Stream.of("qty <= 500", "qty <= 500 OR qty IS NULL", "(qty > 500) IS NOT TRUE")
+            .map(test -> SpecFile.parse(yaml.formatted(test), folder, List.of()))
+            .map(spec -> spec.contract().inputs())
+            .toList();
+
+    assertThat(inputs.get(1)).isNotEqualTo(inputs.get(0));
+    assertThat(inputs.get(2))
+        .as("expected to fail: null-test-on-an-expression-draws-no-null")
+        .isEqualTo(inputs.get(0));
   }
 
   @Test
