@@ -22,6 +22,10 @@ public final class ChangelogScript {
     Shape(String select) {
       this.select = select;
     }
+
+    String inputs() {
+      return this == JOIN || this == LEFT_JOIN ? "orders, buyers" : "orders";
+    }
   }
 
   private record Key(String columns, String names, String asText) {}
@@ -55,7 +59,7 @@ public final class ChangelogScript {
         ddl: right.sql
         inputs: {orders: {fields: {side: [BUY, SELL], qty: int 1..5}%s}}
         outputs: {results: {query: "%s"}}
-      assume: {source-rewinds: [orders, buyers]}
+      assume: {source-rewinds: [%s]}
       """;
 
   private ChangelogScript() {}
@@ -96,7 +100,8 @@ public final class ChangelogScript {
             SPEC.formatted(
                 release,
                 altered ? ", versions: {old: {defaults: {qty: null}}, new: {}}" : "",
-                insert)),
+                insert,
+                shape.inputs())),
         mutants);
   }
 
