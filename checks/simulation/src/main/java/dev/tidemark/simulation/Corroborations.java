@@ -1,5 +1,6 @@
 package dev.tidemark.simulation;
 
+import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
@@ -26,11 +27,15 @@ final class Corroborations {
     executions.add(execution);
   }
 
-  void unconfirmed(String commit, Verdict verdict, long nowMillis) {
+  /** A result that is still being located decides nothing, and must do so when it is sent again. */
+  void unconfirmed(Report.Result result, long nowMillis) {
+    String commit = result.commit();
+    Verdict verdict = result.verdict();
     Execution execution = Objects.requireNonNull(byVerdict.get(verdict));
     Withheld second = new Withheld(execution, commit, nowMillis);
     for (Withheld first : withheld) {
-      if (first.commit.equals(commit)
+      if (!result.locating()
+          && first.commit.equals(commit)
           && first.execution.verdict().agreesWith(verdict)
           && !first.execution.machine().equals(execution.machine())
           && first.atMillis < execution.atMillis()

@@ -130,8 +130,7 @@ final class Promises {
             "A conclusion was dropped",
             verdict);
         if (isConclusive(verdict) && !isDistrusted) {
-          corroborations.unconfirmed(
-              report.results().get(i).commit(), verdict, cluster.events.nowMillis());
+          corroborations.unconfirmed(report.results().get(i), cluster.events.nowMillis());
         }
         continue;
       }
