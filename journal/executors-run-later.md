@@ -37,4 +37,5 @@ MySQL's driver 5.1 hands an endless clean-up loop to an executor as it loads. Ru
 - The first version watched fields in `close` too, where a sink closes the connection that its thread uses. That added the hazard to 25 of the faulty sink's 32 seeds, for a race that spoils no checkpoint.
 - A wait first ran the oldest work of any executor. A model, testing this, wrote a sink with two threads that waits for only one, and it passed 32 of 32. Now the seed chooses the one executor that goes on. That sink then lost rows in only 2 seeds of 32, which `compare` called inconclusive. One that waits for an idle executor failed 5.
 - The same model wrote totals on two one-thread executors in turn, and the job passed with its order proved. Two such executors are several threads, so they now need the line.
+- The call that announces a field's use made an empty loop look busy, so a sink that spins on a semaphore in a field never got its receipts. `OutagesIT` hung on it.
 - The job's `wait()` with no time-out went straight to the JVM, past the hook that runs pending work.

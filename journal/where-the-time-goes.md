@@ -67,3 +67,13 @@ the seeds ran out, at about 650 s. The other two were runs of 19 s that ended ea
 **Wrong guesses.** The arithmetic from one machine said 550 s, which is 22% too little. I expected slow machines in the tail, since a worker's median trial ranges from 23 to 63 s. But slow workers simply took fewer seeds: 26 against 77.
 
 **Also seen.** From 30 s to over 3 minutes the client said "Its trials stand still, so it gets few cores while others have work", of a right job. A cold start is taken for a loop. It cost nothing here, since no other run waited.
+
+## A warm trial, beside 0.8.0
+
+The fixes for wrong answers cost a warm full-size trial nothing that could be measured. Each figure is the mean CPU time of eight seeds, on an idle machine of 32 cores. Eight JVMs ran at once, each on one core, after one warm-up.
+The two builds took turns. None of these seeds is the one in 16 that takes no shortcuts, or plays the mutants' scenes.
+
+| CPU-s, in three rounds | 0.8.0 | `7034d515` |
+|---|---|---|
+| `exposure` | 36.0, 31.5, 32.8 | 32.3, 31.9, 33.7 |
+| `flink-sql`, by its query | 30.7, 27.3, 28.6 | 28.6, 27.5, 29.3 |

@@ -25,7 +25,8 @@ public final class Tidemark {
   private static final String HEED_INTERRUPTS =
       "env --default-signal=INT true 2>/dev/null && exec env --default-signal=INT \"$@\"; exec \"$@\"";
 
-  private static final int TIMEOUT_SECONDS = 300;
+  /** Only ends a hang, so it leaves room for a machine that runs all the other tests too. */
+  private static final int TIMEOUT_SECONDS = 900;
 
   final Path folder;
   private final Path temporary;

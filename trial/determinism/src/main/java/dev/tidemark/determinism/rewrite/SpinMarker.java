@@ -36,7 +36,8 @@ final class SpinMarker extends MethodVisitor {
   @Override
   public void visitMethodInsn(
       int opcode, String owner, String name, String descriptor, boolean isInterface) {
-    if (!owner.startsWith("java/util/") || !READERS.contains(name)) {
+    boolean reads = owner.startsWith("java/util/") && READERS.contains(name);
+    if (!reads && !UseAnnouncer.callsInto(owner)) {
       idle.clear();
     }
     super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);

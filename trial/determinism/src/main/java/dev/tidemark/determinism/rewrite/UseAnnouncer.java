@@ -42,6 +42,11 @@ final class UseAnnouncer extends MethodNode {
     this.className = className;
   }
 
+  /** Whether a call to this class is an announcement, and so none of the job's own. */
+  static boolean callsInto(String owner) {
+    return owner.equals(HOOKS + "StaticUses") || owner.equals(HOOKS + "HolderUses");
+  }
+
   @Override
   public void visitEnd() {
     boolean isLong = instructions.size() > MOST_INSTRUCTIONS;
