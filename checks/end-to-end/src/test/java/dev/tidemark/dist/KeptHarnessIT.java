@@ -40,6 +40,8 @@ class KeptHarnessIT {
       tidemark.run("cluster", "add-harness", CLUSTER, other).expect(3);
       tidemark.run("cluster", "add-harness", "--cluster=c/admin.yaml", "c").expect(3);
       tidemark.run("cluster", "add-harness", "--cluster=c/admin.yaml", other).expect(0);
+      // Only one worker will have that harness, so no second machine can confirm its failures.
+      tidemark.run("cluster", "witnesses", "--cluster=c/admin.yaml", "1").expect(0);
 
       String submit =
           "other/bin/tidemark run '%s' %s %s --trials=2 --seed=1 --no-extra-seed --json --set pipeline.options.bug=late-dropped";
