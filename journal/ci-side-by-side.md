@@ -28,3 +28,19 @@ Most of these tests already run in one warm JVM, as the corpus does. A row with 
 | The linter and unit tests in a copy of the sources | Chosen. It compiles twice, once without the linter, and the product's tests wait only for that build |
 
 The product's tests run under `nice`, since the cluster's tests in the other part have time limits.
+
+## The result
+
+One run in a fresh clone, on 32 cores with a warm Maven cache, took **28 min 12 s**, with the corpus. The aim of 16 is missed. Two single tests ran beside it for about four minutes.
+
+It used 36,200 CPU-s, which is 19 minutes of 32 cores, so no order of the tests can reach the aim.
+
+| Where | CPU-s |
+|---|---|
+| Runners that the end-to-end tests start through the command line | 8,900 |
+| The end-to-end tests' own JVMs | 7,900 |
+| The corpus | 2,600 |
+| Clients, coordinators and agents of the end-to-end tests | 2,300 |
+
+The product's tests ended after 24 minutes, and so did the chain of linted modules and their unit tests. The corpus then took 4 more, on 8 of the cores.
+Next: start the corpus beside the others, give the simulation's tests several forks, and make the tests of the command line run fewer trials on cold runners.
