@@ -22,12 +22,31 @@ A field is inert if it is final and all that it reaches is immutable, or of a ty
 - **Non-final fields that nothing assigns.** They could be let off if no write was seen. But a write in `main` is seen only if `main` runs in that trial, and a script's plan is cached. The cure is the word `final`, so the rule stays whole.
 - **`Collections.unmodifiableMap`.** It is only a view. But whoever changes the map behind it must reach that through another static, which is not inert. A view of a map in access order is not inert, since `get` writes to it.
 - **Enums and Scala objects.** A task can get an enum's constant from a deserializer, and never read a static field. So their *instance* fields are watched as if they were static. That also names `Counter$.n`, and not the whole object.
-- **Mappers and descriptors.** A list of types alone would pass `MAPPER.setDateFormat(...)` in a task, which 0.8.0 caught. So the few fields that their setters change are compared, from the first touch to the end of the process.
+- **Mappers and descriptors.** A list of types alone would pass `MAPPER.setDateFormat(...)` in a task, which 0.8.0 caught. So they are [compared](#safe-objects-with-setters), from the first touch to the end of the process.
   A state descriptor is safe: it sets its serializer atomically, and hands out duplicates. The function in a reducing one is not duplicated, so it is walked.
 - **`Random`** was on the old list, and is not on this one. `RANDOM.setSeed(key); RANDOM.nextInt()` is right on one thread, and wrong on two.
 - **Models and generators** run inside a task's step, in the job's class loader. The first design would have asked for a line for a generator's array of symbols. `SpecCalls` now marks those calls.
 - **A job in a library's package,** such as `com.google`, had no hooks in 0.8.0, since the rewriter did not know the entry point. It does now, and such a job shares no library layer with others.
 - **The reason** is the first of all objections in alphabetical order. The first that the walk meets would depend on the order of `Set.of`, and so on the JVM.
+
+## Safe objects with setters
+
+The first rule watched a list of the fields that known setters change. So a task that called `TimeZone.setRawOffset`, `MAPPER.getDateFormat().setLenient` or `Schema.addProp` passed: what the list lacked was taken for harmless.
+
+| Option | Judged |
+|---|---|
+| More fields on the list | Each one that is forgotten is a wrong pass |
+| Take these types off the safe list | Nearly every job with JSON would need a line |
+| Leave out what is `transient`, or concurrent | Jackson keeps its date format's zone in a transient field, and Avro its properties in a concurrent map |
+| Leave out changes from null, as a lazy field makes | `setInjectableValues` makes the same change |
+| A barrier at each write in a library | It would slow every parser, and the JDK's classes would need patches |
+| **Compare all that the object reaches, but for a list of its caches** | Chosen. A cache that the list lacks costs a right job one line, and lets no wrong job pass |
+
+A comparison at the end of the process misses `enable`, `write`, `disable`, which is the usual way to race on a mapper. So the job's calls that return nothing, or their own type, are followed by a comparison too:
+the first 32 calls of each method, and then one in 1,009, since a comparison reads thousands of fields. A change that is put back, and is made only by calls between those, is still missed in that trial.
+
+The list of caches came from running Jackson 2.15, 2.18 and 2.23 (with dates, records, subtypes and CSV), Gson 2.10 and 2.13, and Avro 1.11 and 1.12, on JDK 17 and 25.
+The one surprise was that iterating a `ConcurrentLinkedQueue`, in which Avro keeps the order of properties, rewrites its links.
 
 ## The hook
 

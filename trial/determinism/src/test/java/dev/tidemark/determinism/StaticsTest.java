@@ -132,20 +132,55 @@ class StaticsTest {
       LocalOfItsOwnKind .F ThreadLocal: static class Local extends ThreadLocal<String> {} static final Local F = new Local();
         Object use() { return F.get(); }
 
-      ConfiguredMapper .F configures: static final ObjectMapper F = new ObjectMapper();
+      ConfiguredMapper .F a task changes: static final ObjectMapper F = new ObjectMapper();
         void use() { F.setDateFormat(new java.text.SimpleDateFormat()); }
 
-      MapperWithoutNulls .F configures: static final ObjectMapper F = new ObjectMapper();
+      MapperWithoutNulls .F a task changes: static final ObjectMapper F = new ObjectMapper();
         void use() { F.setDefaultPropertyInclusion(com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL); }
 
-      MapperWithComments .F configures: static final ObjectMapper F = new ObjectMapper();
+      MapperWithComments .F a task changes: static final ObjectMapper F = new ObjectMapper();
         void use() { F.enable(com.fasterxml.jackson.core.JsonParser.Feature.ALLOW_COMMENTS); }
 
-      MapperWithAMixIn .F configures: static final ObjectMapper F = new ObjectMapper().addMixIn(Long.class, Object.class);
+      MapperWithAMixIn .F a task changes: static final ObjectMapper F = new ObjectMapper().addMixIn(Long.class, Object.class);
         void use() { F.addMixIn(Integer.class, Object.class); }
 
-      ReaderOfEachSchema .F configures: static final org.apache.avro.generic.GenericDatumReader<Object> F = new org.apache.avro.generic.GenericDatumReader<>();
+      ReaderOfEachSchema .F a task changes: static final org.apache.avro.generic.GenericDatumReader<Object> F = new org.apache.avro.generic.GenericDatumReader<>();
         void use() { F.setSchema(org.apache.avro.Schema.create(org.apache.avro.Schema.Type.INT)); }
+
+      ShiftedZone .F TimeZone that a task changes: static final TimeZone F = TimeZone.getTimeZone("UTC"); void use() { F.setRawOffset(1); }
+
+      RenamedZone .F a task changes: static final TimeZone F = new SimpleTimeZone(0, "a"); void use() { F.setID("b"); }
+
+      ZonePutBack .F a task changes: static final TimeZone F = new SimpleTimeZone(0, "a");
+        int use() { TimeZone zone = F; zone.setRawOffset(1); int offset = zone.getOffset(0); zone.setRawOffset(0); return offset; }
+
+      ZoneOfAFormat .F a task changes: static final Object F = org.apache.commons.lang3.time.FastDateFormat.getInstance("HH", new SimpleTimeZone(0, "a"));
+        void use() { ((org.apache.commons.lang3.time.FastDateFormat) F).getTimeZone().setRawOffset(1); }
+
+      FormatOfAMapper .F a task changes: static final ObjectMapper F = new ObjectMapper().setDateFormat(new java.text.SimpleDateFormat());
+        void use() { F.getDateFormat().setLenient(false); }
+
+      FactoryOfAReader .F a task changes: static final com.fasterxml.jackson.databind.ObjectReader F = new ObjectMapper().reader();
+        void use() { F.getFactory().setRootValueSeparator(";"); }
+
+      FeaturePutBack .F a task changes: static final ObjectMapper F = new ObjectMapper();
+        void use() { var feature = com.fasterxml.jackson.core.JsonParser.Feature.ALLOW_COMMENTS; F.enable(feature); F.disable(feature); }
+
+      OverrideOfAMapper .F a task changes: static final ObjectMapper F = new ObjectMapper(); static { F.configOverride(Long.class); }
+        void use() { F.configOverride(Long.class).setMergeable(true); }
+
+      InjectedValue .F a task changes: static final ObjectMapper F = new ObjectMapper()
+          .setInjectableValues(new com.fasterxml.jackson.databind.InjectableValues.Std().addValue("row", 0));
+        void use() { ((com.fasterxml.jackson.databind.InjectableValues.Std) F.getInjectableValues()).addValue("row", 1); }
+
+      CountingSerializer .F a task changes: static class Counting extends com.fasterxml.jackson.databind.JsonSerializer<Long> { int calls;
+          public void serialize(Long n, com.fasterxml.jackson.core.JsonGenerator out, com.fasterxml.jackson.databind.SerializerProvider all)
+            throws java.io.IOException { out.writeNumber(calls++); } }
+        static final ObjectMapper F = new ObjectMapper().registerModule(new com.fasterxml.jackson.databind.module.SimpleModule().addSerializer(Long.class, new Counting()));
+        Object use() throws Exception { return F.writeValueAsString(1L); }
+
+      SchemaWithAProperty .F a task changes: static final org.apache.avro.Schema F = org.apache.avro.SchemaBuilder.record("Row").fields().requiredInt("n").endRecord();
+        void use() { F.getField("n").addProp("seen", "yes"); }
 
       MapperWithMore .F calls is not final: static class Counting extends ObjectMapper { int calls; } static final Object F = new Counting();
         Object use() { return F; }
@@ -189,6 +224,26 @@ class StaticsTest {
         static final com.fasterxml.jackson.core.type.TypeReference<List<String>> T = new com.fasterxml.jackson.core.type.TypeReference<>() {};
         static final org.apache.avro.Schema S = org.apache.avro.SchemaBuilder.record("Row").fields().requiredInt("n").endRecord();
         Object use() throws Exception { return F.readValue(F.writeValueAsString(List.of("a")), T) + "" + R + S; }
+
+      Zones: static final List<TimeZone> F = List.of(TimeZone.getTimeZone("Europe/Berlin"), new SimpleTimeZone(0, "UTC", 2, 1, 0, 0, 9, 1, 0, 0));
+        void use() { for (TimeZone zone : F) { zone.toZoneId(); zone.getOffset(4_000_000_000_000L); zone.getDisplayName();
+          Calendar day = Calendar.getInstance(zone); day.setTimeInMillis(0); day.get(Calendar.HOUR); ((TimeZone) zone.clone()).setRawOffset(1); } }
+
+      BusyMapper: public static class Row { public String name = "a"; public Date at = new Date(0); public Map<String, Object> more = Map.of("n", List.of(1));
+          @com.fasterxml.jackson.annotation.JsonFormat(pattern = "yyyy", timezone = "UTC") public Date year = new Date(0); public TimeUnit unit = TimeUnit.DAYS; }
+        static final ObjectMapper F = new ObjectMapper().findAndRegisterModules().setDateFormat(new java.text.SimpleDateFormat("yyyy-MM-dd"));
+        static final com.fasterxml.jackson.databind.ObjectReader R = F.readerFor(Row.class);
+        static final com.fasterxml.jackson.databind.ObjectWriter W = F.writerFor(Row.class).withDefaultPrettyPrinter();
+        void use() throws Exception { for (int i = 0; i < 3; i++) { byte[] bytes = W.writeValueAsBytes(R.readValue(F.writeValueAsString(new Row())));
+          F.writeValue(new java.io.StringWriter(), F.treeToValue(R.readTree(bytes), Row.class)); F.convertValue(F.readValue(bytes, Row.class), Map.class);
+          F.valueToTree(new Row()); F.createObjectNode().put("a", 1).toString(); F.copy().setLocale(Locale.GERMANY); } }
+
+      BusyAvro: static final org.apache.avro.Schema S = org.apache.avro.SchemaBuilder.record("Row").prop("owner", "a").fields().requiredString("s").nullableInt("n", 1).endRecord();
+        static final org.apache.avro.io.DatumWriter<Object> W = new org.apache.avro.specific.SpecificDatumWriter<>(S);
+        static final org.apache.avro.io.DatumReader<Object> R = new org.apache.avro.generic.GenericDatumReader<>(S), OF_CLASSES = new org.apache.avro.specific.SpecificDatumReader<>(S);
+        void use() throws Exception { var bytes = new java.io.ByteArrayOutputStream(); var out = org.apache.avro.io.EncoderFactory.get().directBinaryEncoder(bytes, null);
+          W.write(new org.apache.avro.generic.GenericRecordBuilder(S).set("s", S.toString() + S.hashCode() + S.getObjectProps()).build(), out);
+          for (var reader : List.of(R, OF_CLASSES)) reader.read(null, org.apache.avro.io.DecoderFactory.get().binaryDecoder(bytes.toByteArray(), null)); }
 
       OfAvro: @org.apache.avro.specific.AvroGenerated static class Row implements org.apache.avro.generic.GenericContainer {
           static Object MODEL$ = new Object(); static final Object[] conversions = {null}; public org.apache.avro.Schema getSchema() { return null; } }

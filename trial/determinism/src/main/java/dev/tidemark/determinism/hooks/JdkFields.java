@@ -50,16 +50,23 @@ public final class JdkFields {
     return () -> call(GET, base, offset);
   }
 
-  /** Reads an instance field that holds a reference. */
+  /** Reads an instance field. */
   public static @Nullable Object read(Field field, Object owner) {
-    return call(GET, owner, locate(OFFSET, field));
+    String type = field.getType().getName();
+    Method get =
+        field.getType().isPrimitive()
+            ? method(
+                "get" + Character.toUpperCase(type.charAt(0)) + type.substring(1),
+                Object.class,
+                long.class)
+            : GET;
+    return call(get, owner, locate(OFFSET, field));
   }
 
   /** Whether each look-up moves an entry of the map. */
   @SuppressWarnings("NonApiType")
   public static boolean ordersByAccess(LinkedHashMap<?, ?> map) {
-    Object offset = locate(OFFSET, field(LinkedHashMap.class, "accessOrder"));
-    return Boolean.TRUE.equals(call(method("getBoolean", Object.class, long.class), map, offset));
+    return Boolean.TRUE.equals(read(field(LinkedHashMap.class, "accessOrder"), map));
   }
 
   static @Nullable Object read(Class<?> owner, String staticField) {

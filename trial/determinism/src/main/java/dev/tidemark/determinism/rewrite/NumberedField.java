@@ -5,7 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** A field that rewritten code names by a number, which is the same in every class loader. */
+/** A field or method that rewritten code names by a number, the same in every class loader. */
 public record NumberedField(String className, String field) {
   private static final Map<NumberedField, Integer> numbers = new HashMap<>();
   private static final List<NumberedField> all = new ArrayList<>();

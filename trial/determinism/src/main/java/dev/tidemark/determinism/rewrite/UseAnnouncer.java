@@ -16,7 +16,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Announces a method's uses of the fields that threads may share: those that may not be inert to
- * {@code StaticUses}, and those of a function to {@code HolderUses}.
+ * {@code StaticUses}, and those of a function to {@code HolderUses}. It also tells {@code
+ * SetterCalls} of the calls that may change a library's object.
  */
 final class UseAnnouncer extends MethodNode {
   /**
@@ -44,7 +45,9 @@ final class UseAnnouncer extends MethodNode {
 
   /** Whether a call to this class is an announcement, and so none of the job's own. */
   static boolean callsInto(String owner) {
-    return owner.equals(HOOKS + "StaticUses") || owner.equals(HOOKS + "HolderUses");
+    return owner.equals(HOOKS + "StaticUses")
+        || owner.equals(HOOKS + "HolderUses")
+        || owner.equals(HOOKS + "SetterCalls");
   }
 
   @Override
@@ -57,10 +60,22 @@ final class UseAnnouncer extends MethodNode {
         atEntry.add(call);
       } else if (call != null) {
         instructions.insert(instruction, call.code());
+      } else if (!isLong && instruction instanceof MethodInsnNode called && maySet(called)) {
+        int number = NumberedField.numberOf(called.owner.replace('/', '.'), called.name + "()");
+        instructions.insert(instruction, new Call("SetterCalls", "made", number).code());
       }
     }
     atEntry.forEach(call -> instructions.insert(call.code()));
     accept(next);
+  }
+
+  /** A call that returns nothing, or an object like its own, is made for what it changes. */
+  private boolean maySet(MethodInsnNode call) {
+    return (call.getOpcode() == Opcodes.INVOKEVIRTUAL
+            || call.getOpcode() == Opcodes.INVOKEINTERFACE)
+        && (call.desc.endsWith(")V") || call.desc.endsWith(")L" + call.owner + ";"))
+        && !call.owner.startsWith("java/lang/")
+        && !plans.isOwn(call.owner);
   }
 
   /** No other thread sees a class or an object while its own initialiser runs. */

@@ -76,9 +76,10 @@ final class Fields {
     return values;
   }
 
-  /** Only what a lambda of the JDK's captures may be out of reach. */
+  /** Only what a lambda or a record of the JDK's holds may be out of reach. */
   static boolean isReadable(Field field) {
-    return !field.getDeclaringClass().isHidden() || field.trySetAccessible();
+    Class<?> declaring = field.getDeclaringClass();
+    return !(declaring.isHidden() || declaring.isRecord()) || field.trySetAccessible();
   }
 
   /** A primitive value counts as null, since it reaches nothing. */

@@ -10,16 +10,15 @@ import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TimeZone;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -30,26 +29,9 @@ import org.jspecify.annotations.Nullable;
  * object is immutable if all its fields are final. Whatever is not known to be inert is not.
  */
 final class Inert {
-  /** A field that the object's setters change, with the value that it had when it was reached. */
-  private record Setting(Object safe, Object owner, Field field, @Nullable Object value, int size) {
-    static int sizeOf(@Nullable Object value) {
-      return value instanceof Map<?, ?> map
-          ? map.size()
-          : value instanceof Collection<?> items ? items.size() : 0;
-    }
-
-    @SuppressWarnings("ReferenceEquality") // A setter puts in another object, perhaps an equal one.
-    boolean hasChanged() {
-      Object now = Fields.read(field, owner);
-      return field.getType().isPrimitive()
-          ? !Objects.equals(now, value)
-          : now != value || sizeOf(now) != size;
-    }
-  }
-
   private final Predicate<Class<?>> isOwn;
   private final Deque<Object> unvisited = new ArrayDeque<>();
-  private final List<Setting> settings = new ArrayList<>();
+  private final List<Snapshot> snapshots = new ArrayList<>();
 
   /** The first in this order is told, since the order of the walk differs between JVMs. */
   private final NavigableSet<String> objections = new TreeSet<>();
@@ -68,12 +50,17 @@ final class Inert {
 
   /** Why the objects are not inert, as a clause that follows the field's name. */
   Optional<String> objection() {
-    for (Setting setting : settings) {
-      if (setting.hasChanged()) {
-        objections.add("holds %s that a task configures".formatted(a(setting.safe.getClass())));
+    for (Snapshot snapshot : snapshots) {
+      if (snapshot.hasChanged()) {
+        objections.add("holds %s that a task changes".formatted(a(snapshot.type())));
       }
     }
     return objections.stream().findFirst();
+  }
+
+  /** Of the objects that are inert only while no task changes them. */
+  List<Snapshot> snapshots() {
+    return snapshots;
   }
 
   /** Each task has its own value of a thread-local, if it calls {@code ThreadLocal}'s methods. */
@@ -86,9 +73,13 @@ final class Inert {
   }
 
   private void reach(@Nullable Object value) {
-    if (value != null && !(Fields.isJdk(value.getClass()) && SafeTypes.has(value.getClass()))) {
+    if (value != null && !isValueOfJdk(value.getClass())) {
       unvisited.push(value);
     }
+  }
+
+  private static boolean isValueOfJdk(Class<?> type) {
+    return Fields.isJdk(type) && SafeTypes.has(type) && !SafeTypes.hasSetters(type);
   }
 
   private void visit(Object value) {
@@ -121,27 +112,17 @@ final class Inert {
 
   /** The list answers for the library's part of the object, and not for what the job has added. */
   private void visitSafe(Object value) {
+    if (SafeTypes.hasSetters(value.getClass())) {
+      snapshots.add(new Snapshot(value, isOwn));
+    }
     for (Field field : Fields.ofInstances(value.getClass())) {
       if (isOwn.test(field.getDeclaringClass())) {
         if (!SafeTypes.isGenerated(field.getDeclaringClass())) {
           visitField(field, value);
         }
-      } else if (SafeTypes.isSetting(field)) {
-        watch(value, value, field);
       } else if (SafeTypes.holdsAFunction(field)) {
         reach(Fields.valueOf(field, value));
       }
-    }
-  }
-
-  /** Some setters change an object that the safe one holds, so its settings are watched too. */
-  private void watch(Object safe, Object owner, Field field) {
-    Object held = Fields.read(field, owner);
-    settings.add(new Setting(safe, owner, field, held, Setting.sizeOf(held)));
-    if (held != null && !Fields.isJdk(held.getClass())) {
-      Fields.ofInstances(held.getClass()).stream()
-          .filter(SafeTypes::isSetting)
-          .forEach(inner -> watch(safe, held, inner));
     }
   }
 
@@ -195,7 +176,11 @@ final class Inert {
       // The name of such a class differs between JVMs.
       return "a lambda, proxy or method handle";
     }
-    String name = type.getName().replaceFirst(".*[.]", "");
+    // A job knows a zone by this name, and not by that of the JDK's own subclass.
+    String name =
+        TimeZone.class.isAssignableFrom(type) && Fields.isJdk(type)
+            ? "TimeZone"
+            : type.getName().replaceFirst(".*[.]", "");
     return ("AEIO".indexOf(name.charAt(0)) < 0 ? "a " : "an ") + name;
   }
 }

@@ -2,8 +2,8 @@ package dev.tidemark.determinism.statics;
 
 import java.lang.reflect.Field;
 import java.util.Arrays;
-import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +24,7 @@ final class SafeTypes {
       java.nio.file.attribute.FileTime java.security.Key java.security.SecureRandom
       java.security.cert.Certificate java.time.Clock java.time.ZoneId java.time.zone.ZoneRules
       java.time.chrono.Chronology java.time.temporal.TemporalAccessor java.time.temporal.ValueRange
-      java.time.temporal.TemporalAmount java.time.temporal.TemporalField java.util.TimeZone
+      java.time.temporal.TemporalAmount java.time.temporal.TemporalField
       java.time.temporal.WeekFields java.util.Currency java.util.Locale java.util.UUID
       java.util.OptionalDouble java.util.OptionalInt java.util.OptionalLong
       javax.xml.datatype.Duration javax.xml.namespace.QName
@@ -46,78 +46,64 @@ final class SafeTypes {
       java.util.regex.Pattern kotlin.text.Regex com.google.re2j.Pattern com.jayway.jsonpath.JsonPath
       java.time.format.DateTimeFormatter java.util.Base64$Decoder java.util.Base64$Encoder
       java.util.HexFormat org.joda.time.format.DateTimeFormatter
-      org.apache.commons.lang3.time.FastDateFormat org.apache.commons.csv.CSVFormat
+      org.apache.commons.csv.CSVFormat
       com.google.common.base.CharMatcher com.google.common.base.Splitter
       com.google.common.hash.HashFunction com.google.common.io.BaseEncoding""";
 
   private static final String SCHEMAS =
       """
-      org.apache.avro.Schema org.apache.avro.Schema$Field org.apache.avro.LogicalType
+      org.apache.avro.LogicalType
       com.google.protobuf.Descriptors$GenericDescriptor org.apache.iceberg.Schema
       javax.xml.validation.Schema com.google.common.reflect.TypeToken
       org.apache.flink.api.common.typeinfo.TypeInformation org.apache.flink.util.OutputTag
-      org.apache.flink.api.common.state.StateDescriptor
-      org.apache.flink.api.common.state.v2.StateDescriptor
       org.apache.flink.api.common.state.StateTtlConfig org.apache.flink.configuration.ConfigOption
       org.apache.flink.configuration.MemorySize org.apache.flink.table.api.Schema
       org.apache.flink.table.types.DataType org.apache.flink.table.types.logical.LogicalType""";
 
-  private static final String MAPPERS =
+  private static final String CODECS =
       """
+      jackson.core.JsonPointer com.google.protobuf.Parser
+      com.google.protobuf.util.JsonFormat$Parser com.google.protobuf.util.JsonFormat$Printer""";
+
+  /**
+   * These have setters, or hand out or hold objects that do. They are safe only while no task
+   * changes them. No method changes an object of any type above.
+   */
+  private static final String WITH_SETTERS =
+      """
+      java.util.TimeZone org.apache.commons.lang3.time.FastDateFormat
+      org.apache.avro.Schema org.apache.avro.Schema$Field
+      org.apache.flink.api.common.state.StateDescriptor
+      org.apache.flink.api.common.state.v2.StateDescriptor
       jackson.databind.ObjectMapper jackson.databind.ObjectReader jackson.databind.ObjectWriter
-      jackson.core.JsonFactory jackson.core.JsonPointer com.google.gson.Gson
+      jackson.core.JsonFactory com.google.gson.Gson
       org.apache.avro.generic.GenericData org.apache.avro.generic.GenericDatumReader
       org.apache.avro.generic.GenericDatumWriter org.apache.avro.io.DecoderFactory
       org.apache.avro.io.EncoderFactory org.apache.avro.message.BinaryMessageDecoder
-      org.apache.avro.message.BinaryMessageEncoder com.google.protobuf.Parser
-      com.google.protobuf.util.JsonFormat$Parser com.google.protobuf.util.JsonFormat$Printer""";
+      org.apache.avro.message.BinaryMessageEncoder""";
 
   private static final Set<String> LISTED =
-      words(String.join(" ", VALUES, LOGGERS, PATTERNS_AND_FORMATTERS, SCHEMAS, MAPPERS));
+      words(
+          String.join(
+              " ", VALUES, LOGGERS, PATTERNS_AND_FORMATTERS, SCHEMAS, CODECS, WITH_SETTERS));
 
-  /** By a class's simple name, the fields that its setters change. They must stay as they are. */
-  private static final Map<String, Set<String>> SETTINGS =
-      Map.of(
-          "ObjectMapper",
-          words(
-              """
-              _serializationConfig _deserializationConfig _serializerFactory _serializerProvider
-              _deserializationContext _injectableValues _typeFactory _configOverrides
-              _coercionConfigs _jsonFactory _mixIns _subtypeResolver"""),
-          "ConfigOverrides",
-          words(
-              """
-              _overrides _defaultInclusion _defaultSetterInfo _visibilityChecker _defaultMergeable
-              _defaultLeniency"""),
-          "CoercionConfigs",
-          words("_perTypeCoercions _perClassCoercions"),
-          "JsonFactory",
-          words("_factoryFeatures _parserFeatures _generatorFeatures _characterEscapes"),
-          "SimpleMixInResolver",
-          words("_localMixIns"),
-          "StdSubtypeResolver",
-          words("_registeredSubtypes"),
-          "StateDescriptor",
-          words("ttlConfig"),
-          "GenericDatumReader",
-          words("actual expected"),
-          "GenericDatumWriter",
-          words("root"));
-
-  /** The fields in which a descriptor keeps a function of the job's, which all tasks then call. */
+  /** The fields in which a descriptor or a Kotlin reference keeps what all tasks then call. */
   private static final Set<String> FUNCTIONS =
-      Set.of("reduceFunction", "aggFunction", "aggregateFunction");
+      Set.of("reduceFunction", "aggFunction", "aggregateFunction", "receiver");
 
   private static final Set<String> PROTOC =
       words("com.google.protobuf.MessageLite com.google.protobuf.Internal$EnumLite");
 
-  private static final ClassValue<Boolean> IS_LISTED =
+  private static final ClassValue<Set<String>> NAMES =
       new ClassValue<>() {
         @Override
-        protected Boolean computeValue(Class<?> type) {
-          return isOneOf(type, LISTED);
+        protected Set<String> computeValue(Class<?> type) {
+          return withSupertypes(type).map(Class::getName).collect(Collectors.toUnmodifiableSet());
         }
       };
+
+  private static final ClassValue<Boolean> IS_LISTED = subtypesOf(LISTED);
+  private static final ClassValue<Boolean> HAS_SETTERS = subtypesOf(words(WITH_SETTERS));
 
   private static final ClassValue<Boolean> IS_GENERATED =
       new ClassValue<>() {
@@ -133,11 +119,22 @@ final class SafeTypes {
     return IS_LISTED.get(type);
   }
 
-  static boolean isSetting(Field field) {
-    String className = field.getDeclaringClass().getName();
-    return SETTINGS
-        .getOrDefault(className.substring(className.lastIndexOf('.') + 1), Set.of())
-        .contains(field.getName());
+  static boolean hasSetters(Class<?> type) {
+    return HAS_SETTERS.get(type);
+  }
+
+  /** The names of the class and of all its supertypes. */
+  static Set<String> namesOf(Class<?> type) {
+    return NAMES.get(type);
+  }
+
+  static ClassValue<Boolean> subtypesOf(Set<String> names) {
+    return new ClassValue<>() {
+      @Override
+      protected Boolean computeValue(Class<?> type) {
+        return isOneOf(type, names);
+      }
+    };
   }
 
   static boolean holdsAFunction(Field field) {
@@ -168,10 +165,7 @@ final class SafeTypes {
   }
 
   private static boolean isOneOf(Class<?> type, Set<String> names) {
-    return withSupertypes(type)
-        .map(Class::getName)
-        .flatMap(SafeTypes::tails)
-        .anyMatch(names::contains);
+    return namesOf(type).stream().flatMap(SafeTypes::tails).anyMatch(names::contains);
   }
 
   /** The name, and what is left of it after each dot. A relocated class has a longer prefix. */
@@ -186,7 +180,7 @@ final class SafeTypes {
     return Stream.concat(Stream.of(type), parents.flatMap(SafeTypes::withSupertypes));
   }
 
-  private static Set<String> words(String text) {
+  static Set<String> words(String text) {
     return Set.of(text.split("\\s+", -1));
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.statics;
 
 import dev.tidemark.determinism.hooks.ByIdentity;
+import dev.tidemark.determinism.hooks.SetterCalls;
 import dev.tidemark.determinism.hooks.StaticUses;
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import java.lang.reflect.Field;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * inert. The instance fields of an enum or a Scala object count as static ones, since a process has
  * one of each.
  */
-public final class TouchedStatics implements StaticUses.Listener {
+public final class TouchedStatics implements StaticUses.Listener, SetterCalls.Listener {
   private record Place(ByIdentity type, String field) {
     Class<?> declaring() {
       return (Class<?>) type.object();
@@ -38,6 +39,7 @@ public final class TouchedStatics implements StaticUses.Listener {
 
   public TouchedStatics(Predicate<Class<?>> isOwn) {
     this.isOwn = isOwn;
+    SetterCalls.tell(null);
   }
 
   /** A spec's generator and model run within tasks' steps, but are no part of the job. */
@@ -91,7 +93,23 @@ public final class TouchedStatics implements StaticUses.Listener {
 
   private Judged judgeValuesOf(Field field) {
     List<@Nullable Object> values = Fields.valuesOf(field);
-    return new Judged(field, values, new Inert(field, values, isOwn));
+    Inert inert = new Inert(field, values, isOwn);
+    if (!inert.snapshots().isEmpty()) {
+      SetterCalls.tell(this);
+    }
+    return new Judged(field, values, inert);
+  }
+
+  @Override
+  public boolean lookAt(String typeName) {
+    List<Snapshot> reaching =
+        ofThisProcess.values().stream()
+            .flatMap(Optional::stream)
+            .flatMap(judged -> judged.inert.snapshots().stream())
+            .filter(snapshot -> snapshot.reaches(typeName))
+            .toList();
+    reaching.forEach(Snapshot::hasChanged);
+    return !reaching.isEmpty();
   }
 
   private void note(Place place, String why) {
@@ -102,6 +120,7 @@ public final class TouchedStatics implements StaticUses.Listener {
   public void processEnds() {
     noteObjections();
     ofThisProcess.clear();
+    SetterCalls.tell(null);
     StaticUses.forget();
   }
 
@@ -119,10 +138,17 @@ public final class TouchedStatics implements StaticUses.Listener {
   /** A field may have been announced before its class's initialiser had given it a value. */
   private Optional<String> objection(Judged before) {
     boolean isSame = identities(Fields.valuesOf(before.field)).equals(identities(before.values));
-    return before
-        .inert
-        .objection()
-        .or(() -> isSame ? Optional.empty() : judgeValuesOf(before.field).inert.objection());
+    return before.inert.objection().or(() -> isSame ? Optional.empty() : lateObjection(before));
+  }
+
+  private Optional<String> lateObjection(Judged before) {
+    Inert now = new Inert(before.field, Fields.valuesOf(before.field), isOwn);
+    return now.objection()
+        .or(
+            () ->
+                now.snapshots().isEmpty()
+                    ? Optional.empty()
+                    : Optional.of("got its value too late to tell whether a task changes it"));
   }
 
   private static List<Optional<ByIdentity>> identities(List<@Nullable Object> values) {
