@@ -21,7 +21,7 @@ So the leader searched class files for the names of stamps, and the state machin
 | **One function, applied as the jar is cut into chunks and again as a trial reads a resource** | Chosen. A second application changes nothing, so a local run, a replay and a worker see the same. A test draws 80,000 texts for that |
 | Delete a file of stamps | A job would be told that it is absent, and take a path that production does not. A fixed placeholder stays, and reading it is refused like a thread or a socket |
 | Remove every file with one of the four names | Libraries and jobs read a `version.properties` that holds only a version. A file goes only if it also has a stamp's key |
-| Refuse whoever opens the manifest | Every Maven jar has `Created-By`, and many jobs read their version there. So only asking for a removed line is refused. Going through all lines cannot be seen, and is listed as not checked |
+| Refuse whoever opens the manifest | Every Maven jar has `Created-By`, and many jobs read their version there. So only a look that a removed line could change is refused; see [the bug](bugs/manifest-get-is-not-refused.md) |
 | Remove all comments of `.properties`, which 0.8.0 ignored | A job can read them. Only Java's date and the head of `pom.properties` go |
 
 The patterns are a list of idioms, but no answer rests on them. A stamp that they miss makes a rebuild another build, as a changed class would.

@@ -36,7 +36,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,6 +71,7 @@ public final class Sandbox implements AutoCloseable {
   private @Nullable CommitCode previous;
   private List<String> parentFirst = CommitCode.EVERY_NAME;
   private Stamps stamps = Stamps.NONE;
+  private List<Path> usersOwn = List.of();
   private @Nullable Surroundings previousSurroundings;
 
   private Sandbox(
@@ -110,6 +110,7 @@ public final class Sandbox implements AutoCloseable {
     previous = new CommitCode(jars, parent, own.prefix());
     previous.askParentFirstFor(parentFirst);
     previous.hide(stamps);
+    previous.ofUser(usersOwn);
     previousSurroundings = its;
   }
 
@@ -127,6 +128,13 @@ public final class Sandbox implements AutoCloseable {
   public Sandbox hiding(Stamps hidden) {
     stamps = hidden;
     code.hide(hidden);
+    return this;
+  }
+
+  /** Says which jars of either release are the user's own. Call it before all else. */
+  public Sandbox ofUser(List<Path> jars) {
+    usersOwn = jars;
+    code.ofUser(jars);
     return this;
   }
 
@@ -369,14 +377,6 @@ public final class Sandbox implements AutoCloseable {
   /** Whether the current trial has a {@link #refusal}. */
   public static boolean hasRefused() {
     return exempt(latestReferee::refusal).isPresent();
-  }
-
-  /** The entries of either release's jars that were read as resources since the last call. */
-  public List<String> takeOpenedResources() {
-    return Stream.of(code, previous)
-        .filter(Objects::nonNull)
-        .flatMap(release -> release.takeOpenedResources().stream())
-        .toList();
   }
 
   /** One line for the user on how strongly this JVM controls nondeterminism. */

@@ -7,12 +7,10 @@ import dev.tidemark.determinism.load.Stamps;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.jar.JarFile;
 import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The ways in which a job reads its own jar's manifest on a cluster. */
@@ -20,12 +18,36 @@ class OwnManifestTest {
   private static final String JAR = "((java.net.JarURLConnection) own.openConnection())";
   private static final String MANIFEST = "new java.util.jar.Manifest";
 
+  private static final String TEXT = "Job.class.getResourceAsStream(\"/META-INF/MANIFEST.MF\")";
+  private static final String LINES = JAR + ".getManifest().getMainAttributes()";
+  private static final String NAME = "new java.util.jar.Attributes.Name(\"Build-Time\")";
+
+  private static final Stamps BUILD_TIME =
+      new Stamps() {
+        @Override
+        public boolean hidesLines() {
+          return true;
+        }
+
+        @Override
+        public boolean hidesLine(String name) {
+          return name.equals("Build-Time");
+        }
+      };
+
   @TempDir Path folder;
 
   @ParameterizedTest
   @ValueSource(
       strings = {
         JAR + ".getManifest()",
+        MANIFEST + "(" + TEXT + ")",
+        MANIFEST + "(" + TEXT + ") {}",
+        "((java.util.concurrent.Callable<java.util.jar.Manifest>) () -> { var m = "
+            + MANIFEST
+            + "(); m.read("
+            + TEXT
+            + "); return m; }).call()",
         JAR + ".getJarFile().getManifest()",
         MANIFEST
             + "("
@@ -35,76 +57,63 @@ class OwnManifestTest {
         MANIFEST
             + "(new java.net.URL(own.toString().split(\"!\")[0] + \"!/META-INF/MANIFEST.MF\").openStream())"
       })
-  void aStampIsThereAndTheTrialSaysThatItWasRead(String manifest) throws Exception {
-    try (Sandbox sandbox = open(manifest + ".getMainAttributes().getValue(\"Git-Branch\")")) {
+  void aLineThatIsNoStampIsThere(String manifest) throws Exception {
+    try (Sandbox sandbox =
+        open(manifest + ".getMainAttributes().getValue(\"Git-Branch\")").hiding(BUILD_TIME)) {
       assertThat(run(sandbox)).isEqualTo("release");
-      assertThat(sandbox.takeOpenedResources()).contains(JarFile.MANIFEST_NAME);
     }
   }
 
   @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        JAR + ".getManifest().getMainAttributes().getValue(\"Build-Time\")|META-INF/MANIFEST.MF",
-        "own.openStream()|com/example/Job.class"
+  @ValueSource(
+      strings = {
+        LINES + ".getValue(\"Build-Time\")",
+        LINES + ".get(" + NAME + ")",
+        LINES + ".getOrDefault(" + NAME + ", \"\")",
+        LINES + ".containsKey(" + NAME + ")",
+        LINES + ".remove(" + NAME + ")",
+        LINES + ".containsValue(\"noon\")",
+        LINES + ".entrySet().size()",
+        LINES + ".keySet().toString()",
+        LINES + ".values().toString()",
+        LINES + ".size()",
+        MANIFEST + "(" + JAR + ".getManifest()).getEntries()",
+        MANIFEST + "(" + TEXT + ").getMainAttributes().get(" + NAME + ")",
+        MANIFEST + "(new java.io.BufferedInputStream(" + TEXT + ")).getEntries()",
+        TEXT + ".readAllBytes().length",
+        TEXT + ".available()",
+        "new java.util.Scanner(" + TEXT + ").nextLine()",
+        JAR + ".getJarFile().getEntry(\"META-INF/MANIFEST.MF\").getSize()"
       })
-  void aJobThatAsksForWhatWasTakenOutIsRefusedWithTheLineThatKeepsIt(String asking, String entry)
-      throws Exception {
-    Stamps stamps =
-        new Stamps() {
-          @Override
-          public byte[] without(String name, byte[] content) {
-            return name.endsWith(".class") ? new byte[0] : content;
-          }
-
-          @Override
-          public boolean isRemoved(byte[] shown) {
-            return shown.length == 0;
-          }
-
-          @Override
-          public boolean hidesLine(String name) {
-            return name.equals("Build-Time");
-          }
-        };
-    try (Sandbox sandbox = open(asking).hiding(stamps)) {
-      var unused =
-          catchThrowable(
-              () ->
-                  sandbox.runTrial(
-                      7, () -> 0, loader -> Probes.call(loader, "com.example.Job.run")));
-      assertThat(sandbox.refusal().orElseThrow().message())
-          .contains("com.example.Job.run", "'keep: [" + entry + "]'");
+  void anyLookThatAStampCouldChangeIsRefusedUnlessTheManifestIsKept(String look) throws Exception {
+    try (Sandbox sandbox = open(look)) {
+      run(sandbox);
+      assertThat(refusalIn(sandbox.hiding(BUILD_TIME)))
+          .contains("com.example.Job.run", "'keep: [META-INF/MANIFEST.MF]'");
     }
   }
 
   @Test
-  void aJobThatAsksForAHiddenLineAsOfAMapIsNotRefused() throws Exception {
+  void aJobThatOpensAFileOfStampsIsRefusedWithTheLineThatKeepsIt() throws Exception {
     Stamps stamps =
         new Stamps() {
           @Override
-          public byte[] without(String name, byte[] content) {
-            return content;
-          }
-
-          @Override
           public boolean isRemoved(byte[] shown) {
-            return false;
-          }
-
-          @Override
-          public boolean hidesLine(String name) {
-            return name.equals("Build-Time");
+            return true;
           }
         };
-    String asking =
-        JAR
-            + ".getManifest().getMainAttributes().get(new java.util.jar.Attributes.Name(\"Build-Time\")) == null";
-    try (Sandbox sandbox = open(asking).hiding(stamps)) {
-      assertThat(run(sandbox))
-          .as("expected to fail: manifest-get-is-not-refused")
-          .isEqualTo("true");
+    try (Sandbox sandbox = open("own.openStream()").hiding(stamps)) {
+      assertThat(refusalIn(sandbox))
+          .contains("com.example.Job.run", "'keep: [com/example/Job.class]'");
+    }
+  }
+
+  @Test
+  void aJobThatReadsItsWholeJarIsRefused() throws Exception {
+    String jar = "Job.class.getProtectionDomain().getCodeSource().getLocation().openStream()";
+    try (Sandbox sandbox = open("new java.util.jar.JarInputStream(" + jar + ").getManifest()")) {
+      assertThat(refusalIn(sandbox))
+          .contains("com.example.Job.run", "the file that holds its classes");
     }
   }
 
@@ -129,7 +138,7 @@ class OwnManifestTest {
     }
   }
 
-  /** Another jar, with another manifest, comes first. */
+  /** A stand-in, with another manifest, comes first. */
   private Sandbox open(String expression) throws Exception {
     Path jar =
         Compiled.jar(
@@ -146,7 +155,16 @@ class OwnManifestTest {
                 .run(System.out, System.err, "ufm", jar.toString(), manifest.toString()))
         .isZero();
     return Sandbox.open(
-        List.of(Compiled.jar(folder, "com.other.Library", ""), jar), Probes.jdkOnly());
+            List.of(Compiled.jar(folder, "com.other.Library", ""), jar), Probes.jdkOnly())
+        .ofUser(List.of(jar));
+  }
+
+  private static String refusalIn(Sandbox sandbox) {
+    var unused =
+        catchThrowable(
+            () ->
+                sandbox.runTrial(7, () -> 0, loader -> Probes.call(loader, "com.example.Job.run")));
+    return sandbox.refusal().orElseThrow().message();
   }
 
   private static String run(Sandbox sandbox) {

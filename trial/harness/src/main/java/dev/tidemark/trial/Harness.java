@@ -95,7 +95,8 @@ public final class Harness implements AutoCloseable {
     List<Path> jars = spec.logsOrNone().otherThanTheirs(files);
     EngineProvider engines = Engines.of(spec.pipeline(), jars);
     List<Path> own = spec.pipeline().ownJars(jars);
-    Sandbox sandbox = sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines);
+    Sandbox sandbox =
+        sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines).ofUser(jars);
     Writers writers = new Writers(spec, files);
     try {
       if (spec.pipeline().previous() != null) {
@@ -138,7 +139,9 @@ public final class Harness implements AutoCloseable {
     EngineProvider engines = Engines.of(pipeline, jars);
     // There is no spec yet that could keep a stamp, and the draft's own trials will ask for that.
     Sandbox sandbox =
-        sandbox(pipeline, classPath(pipeline, jars, engines), engines).hiding(Stamps.NONE);
+        sandbox(pipeline, classPath(pipeline, jars, engines), engines)
+            .ofUser(jars)
+            .hiding(Stamps.NONE);
     try {
       return sandbox.runTrial(
           0,
@@ -296,7 +299,6 @@ public final class Harness implements AutoCloseable {
       }
       rehearsal = Rehearsal.of(spec(), seen);
     }
-    commit.sandbox().takeOpenedResources();
     FormerTerms former = reading.spec().pipeline().formerTerms();
     Verdict verdict =
         former == null
@@ -308,10 +310,7 @@ public final class Harness implements AutoCloseable {
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
-    Verdict own =
-        new HiddenStamps(spec().pipeline().stamps())
-            .noting(commit.sandbox().takeOpenedResources(), verdict);
-    return scenes == null ? own : scenes.after(own, progress, recording);
+    return scenes == null ? verdict : scenes.after(verdict, progress, recording);
   }
 
   private Verdict judge(

@@ -55,7 +55,6 @@ public enum GapKind {
   NO_PREVIOUS_RELEASE(Effect.STATED, "a spec with no pipeline.previous"),
   NO_TIMELINE(Effect.STATED, "a WatermarkGuard with no tidemark.guard.timeline"),
   NEW_TIMELINE(Effect.STATED, "another name in tidemark.guard.timeline"),
-  MANIFEST_STAMPS(Effect.STATED, "a pipeline.keep without the manifest"),
   NO_REWIND(Effect.STATED, "faults that do not include rewind"),
 
   // What a result only reports.

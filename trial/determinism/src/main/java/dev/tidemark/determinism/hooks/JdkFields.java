@@ -3,8 +3,10 @@ package dev.tidemark.determinism.hooks;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.jar.Attributes;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,11 @@ public final class JdkFields {
                 long.class)
             : GET;
     return call(get, owner, locate(OFFSET, field));
+  }
+
+  /** Has a manifest's attributes keep their lines in another map. */
+  public static void replaceMapOf(Attributes attributes, Map<Object, Object> lines) {
+    call(PUT, attributes, locate(OFFSET, field(Attributes.class, "map")), lines);
   }
 
   /** Whether each look-up moves an entry of the map. */

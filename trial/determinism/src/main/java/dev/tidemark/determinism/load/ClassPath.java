@@ -6,11 +6,10 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
@@ -75,9 +74,9 @@ public final class ClassPath implements AutoCloseable {
 
   private final List<Root> roots = new ArrayList<>();
   private final Map<String, byte[]> resources = new HashMap<>();
-  private final Set<String> opened = new HashSet<>();
   private int resourceBytes;
   private volatile Stamps stamps = Stamps.NONE;
+  private volatile List<Path> usersOwn = List.of();
 
   public ClassPath(List<Path> paths) {
     for (Path path : paths) {
@@ -119,6 +118,11 @@ public final class ClassPath implements AutoCloseable {
     stamps = hidden;
   }
 
+  /** Says which jars are the user's. The others stand in for parts of them, or come with Flink. */
+  void ofUser(List<Path> jars) {
+    usersOwn = jars.stream().map(jar -> jar.toAbsolutePath().normalize()).toList();
+  }
+
   Stamps stamps() {
     return stamps;
   }
@@ -137,7 +141,8 @@ public final class ClassPath implements AutoCloseable {
     return null;
   }
 
-  List<Item> findAll(String name) {
+  /** A job that asks for the manifest gets its own, as on a cluster, and not a stand-in's. */
+  List<Item> findResources(String name) {
     List<Item> items = new ArrayList<>();
     for (Root root : roots) {
       Item item = find(root, name);
@@ -145,13 +150,15 @@ public final class ClassPath implements AutoCloseable {
         items.add(item);
       }
     }
+    if (name.equals(JarFile.MANIFEST_NAME)) {
+      items.sort(Comparator.comparing(item -> !usersOwn.contains(item.root().path())));
+    }
     return items;
   }
 
   /** Every restart reads its resources again, so the first few are inflated only once. */
   synchronized byte[] readResource(Item item) {
     String path = item.root().place() + "/" + item.name();
-    opened.add(item.realName());
     byte[] bytes = resources.get(path);
     if (bytes == null) {
       bytes = stamps.without(item.realName(), item.read());
@@ -163,13 +170,6 @@ public final class ClassPath implements AutoCloseable {
     }
     // A stream shows its array to whatever it is transferred to.
     return bytes.clone();
-  }
-
-  /** The names of the resources that were read since the last call. */
-  synchronized List<String> takeOpened() {
-    List<String> names = List.copyOf(opened);
-    opened.clear();
-    return names;
   }
 
   long fingerprint(String name) {

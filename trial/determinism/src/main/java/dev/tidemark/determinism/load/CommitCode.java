@@ -43,6 +43,10 @@ public final class CommitCode implements AutoCloseable {
     classPath.hide(stamps);
   }
 
+  public void ofUser(List<Path> jars) {
+    classPath.ofUser(jars);
+  }
+
   /** The loader for the trial that is about to start. */
   public ClassLoader loaderForTrial() {
     return loaderApartFrom(null);
@@ -70,11 +74,6 @@ public final class CommitCode implements AutoCloseable {
       }
       return layer;
     }
-  }
-
-  /** The names of the resources that were read since the last call. */
-  public List<String> takeOpenedResources() {
-    return classPath.takeOpened();
   }
 
   /** Whether the latest trial has left its loader unfit for another. */

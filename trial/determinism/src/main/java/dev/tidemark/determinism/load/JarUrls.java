@@ -1,6 +1,5 @@
 package dev.tidemark.determinism.load;
 
-import java.io.ByteArrayInputStream;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.InputStream;
@@ -78,11 +77,11 @@ public final class JarUrls {
 
     @Override
     public InputStream getInputStream() throws IOException {
-      byte[] content = Resources.read(classPath, root, entry);
+      InputStream content = Resources.open(classPath, root, entry);
       if (content == null) {
         throw new FileNotFoundException(url.toString());
       }
-      return new ByteArrayInputStream(content);
+      return content;
     }
 
     @Override

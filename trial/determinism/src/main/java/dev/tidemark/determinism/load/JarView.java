@@ -1,9 +1,9 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.runtime.Control;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
@@ -46,8 +46,13 @@ final class JarView extends JarFile {
 
   static @Nullable Manifest manifestOf(ClassPath classPath, ClassPath.Root root)
       throws IOException {
-    byte[] content = Resources.read(classPath, root, MANIFEST_NAME);
-    return content == null ? null : new Manifest(new ByteArrayInputStream(content));
+    InputStream content = Resources.open(classPath, root, MANIFEST_NAME);
+    if (content == null) {
+      return null;
+    }
+    Manifest manifest = new Manifest();
+    ManifestLines.read(manifest, content);
+    return manifest;
   }
 
   @Override
@@ -64,8 +69,7 @@ final class JarView extends JarFile {
 
   @Override
   public synchronized @Nullable InputStream getInputStream(ZipEntry entry) {
-    byte[] content = Resources.read(classPath, root, entry.getName());
-    return content == null ? null : new ByteArrayInputStream(content);
+    return Resources.open(classPath, root, entry.getName());
   }
 
   @Override
@@ -118,7 +122,11 @@ final class JarView extends JarFile {
 
     @Override
     public long getSize() {
-      return Objects.requireNonNull(Resources.read(classPath, root, getName())).length;
+      try {
+        return Objects.requireNonNull(Resources.open(classPath, root, getName())).available();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 }

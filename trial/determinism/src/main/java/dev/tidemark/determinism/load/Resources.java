@@ -2,6 +2,7 @@ package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.Gate;
+import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.MalformedURLException;
@@ -10,6 +11,7 @@ import java.net.URLConnection;
 import java.net.URLStreamHandler;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.jar.JarFile;
 import org.jspecify.annotations.Nullable;
 
 /** A pipeline's resources, which a trial may read though it may not use files. */
@@ -18,23 +20,29 @@ final class Resources {
 
   static List<URL> find(ClassPath classPath, String name) {
     return unobserved(
-        () -> classPath.findAll(name).stream().map(item -> JarUrls.of(classPath, item)).toList());
+        () -> classPath.findResources(name).stream().map(it -> JarUrls.of(classPath, it)).toList());
   }
 
-  /** Null if the root has no such file. A file of build stamps is refused. */
-  static byte @Nullable [] read(ClassPath classPath, ClassPath.Root root, String name) {
+  /** Null if the root has no such file. Whoever could see that stamps are missing is refused. */
+  static @Nullable InputStream open(ClassPath classPath, ClassPath.Root root, String name) {
     ClassPath.Item item = unobserved(() -> ClassPath.find(root, name));
     if (item == null) {
       return null;
     }
+    Stamps stamps = classPath.stamps();
     byte[] content = unobserved(() -> classPath.readResource(item));
-    if (unobserved(() -> classPath.stamps().isRemoved(content))) {
+    if (unobserved(() -> stamps.isRemoved(content))) {
       Gate.readsStampsIn(item.realName());
     }
-    return content;
+    return name.equals(JarFile.MANIFEST_NAME) && unobserved(stamps::hidesLines)
+        ? ManifestLines.guarded(content, stamps)
+        : new ByteArrayInputStream(content);
   }
 
-  /** Where all of a pipeline's classes say that they come from. It has no content. */
+  /**
+   * Where all of a pipeline's classes say that they come from. Reading it is refused like reading
+   * any file, since a job that found it empty would take its jar to have no manifest.
+   */
   static URL codeSource() {
     URLStreamHandler handler =
         new URLStreamHandler() {
@@ -46,6 +54,9 @@ final class Resources {
 
               @Override
               public InputStream getInputStream() {
+                if (url.getPath().equals("/")) {
+                  Gate.usesFile("that holds its classes");
+                }
                 return InputStream.nullInputStream();
               }
             };

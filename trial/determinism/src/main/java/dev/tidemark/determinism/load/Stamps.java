@@ -14,6 +14,11 @@ public interface Stamps {
     return false;
   }
 
+  /** Whether a manifest may be shown without some of its lines. */
+  default boolean hidesLines() {
+    return false;
+  }
+
   /** Whether a manifest is shown without its line of this name. */
   default boolean hidesLine(String name) {
     return false;

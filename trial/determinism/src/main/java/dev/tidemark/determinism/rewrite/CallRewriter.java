@@ -50,6 +50,13 @@ final class CallRewriter extends MethodVisitor {
       }
       super.visitInsn(Opcodes.ICONST_0);
       return;
+    } else if (change instanceof Redirects.Surround surround) {
+      Type argument = Type.getArgumentTypes(descriptor)[0];
+      super.visitInsn(Opcodes.DUP2);
+      callStatic(surround.hook(), "before", Type.getMethodDescriptor(argument, argument));
+      super.visitMethodInsn(opcode, owner, name, descriptor, isInterface);
+      callStatic(surround.hook(), "after", asStatic(false, owner, descriptor));
+      return;
     } else if (change instanceof Redirects.OnTask) {
       callStatic(RUNTIME + "Pools", "requireTaskThread", "()V");
     } else if (change instanceof Redirects.Tell tell) {

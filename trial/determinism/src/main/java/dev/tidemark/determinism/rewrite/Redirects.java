@@ -67,6 +67,12 @@ final class Redirects {
   /** First shows this static method the receiver of a call that has one argument. */
   record Show(String owner, String name) implements Change {}
 
+  /**
+   * For a constructor with one argument. The hook's {@code before} exchanges the argument, and its
+   * {@code after} is shown the new object and the original argument.
+   */
+  record Surround(String hook) implements Change {}
+
   private final boolean asksHashes;
   private final Map<String, Change> changes = new HashMap<>();
   private final Set<String> methodNames = new HashSet<>();
@@ -170,7 +176,9 @@ final class Redirects {
         "java/net/URL",
         "openStream openConnection()Ljava/net/URLConnection;",
         "dev/tidemark/determinism/load/JarUrls");
-    replace("java/util/jar/Attributes", "getValue", "dev/tidemark/determinism/load/ManifestLines");
+    String manifestLines = "dev/tidemark/determinism/load/ManifestLines";
+    replace("java/util/jar/Manifest", "read(Ljava/io/InputStream;)V", manifestLines);
+    put("java/util/jar/Manifest", "<init>(Ljava/io/InputStream;)V", new Surround(manifestLines));
     for (String type : List.of("ThreadLocal", "InheritableThreadLocal")) {
       replace("java/lang/" + type, "get set remove", HOOKS + "TaskLocals");
     }
