@@ -1,5 +1,6 @@
 # The build context is an unpacked release. So that a worker can isolate its runners, start it with
 # --security-opt seccomp=unconfined --security-opt apparmor=unconfined --security-opt no-new-privileges --cap-drop ALL
+# A container has no id of its machine, so give each worker --machine with the name of its host.
 FROM eclipse-temurin:17-jdk
 
 COPY . /opt/tidemark

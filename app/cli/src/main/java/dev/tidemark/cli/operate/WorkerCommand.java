@@ -71,7 +71,8 @@ public final class WorkerCommand implements Callable<Integer> {
       paramLabel = "ID",
       description =
           "Equal for workers that share a machine, so that they do not confirm each other's"
-              + " failures. Default: the first name that a worker had on this data folder.")
+              + " failures. Default: the first --name on this data folder, or else a digest of"
+              + " /etc/machine-id.")
   @Nullable String machine;
 
   @Option(
@@ -136,10 +137,11 @@ public final class WorkerCommand implements Callable<Integer> {
       Console.onExit(() -> worker.leave(Duration.ofSeconds(noticeSeconds)));
       LoggerFactory.getLogger(Worker.class)
           .info(
-              "{} works with {} on harness {}",
+              "{} works with {} on harness {}, as machine {}",
               id,
               Figures.count(runners, "runner"),
-              Harness.version());
+              Harness.version(),
+              machineId);
       worker.awaitIdle();
       if (!options.noWarmUp) {
         rehearse(jars);
@@ -163,7 +165,10 @@ public final class WorkerCommand implements Callable<Integer> {
   }
 
   String machineId() throws IOException {
-    return machine == null ? lasting("machine", id()) : machine;
+    if (machine != null) {
+      return machine;
+    }
+    return name == null ? SystemId.of(SystemId.FILE) : lasting("machine", name);
   }
 
   private static String randomEnding() {

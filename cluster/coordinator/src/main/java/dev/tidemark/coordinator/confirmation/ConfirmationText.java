@@ -32,7 +32,7 @@ public final class ConfirmationText {
               .formatted(others.get(0));
     } else if (seed.machines(Word::fails).size() < seed.witnesses()) {
       why =
-          ", and no other machine has confirmed that. If the cluster has only one machine, say so with 'tidemark cluster witnesses 1'";
+          ", and no other machine has confirmed that. If the cluster has only one machine, say so with 'tidemark cluster witnesses 1'. If several go by that name, give their workers --machine";
     } else {
       why = ", and no new JVM has confirmed that";
     }
