@@ -15,7 +15,7 @@ None of that is needed, since an inconclusive run blocks a gate as a failed one 
 | Question | Chosen | What lost, and why |
 |---|---|---|
 | Where does the rule run? | On the leader. The state only adds words, and closes a seed in the entry that saves it | In the state machine, every later change would have to keep the old rule for old logs. And during the upgrade from 0.8.0 no failure could have been saved |
-| What is a machine? | The first name that a worker had on its data folder, or `--machine` | A random id in the folder makes a wiped worker a new machine. The name alone makes a renamed one new. The kernel's boot id makes all workers of `cluster up` one machine, and a rebooted one two |
+| What is a machine? | What `--machine` or `--name` says, or else [the system's id](bugs/wiped-worker-is-its-own-witness.md) | A random id in the folder makes a wiped worker a new machine. The name alone makes a renamed one new. The kernel's boot id makes all workers of `cluster up` one machine, and a rebooted one two |
 | Must both witnesses use a new JVM? | One of the two | The finder's second execution would cost another cold JVM, and prove nothing more: a warm result that equals a new JVM's is no leak |
 | What about a job that never gives the same digests twice? | It fails with an alarm, after two executions for each witness, if all of them fail | Always ending with only an alarm is simpler, but leaves a plainly wrong job inconclusive |
 | A machine disagrees with itself, and two others agree | An alarm, which `distrust` lifts | Outvoting it would pass a job that fails now and then. A machine is asked twice only if no other is left, so in a large fleet a flaky one is still outvoted |
@@ -27,7 +27,7 @@ The pair that confirms a failure also serves as its recheck. So a wrong job is r
 
 ## Keeping the log cheap
 
-In 0.8.0 a run's row held the set of its waiting seeds, and was written again for each one. With thousands of failures at once, that is quadratic. A seed now has a row of its own, the run has a count, and each entry writes the run once. A failed run that stops early drops its words in one step.
+In 0.8.0 a run's row held the set of its waiting seeds, and was written again for each one. With thousands of failures at once, that is quadratic. A seed now has a row of its own, the run has a count, and each entry writes the run once. A failed run that stopped early used to drop its words, until [that proved wrong](bugs/known-ignores-unconfirmed.md).
 
 That is by reading the code. I did not time a burst of failures on a large fleet, under either rule.
 

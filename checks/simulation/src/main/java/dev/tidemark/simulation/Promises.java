@@ -62,7 +62,7 @@ final class Promises {
 
   private final Set<String> begun = new HashSet<>();
 
-  /** Runs that were accepted while a seed of their commit was open, and it had no failure. */
+  /** Runs that were accepted while a seed was open, and the commit had no failure or no run. */
   private final Set<String> retaking = new HashSet<>();
 
   final Corroborations corroborations = new Corroborations();
@@ -201,11 +201,20 @@ final class Promises {
       return;
     }
     RunStatus first = state.status(run, any -> Optional.empty());
-    if (!first.unconfirmed().isEmpty()
-        && begun.stream()
+    List<RunStatus> ofCommit =
+        begun.stream()
             .map(other -> state.status(other, any -> Optional.empty()))
             .filter(other -> other.commitId().equals(first.commitId()))
-            .noneMatch(other -> other.failed() + other.failedReruns() > 0)) {
+            .toList();
+    boolean hasFailed =
+        ofCommit.stream().anyMatch(other -> other.failed() + other.failedReruns() > 0);
+    boolean isAlone =
+        ofCommit.stream()
+            .noneMatch(
+                other -> !other.run().equals(run) && other.state() == RunStatus.State.RUNNING);
+    if (hasFailed
+        ? isAlone && !state.findings(state.run(run).plan()).isEmpty()
+        : !first.unconfirmed().isEmpty()) {
       retaking.add(run);
     }
   }

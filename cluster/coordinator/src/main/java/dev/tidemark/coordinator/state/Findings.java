@@ -107,7 +107,7 @@ public final class Findings {
         change.putJson(key, row);
         count(commit, seed, 0);
       }
-    } else if (entry.fails && mayOpen(commit, seed)) {
+    } else if (entry.fails && mayOpen(commit, book, entry.word(seed))) {
       change.putJson(key, new Row(commit, List.of(entry)));
       count(commit, seed, 1);
     }
@@ -127,14 +127,17 @@ public final class Findings {
     return entries.size() < MOST_WORDS && entries.add(entry);
   }
 
-  private boolean mayOpen(String commit, long seed) {
+  private boolean mayOpen(String commit, Book book, Word word) {
     List<Run> all = runsOf(commit);
-    return !areMoot(all) && all.stream().anyMatch(run -> run.plan.seeds().indexOf(seed) >= 0);
+    long seed = word.verdict().seed();
+    return all.stream().anyMatch(run -> run.plan.seeds().indexOf(seed) >= 0)
+        && (all.stream().anyMatch(Run::running) || !repeatsSavedFailure(book, word));
   }
 
-  /** The commit has failed for good, and no run waits for more. */
-  private static boolean areMoot(List<Run> runs) {
-    return runs.stream().anyMatch(Run::hasFailure) && runs.stream().noneMatch(Run::running);
+  /** The last seeds of a run go to several workers, so their copies may come after its end. */
+  private boolean repeatsSavedFailure(Book book, Word word) {
+    Saved saved = Saved.load(change, book.number(), word.verdict().seed());
+    return saved != null && saved.verdict().agreesWith(word.verdict());
   }
 
   private void count(String commit, long seed, int opened) {
@@ -230,34 +233,24 @@ public final class Findings {
                 .count();
   }
 
-  /**
-   * The seeds that a new run adds to its own, so that it can decide them. A commit that has failed
-   * needs none.
-   */
-  static Stream<Long> undecidedSeeds(Rows rows, String commit, Book book) {
+  /** The seeds that a new run adds to its own, so that it can decide them. */
+  static Stream<Long> undecidedSeeds(Rows rows, Book book) {
     List<Long> seeds = seedsOf(rows, book.number());
     Contests.of(rows, book.number()).forEach(open -> seeds.add(open.result().verdict().seed()));
-    return seeds.isEmpty() || Sharing.runsOf(rows, commit).anyMatch(Run::hasFailure)
-        ? Stream.empty()
-        : seeds.stream();
+    return seeds.stream();
   }
 
   /**
-   * Whether the commit has an open seed, and no failure. A run that has completed then no longer
-   * answers a submit, and a new one takes the seed up.
+   * Whether the commit has an open seed that calls for a new run. A run that has completed then no
+   * longer answers a submit. Once the commit has failed, that can wait while any run goes on.
    */
   static boolean areUndecided(Rows rows, String commit) {
     return runWithOpenSeed(rows, commit).isPresent()
-        && Sharing.runsOf(rows, commit).noneMatch(Run::hasFailure);
+        && (Sharing.runsOf(rows, commit).noneMatch(Run::hasFailure)
+            || Sharing.runsOf(rows, commit).noneMatch(Run::running));
   }
 
-  /** A run that stops at its first failure may leave a word on each of its seeds. */
-  static void forgetIfMoot(Change change, Plan ended) {
-    if (areMoot(Sharing.runsOf(change, ended.commit()).toList())) {
-      forget(change, ended.commitNumber());
-    }
-  }
-
+  /** For a commit that expires. */
   static void forget(Change change, long commitNumber) {
     change.deleteRange(Key.findingsOf(commitNumber), Key.findingsOf(commitNumber + 1));
   }

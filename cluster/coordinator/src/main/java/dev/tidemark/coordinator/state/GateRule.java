@@ -119,7 +119,7 @@ record GateRule(
         .findFirst()
         .map(
             other ->
-                "A trial of the same build failed in run %s, and waits for a witness. If that run has ended, submit %s again"
+                "A trial of the same build failed in run %s, and waits for a witness. If that run has ended, submit %s again, without --fail-fast"
                     .formatted(other.id(), other.label()));
   }
 

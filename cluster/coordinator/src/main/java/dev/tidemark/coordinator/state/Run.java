@@ -244,12 +244,8 @@ public final class Run {
       end(RunStatus.State.FAILED_FAST, "Stopped at the first failure, as asked", nowMillis);
     }
     revision++;
-    boolean leavesSeedsOpen = !running() && openSeeds > 0;
     openSeeds = running() ? openSeeds : 0;
     change.putJson(Key.run(plan.number()), this);
-    if (leavesSeedsOpen) {
-      Findings.forgetIfMoot(change, plan);
-    }
     if (!isActive()) {
       change.delete(Key.activeRun(plan.number()));
     }

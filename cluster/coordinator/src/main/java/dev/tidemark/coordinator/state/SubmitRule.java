@@ -256,7 +256,7 @@ final class SubmitRule {
         Stream.of(
                 Stream.ofNullable(options.extraSeed()),
                 history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
-                Findings.undecidedSeeds(change, commit, book).limit(settings.failedSeeds()))
+                Findings.undecidedSeeds(change, book).limit(settings.failedSeeds()))
             .flatMap(seeds -> seeds)
             .filter(seed -> range.indexOf(seed) < 0)
             .distinct()

@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
+import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -16,6 +17,7 @@ import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +100,7 @@ class OpenFindingsTest {
     assertThat(requireNonNull(listed.obstacles()).doubt()).isNull();
 
     both.get(1).alive = false;
-    both.get(0).verdict = seed -> Stubs.fail(seed, FindingKind.DUPLICATE);
+    both.get(0).verdict = seed -> Stubs.fail(seed, DUPLICATE);
     fleet.runFor(5_000);
     RunStatus nightly = fleet.state.submitAt("nightly", RunOptions.of(4, 0L, 0));
     fleet.runFor(5_000);
@@ -189,14 +191,66 @@ class OpenFindingsTest {
   }
 
   @Test
-  void aRunThatStopsAtItsFirstFailureLeavesNoWordsBehind() {
+  void theWordsOfARunThatStoppedEarlyAreDecidedByAWholeRun() {
     fleet.add(50, 4, 1_000).forEach(worker -> worker.verdict = OpenFindingsTest::lost);
     RunStatus run = fleet.state.submit("a", new RunOptions(200, 0L, 0, true, false, null));
-
     assertThat(fleet.finish(run).state()).isEqualTo(RunStatus.State.FAILED_FAST);
     fleet.runFor(3_000);
 
+    RunStatus whole = fleet.finish(fleet.state.submit("a", RunOptions.of(200, 0L, 0)));
+
+    assertThat(whole.failed()).isEqualTo(200);
+    assertThat(doubtOf(whole)).isNull();
     assertThat(fleet.state.queries.findings(fleet.state.queries.run(run.run()).plan())).isEmpty();
+  }
+
+  private @Nullable String doubtOf(RunStatus run) {
+    return requireNonNull(fleet.state.status(run.run()).obstacles()).doubt();
+  }
+
+  /** A list of known problems may excuse the saved failure, and not the one that waits. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aFindingThatWaitsOutlivesItsRunBesideASavedFailure(boolean reportedAfterTheEnd) {
+    List<Model> both = fleet.add(2, 1, 500);
+    both.forEach(worker -> worker.verdict = OpenFindingsTest::lost);
+    RunOptions gate = RunOptions.of(4, 0L, 0);
+    RunStatus listed = fleet.finish(fleet.state.submit("a", gate));
+    assertThat(doubtOf(listed)).isNull();
+
+    both.get(1).alive = false;
+    fleet.runFor(5_000);
+    both.forEach(w -> w.verdict = seed -> seed < 4 ? lost(seed) : Stubs.fail(seed, DUPLICATE));
+    RunStatus other = fleet.state.submit("a", RunOptions.of(1, 100L, 0));
+    fleet.runFor(reportedAfterTheEnd ? 300 : 5_000);
+    both.get(0).alive = false;
+    fleet.state.apply(new Command.Stop(other.run(), RunStatus.State.CANCELLED, "Asked", 0));
+    fleet.runFor(1_000);
+    both.get(0).alive = true;
+    fleet.runFor(5_000);
+    assertThat(doubtOf(listed)).contains("Seed 100 fails on machine worker-0");
+
+    both.get(1).alive = true;
+    RunStatus again = fleet.finish(fleet.state.submit("a", gate));
+    assertThat(again.extraSeeds()).containsExactly("100");
+    assertThat(again.failed()).isEqualTo(5);
+    assertThat(doubtOf(again)).isNull();
+  }
+
+  @Test
+  void aLateCopyOfASavedFailureIsNoDoubt() {
+    Model late = fleet.add(1, 1, 500).get(0);
+    late.verdict = OpenFindingsTest::lost;
+    RunStatus run = fleet.state.submit("a", RunOptions.of(6, 0L, 0));
+    fleet.runFor(300);
+    late.alive = false;
+    fleet.add(2, 1, 500).forEach(worker -> worker.verdict = OpenFindingsTest::lost);
+    fleet.finish(run);
+
+    late.alive = true;
+    fleet.runFor(2_000);
+
+    assertThat(doubtOf(run)).isNull();
   }
 
   @Test
