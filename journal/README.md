@@ -101,6 +101,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Following records through a gap before the window](lineage-by-values.md)
 - [The guard against Flink's lost watermark leaked while idle](watermark-guard.md)
 - [A SQL job is planned by its own release](planned-by-its-own-release.md)
+- [The team's Flink, and the host](the-teams-flink.md)
 - [A SQL script as a job](sql-scripts.md)
 - [Asynchronous state](asynchronous-state.md)
 - [A script's lookups, files and expiring state](sql-lookups-and-files.md)

@@ -12,7 +12,10 @@
   <description>The Flink host, compiled against Flink 1.20.</description>
 
   <properties>
-    <flink.version>1.20.3</flink.version>
+    <flink.version>1.20.5</flink.version>
+    <!-- Not every repository has these two of 1.20.5. Their sources are the same in these patches. -->
+    <flink.csv.version>1.20.3</flink.csv.version>
+    <flink.table-runtime.version>1.20.4</flink.table-runtime.version>
     <flink.slf4j.version>1.7.36</flink.slf4j.version>
   </properties>
 
@@ -49,7 +52,7 @@
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-csv</artifactId>
-      <version>${flink.version}</version>
+      <version>${flink.csv.version}</version>
     </dependency>
     <dependency>
       <groupId>org.apache.flink</groupId>
@@ -81,7 +84,7 @@
     <dependency>
       <groupId>org.apache.flink</groupId>
       <artifactId>flink-table-runtime</artifactId>
-      <version>${flink.version}</version>
+      <version>${flink.table-runtime.version}</version>
       <scope>provided</scope>
       <exclusions>
         <exclusion>
@@ -221,7 +224,7 @@
                 <artifactItem>
                   <groupId>org.apache.flink</groupId>
                   <artifactId>flink-table-runtime</artifactId>
-                  <version>${flink.version}</version>
+                  <version>${flink.table-runtime.version}</version>
                 </artifactItem>
                 <artifactItem>
                   <groupId>org.apache.flink</groupId>

@@ -356,7 +356,7 @@ final class Execution {
 
   private void show(Optional<Verdict> certainFailure) {
     if (!setup.plan.has(Plan.Twist.ASIDE)) {
-      progress.show(certainFailure);
+      progress.show(certainFailure.filter(failed -> !HostsBugs.mayExplain(failed)));
     }
   }
 

@@ -310,7 +310,7 @@ public final class Harness implements AutoCloseable {
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
-    return scenes == null ? verdict : scenes.after(verdict, progress, recording);
+    return HostsBugs.review(scenes == null ? verdict : scenes.after(verdict, progress, recording));
   }
 
   private Verdict judge(

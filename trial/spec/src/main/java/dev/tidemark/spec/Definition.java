@@ -86,7 +86,7 @@ final class Definition {
           optional(
               "flink-version",
               TEXT,
-              "The release that the job is deployed on. Any 1.x runs on Flink 1.20, and any 2.x on 2.3, but SQL for 2.1 or 2.2 runs on that release. By default the jar decides."),
+              "The release that the job is deployed on, with its patch. Any 1.x runs on Flink 1.20, and any 2.x on 2.3, but SQL for 2.1 or 2.2 runs on that release. By default the jar decides."),
           optional("configuration", TEXTS, "Flink's settings, with their dotted names."),
           optional(
               "environment",

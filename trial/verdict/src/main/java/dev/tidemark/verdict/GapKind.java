@@ -66,6 +66,7 @@ public enum GapKind {
   UNDRAWN_WORLD(Effect.LIMIT, "only some seeds draw it"),
   THREADS(Effect.LIMIT, "a trial has one thread, and no trial looks into a library"),
   ROWS_ACROSS_UPGRADE(Effect.LIMIT, "no contract holds for both releases"),
+  HOSTS_OWN_BUG(Effect.LIMIT, "a bug that only the host has makes no wrong job pass"),
   OLD_CASE(Effect.LIMIT, "only the release that saved a case has its timing");
 
   /** What a gap does to a run in which every trial has it. */

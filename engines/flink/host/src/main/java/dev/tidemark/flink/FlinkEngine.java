@@ -127,6 +127,7 @@ final class FlinkEngine implements Engine {
   @Override
   public void report(Hazards hazards) {
     versions().forEach(version -> version.own().report(hazards));
+    versions.own().own().release().report(spec.assume(), hazards);
     trial.backends().report(versions(), hazards);
     if (!clusterCopiesState
         && !spec.assume().has(Assumption.HEAP_STATE_BACKEND)

@@ -4,6 +4,11 @@ import static dev.tidemark.flink.internals.Reflection.get;
 import static dev.tidemark.flink.internals.Reflection.set;
 
 import dev.tidemark.sim.spi.EngineFailure;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.OutputStream;
+import java.io.Serializable;
+import java.util.ArrayList;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -30,6 +35,10 @@ public final class TableInternals {
 
   /** A raw type, or a structured one as either release of Flink writes it. */
   private static final Pattern NAMES_A_CLASS = Pattern.compile("RAW\\(|STRUCTURED|\\*");
+
+  private static final Pattern CHANGELOG_FORMAT =
+      Pattern.compile(
+          "org\\.apache\\.flink\\.formats\\.json\\.(debezium|canal|maxwell|ogg)\\.\\w+DeserializationSchema");
 
   private static final List<String> CONSTANTS =
       List.of("java.util.TimeZone", "java.time.ZoneId", "org.slf4j.Logger");
@@ -152,6 +161,31 @@ public final class TableInternals {
     return operator.getClass().getSimpleName().equals("WindowAggOperator")
         ? Optional.of(get(operator, "windowProcessor").getClass().getSimpleName())
         : Optional.empty();
+  }
+
+  /** Whether a source has a changelog format that is told to skip what it cannot parse. */
+  public static boolean skipsUnreadableChanges(Serializable source) {
+    List<Object> formats = new ArrayList<>();
+    try (ObjectOutputStream parts =
+        new ObjectOutputStream(OutputStream.nullOutputStream()) {
+          {
+            enableReplaceObject(true);
+          }
+
+          @Override
+          protected Object replaceObject(Object part) {
+            if (CHANGELOG_FORMAT.matcher(part.getClass().getName()).matches()) {
+              formats.add(part);
+            }
+            return part;
+          }
+        }) {
+      parts.writeObject(source);
+    } catch (IOException leftToFlink) {
+      // Flink rejects such a job in its own words.
+      return false;
+    }
+    return formats.stream().anyMatch(format -> get(format, "ignoreParseErrors"));
   }
 
   /** Of a window's first phase, before it opens. */

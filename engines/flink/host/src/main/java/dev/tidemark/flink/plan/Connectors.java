@@ -6,8 +6,10 @@ import dev.tidemark.flink.bind.Discarding;
 import dev.tidemark.flink.bind.FileTable;
 import dev.tidemark.flink.bind.JobNames;
 import dev.tidemark.flink.bind.Site;
+import dev.tidemark.flink.differences.Features;
 import dev.tidemark.flink.internals.Internals;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
@@ -81,6 +83,19 @@ final class Connectors {
   /** The watermark strategy of each source and assigner, by its id in the stream graph. */
   Map<Integer, WatermarkStrategy<?>> strategies() {
     return strategies;
+  }
+
+  Features featuresIn(StreamGraph graph) {
+    List<Features.Watermarks> watermarks = new ArrayList<>();
+    strategies.forEach(
+        (id, strategy) -> {
+          EventTimes.Traits traits = EventTimes.traits(strategy, graph);
+          boolean inASource = steps.get(id) instanceof SourceTransformation<?, ?, ?>;
+          watermarks.add(
+              new Features.Watermarks(strategy, inASource, traits.silent(), traits.goesIdle()));
+        });
+    boolean inputEnds = sources.values().stream().anyMatch(BoundSource::endsInProduction);
+    return new Features(graph, steps.values(), watermarks, inputEnds);
   }
 
   /** Whether Flink added a node as it expanded a sink: a committer, or a step before or after. */

@@ -13,6 +13,7 @@ import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRA
 import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRATEGY_FIXED_DELAY_ATTEMPTS;
 import static org.apache.flink.configuration.RestartStrategyOptions.RESTART_STRATEGY_FIXED_DELAY_DELAY;
 
+import dev.tidemark.flink.differences.OtherRelease;
 import dev.tidemark.flink.internals.GuardInternals;
 import dev.tidemark.flink.release.Release;
 import dev.tidemark.sim.spi.Hazards;
@@ -35,7 +36,6 @@ import org.apache.flink.runtime.jobgraph.JobVertexID;
 import org.apache.flink.runtime.state.StateBackend;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperatorFactory;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the job and its cluster ask for, before {@link Settings} fits it to a trial.
@@ -44,7 +44,6 @@ import org.jspecify.annotations.Nullable;
  * @param stubbed the lookups whose function is replaced, as the spec names them
  * @param hasKeyedState whether the backend can matter
  * @param unknownToGuards what keeps a guard from restoring its watermark in a deployment
- * @param otherPlanner a sentence, if another release planned its SQL than it is deployed on
  */
 public record OwnSettings(
     Map<String, String> options,
@@ -55,7 +54,7 @@ public record OwnSettings(
     List<String> lookups,
     List<String> stubbed,
     List<String> unknownToGuards,
-    @Nullable String otherPlanner) {
+    OtherRelease release) {
   private static final Pattern KEEPS_OBJECTS =
       Pattern.compile("(?i)hashmap|jobmanager|filesystem|^(Fs|Memory)StateBackend");
 
@@ -82,7 +81,7 @@ public record OwnSettings(
       Map<String, String> options,
       StreamGraph graph,
       List<String> stubbed,
-      @Nullable String release) {
+      OtherRelease release) {
     Configuration job = Configuration.fromMap(options);
     return new OwnSettings(
         options,
@@ -103,7 +102,7 @@ public record OwnSettings(
         graph.getStreamNodes().stream()
             .flatMap(node -> GuardInternals.unknownInputs(Operators.operator(node)).stream())
             .toList(),
-        Planners.mismatch(release, graph));
+        release);
   }
 
   private static long periodMillis(Configuration job) {
@@ -194,9 +193,6 @@ public record OwnSettings(
   }
 
   public void report(Hazards hazards) {
-    if (otherPlanner != null) {
-      hazards.notModelled(Assumption.SAME_PLAN, otherPlanner);
-    }
     FlinkOptions.report(options, hazards);
     for (String lookup : lookups) {
       hazards.exercised(

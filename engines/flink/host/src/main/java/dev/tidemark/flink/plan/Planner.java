@@ -2,6 +2,7 @@ package dev.tidemark.flink.plan;
 
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BoundSource;
+import dev.tidemark.flink.differences.OtherRelease;
 import dev.tidemark.flink.doubt.TimeDoubt;
 import dev.tidemark.flink.internals.JobGraphs;
 import dev.tidemark.flink.state.Keeping;
@@ -35,6 +36,7 @@ import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.JobVertex;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
+import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.graph.StreamEdge;
 import org.apache.flink.streaming.api.graph.StreamGraph;
@@ -107,11 +109,16 @@ public final class Planner {
             seed,
             connectors.names(),
             blockers);
+    OtherRelease release =
+        new OtherRelease(
+            spec.pipeline().flinkVersion(),
+            EnvironmentInformation.getVersion(),
+            operators.getStreamNodes().stream().anyMatch(TableOperators::isPlanned),
+            () -> connectors.featuresIn(operators));
     OwnSettings own;
     try {
       own =
-          OwnSettings.of(
-              capture.ownOptions(), operators, stubs.replaced(), spec.pipeline().flinkVersion());
+          OwnSettings.of(capture.ownOptions(), operators, stubs.replaced(), release);
     } catch (IllegalArgumentException e) {
       throw blockers.fatal("Flink rejects the job's configuration: " + e.getMessage());
     }

@@ -1,0 +1,92 @@
+package dev.tidemark.flink.differences;
+
+import dev.tidemark.sim.spi.Hazards;
+import dev.tidemark.spec.Assume;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.verdict.GapKind;
+import dev.tidemark.verdict.Subject;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a verdict rests on if the job is deployed on another Flink than the one that runs it.
+ *
+ * <p>A bug that only the deployed release has bars a pass. A bug that only the host has bars a
+ * failure. A spec that names no patch, such as "1.20", differs from the host only where all its
+ * patches do, and the rest is listed as assumed.
+ */
+public final class OtherRelease {
+  private final @Nullable String deployed;
+  private final String host;
+  private final boolean hasSql;
+  private final List<Difference> differences;
+
+  /**
+   * @param deployed as the spec names it
+   * @param hasSql whether a planner made some of the job's operators
+   * @param job is asked only if the releases are known to differ
+   */
+  public OtherRelease(
+      @Nullable String deployed, String host, boolean hasSql, Supplier<Features> job) {
+    this.deployed = deployed;
+    this.host = host;
+    this.hasSql = hasSql;
+    List<Difference> all = deployed == null ? List.of() : between(deployed, host);
+    if (all.isEmpty()) {
+      differences = all;
+    } else {
+      Features features = job.get();
+      differences = all.stream().filter(each -> each.bearsOn(features)).toList();
+    }
+  }
+
+  static List<Difference> between(String deployed, String host) {
+    if (!deployed.contains(".")) {
+      return List.of();
+    }
+    return Stream.of(Difference.values())
+        .filter(
+            each ->
+                Stream.of(Patch.first(deployed), Patch.last(deployed))
+                    .noneMatch(end -> each.isMendedIn(end) == each.isMendedIn(Patch.first(host))))
+        .toList();
+  }
+
+  public void report(Assume assume, Hazards hazards) {
+    if (!host.equals(deployed)) {
+      hazards.trusted(
+          "flink-version",
+          "%s acts as Flink %s does"
+              .formatted(deployed == null ? "production's" : "production's " + deployed, host));
+    }
+    if (deployed != null && hasSql && isAnotherMinor(deployed)) {
+      hazards.notModelled(
+          Assumption.SAME_PLAN,
+          "The job is deployed on Flink %s, and Flink %s planned its SQL."
+              .formatted(deployed, host));
+    }
+    for (Difference each : differences) {
+      String key = each.toString();
+      if (each.isMendedIn(Patch.first(host))) {
+        hazards.notModelled(
+            Assumption.HARMLESS_FLINK_BUGS,
+            key,
+            "Flink %s %s (%s). Trials ran on %s, which does not."
+                .formatted(deployed, each.bug(), key, host));
+      } else if (!assume.has(Assumption.HARMLESS_FLINK_BUGS, key)) {
+        hazards.untested(
+            GapKind.HOSTS_OWN_BUG.of(
+                new Subject(Subject.Kind.HOSTS_BUG, key),
+                "trials ran on Flink %s, which %s, and %s does not"
+                    .formatted(host, each.bug(), deployed)));
+      }
+    }
+  }
+
+  /** Each minor release may give the same SQL another plan, with other state. */
+  private boolean isAnotherMinor(String named) {
+    return named.contains(".") && !Patch.first(named).sharesMinorWith(Patch.first(host));
+  }
+}

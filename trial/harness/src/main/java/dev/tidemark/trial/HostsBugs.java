@@ -1,0 +1,52 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Finding;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Scope.Gap;
+import dev.tidemark.verdict.Subject;
+import dev.tidemark.verdict.Verdict;
+import java.util.List;
+import java.util.stream.Collectors;
+
+/** A job is not blamed if it ran on a Flink with a bug that it can meet and its own Flink lacks. */
+final class HostsBugs {
+  private HostsBugs() {}
+
+  static Verdict review(Verdict verdict) {
+    if (!mayExplain(verdict)) {
+      return verdict;
+    }
+    Ending.Kind kind = verdict.ending().repeatable() ? Ending.Kind.UNDECIDED : verdict.ending();
+    Ending ending = new Ending(kind, reason(verdict.findings(), in(verdict)));
+    return Answers.revised(verdict, List.of(), ending, false, verdict.faults());
+  }
+
+  static boolean mayExplain(Verdict verdict) {
+    return verdict.outcome() == Outcome.FAIL && !in(verdict).isEmpty();
+  }
+
+  private static List<Gap> in(Verdict verdict) {
+    return verdict.notChecked().stream()
+        .filter(gap -> gap.subject().kind() == Subject.Kind.HOSTS_BUG)
+        .toList();
+  }
+
+  private static String reason(List<Finding> found, List<Gap> bugs) {
+    return """
+        the trial found %s, but a bug that your Flink has mended may be the cause:
+        %s
+          cure: %s
+          or, to count such failures against the job, add under assume:
+            %s: [%s]"""
+        .formatted(
+            found.stream().map(each -> each.kind().toString()).collect(Collectors.joining(", ")),
+            bugs.stream()
+                .map(bug -> "- " + bug.subject().name() + ": " + bug.why() + ".")
+                .collect(Collectors.joining("\n")),
+            "Try the job on a cluster of your release.",
+            Assumption.HARMLESS_FLINK_BUGS,
+            bugs.stream().map(bug -> bug.subject().name()).collect(Collectors.joining(", ")));
+  }
+}
