@@ -15,7 +15,9 @@ public record Subject(Kind kind, String name) {
     /** A pinned fault, by its place in the spec. */
     PINNED("faults.pinned."),
     FIELD("field "),
-    /** A bug that the hosted Flink has and the deployed one lacks, by its key in Flink's tracker. */
+    /**
+     * A bug that the hosted Flink has and the deployed one lacks, by its key in Flink's tracker.
+     */
     HOSTS_BUG("the fix of "),
     /** A {@link Check}, or anything that only people tell apart. */
     OTHER("");

@@ -80,7 +80,8 @@ public record Script(String name, String text) {
   private void close(List<Token> open, int line, List<Statement> statements) {
     if (!open.isEmpty()) {
       refuseDeepBrackets(open, line);
-      String own = text.substring(open.get(0).start(), open.get(open.size() - 1).end());
+      int end = Token.endWithHints(text, open.get(open.size() - 1).end());
+      String own = text.substring(open.get(0).start(), end);
       statements.add(new Statement(own, line, List.copyOf(open)));
       open.clear();
     }

@@ -127,10 +127,11 @@ public final class Statement {
   List<Cursor> optionsHintedFor(String table) {
     List<Cursor> assignments = new ArrayList<>();
     int origin = tokens.get(0).start();
-    for (int at = 1; at < tokens.size(); at++) {
+    for (int at = 1; at <= tokens.size(); at++) {
       Token name = tokens.get(at - 1);
       if (name.isName() && name.text().equals(table)) {
-        String between = text.substring(name.end() - origin, tokens.get(at).start() - origin);
+        int next = at < tokens.size() ? tokens.get(at).start() - origin : text.length();
+        String between = text.substring(name.end() - origin, next);
         for (Cursor hint = new Cursor(Token.in(between.replace("/*+", ""))); hint.hasMore(); ) {
           if (hint.next().is("OPTIONS")) {
             assignments.addAll(hint.items());

@@ -26,6 +26,18 @@ record Token(Kind kind, String text, int start, int end) {
           "(?sU)(?<blank>\\s++|(?:--|//)[^\\r\\n]*+|/\\*.*?\\*/)|(?<word>[\\w$]++)"
               + "|(?<string>(?:'[^']*+')++)|(?<name>(?:`[^`]*+`)++)|(?<unclosed>['`]|/\\*)|.");
 
+  /**
+   * Where a token ends with the hints that follow it, since a statement's last table may have one.
+   */
+  static int endWithHints(String script, int tokenEnd) {
+    int end = tokenEnd;
+    Matcher match = NEXT.matcher(script).region(tokenEnd, script.length());
+    while (match.find() && match.group("blank") != null) {
+      end = match.group().startsWith("/*+") ? match.end() : end;
+    }
+    return end;
+  }
+
   /** Comments and hints are left out. */
   static List<Token> in(String script) {
     List<Token> tokens = new ArrayList<>();

@@ -36,7 +36,9 @@ enum Difference {
       Features::commitsAtTheEnd,
       "1.19.3 1.20.2 2.0.1 2.1.0"),
   FLINK_37670(
-      "can leave aligned sources paused for ever", Features::alignsWatermarks, "1.20.2 2.0.1 2.1.0"),
+      "can leave aligned sources paused for ever",
+      Features::alignsWatermarks,
+      "1.20.2 2.0.1 2.1.0"),
   FLINK_37747(
       "can stop a sink's global commits after a rescale",
       Features::commitsGlobally,
@@ -61,7 +63,9 @@ enum Difference {
       Features::joinsUpsertsByMoreThanKeys,
       "2.2.2 2.3.1 2.4.0"),
   FLINK_41553(
-      "can match a pattern with the wrong events after a restore", Features::matchesPatterns, "2.4.0");
+      "can match a pattern with the wrong events after a restore",
+      Features::matchesPatterns,
+      "2.4.0");
 
   private final String bug;
   private final Predicate<Features> needs;

@@ -71,7 +71,8 @@ public record Features(
         .anyMatch(
             node ->
                 node.getOperatorFactory() instanceof AsyncWaitOperatorFactory<?, ?> lookup
-                    && Internals.settingsOf(lookup).retries() != AsyncRetryStrategies.NO_RETRY_STRATEGY);
+                    && Internals.settingsOf(lookup).retries()
+                        != AsyncRetryStrategies.NO_RETRY_STRATEGY);
   }
 
   boolean skipsUnreadableChanges() {

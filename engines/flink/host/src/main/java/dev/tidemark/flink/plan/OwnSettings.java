@@ -78,10 +78,7 @@ public record OwnSettings(
   }
 
   static OwnSettings of(
-      Map<String, String> options,
-      StreamGraph graph,
-      List<String> stubbed,
-      OtherRelease release) {
+      Map<String, String> options, StreamGraph graph, List<String> stubbed, OtherRelease release) {
     Configuration job = Configuration.fromMap(options);
     return new OwnSettings(
         options,

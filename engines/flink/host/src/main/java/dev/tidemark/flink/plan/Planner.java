@@ -117,8 +117,7 @@ public final class Planner {
             () -> connectors.featuresIn(operators));
     OwnSettings own;
     try {
-      own =
-          OwnSettings.of(capture.ownOptions(), operators, stubs.replaced(), release);
+      own = OwnSettings.of(capture.ownOptions(), operators, stubs.replaced(), release);
     } catch (IllegalArgumentException e) {
       throw blockers.fatal("Flink rejects the job's configuration: " + e.getMessage());
     }
