@@ -1,43 +1,49 @@
 # Life cycles of keys
 
-This is a design for [an open bug](bugs/keys-have-no-life-cycle.md). None of it is built or measured.
-
 ## The problem
 
-An order is placed once, filled any number of times, and then closed. A right job keeps one timer for it, and clears its state at the end. Trials place the same order hundreds of times, so that job fails.
+An order is placed once, filled any number of times, and then closed. A right job keeps one timer for it, and clears its state at the end.
+Trials placed the same order hundreds of times, so [that job failed 32 of 32 trials](bugs/keys-have-no-life-cycle.md).
 
-## What the spec would say
+## What the spec says
 
 ```yaml
-orders:
-  key: order
-  fields: {kind: [PLACED, FILLED, CLOSED], account: string}
-  life: {field: kind, steps: [PLACED, FILLED*, CLOSED?], lasts: 1s..30m, same: [account]}
+life: {field: kind, steps: [PLACED, FILLED*, PAID|CANCELLED?], lasts: 1s..30m, same: [account]}
 ```
 
 The steps are in the order of event time, and arrivals keep their disorder. That matters, since the common mistake is to ignore an end that arrives before its start.
-`same` names the fields that do not change within one life. `workload.keys` would be the number of lives that are open at once.
 
 ## Options
+
+Only the last was built. The others were ruled out on paper.
 
 | Option | For | Against |
 |---|---|---|
 | Give a Java generator the key's earlier events | It is the smallest change | Users write code for a common case, and `init` cannot draft it |
 | Keep the keys, and let each begin again after its last step | Keys stay few and dense | A trip's id never comes back in production, so the right job above would still fail |
 | Drop the events that break the cycle | It needs no new keys | Nearly all events go, and the rest are at the start of the trial |
-| **Give each life a key of its own** | It is what production does, and state that is never cleared grows | The number of keys follows the number of events |
+| Take each drawn key for a slot that has one life after another | One pass, and skew is kept. This was the first design | A life lasts as long as its slot's gaps. With 2 million events on 200 keys over 2 hours, a gap is about 0.7 s, and no life outlasts a timer of 10 minutes. `lasts` could not be kept |
+| Draw lives first, and make the events' times from them | `lasts` is exact, and no life is cut short | Batches, watermark probes, late events and idle partitions all rest on the times that lanes draw. Each would have to be written again |
+| **Deal the drawn events out to lives** | No time changes, so every edge case stays. Lengths are drawn | It sorts the input once, and the last lives are cut short |
 
-## The chosen design
+## How it works
 
-`HistoryDraw` already goes through a changelog once, and keeps nine bytes for each event. A life cycle would do the same in the order of event time. It takes each drawn key for a slot, and gives each event a step and the number of its slot's current life.
-The key's value is a function of the slot and that number. The fields in `same` are drawn from the life's first event. The slot decides the partition, so skew is kept.
+`LifeDraw` sorts an input's events by time. The earliest free event begins a life, which draws its steps and a length, and takes the free events nearest to the times that it wants.
+Five bytes are kept for each event: its step, and the last earlier event that its life cannot do without. That link serves twice. It leads to the life's first event, and it tells the shrinker what an event needs.
 
-These parts need care:
+- **The key is the serial number of the life's first event.** The first design counted the lives before the oracle was sized. A bound needs no count: `Spec.mostKeys` is the number of events. The price is that a stated range needs as many values as there are events.
+- **`of` and `same` are one mechanism.** Both copy from the first event, which is drawn again. So a life with an id costs no keys, and a job that groups by account keeps its skew.
+- **The promise is a prefix.** With `[START, END]` and an odd number of events, no dealing completes every life. When a life finds no event, it must either outlast `lasts` or lack its end. The first would fail a right job whose clean-up timer relies on `lasts`. The second is what every job meets when it stops. So lives are cut short, and a step that no life reaches bars a pass.
+- **Unreadable, resent and far-ahead records are lives of one event,** so no life depends on a record that a job may not see.
+- **Limits are hit by choice, and not by moving times.** At 20,000 events in 2 hours, one start in 360 has an event exactly 10 minutes later. The draw looks that up for each start until it has eight, and the same for 1 ms more and less.
+- **The aiming leaves alone what a life decides:** the time, the key, the step and the fields in `same`. Letting it change a `same` field for a whole life was dropped, since it works out a total from one changed event, and would claim a boundary that the trial does not have.
 
-- The oracle and the models index their state by a dense key, so the draw must count the lives before they are sized. The key's description needs room for that many.
-- A resent or corrupt event must not advance a life. A life whose first event is late or unreadable is a real case, which the contract has to judge.
-- Edge cases and aimed events move times and set fields after the draw. They must leave the step alone, and keep a life's events in order. A timer's length should be aimed at through `lasts`.
-- Shrinking removes events, and so makes cycles that production never has. It must remove whole lives, or only steps marked `*` or `?`.
-- Inputs that share keys need one life that spans them, as with orders in one topic and payments in another.
+## What went wrong
 
-The first test should draw many seeds, sort each key's events by time, and match them against the steps as a regular expression.
+- `[START, END?]`, as the first design spelled it, is not valid to SnakeYAML, which follows YAML 1.1 there. The reader now hides such question marks from the library.
+- Setting the input's disorder to 0, as a changelog does to keep its times, also gave the rehearsal of a model the wrong watermarks. The knob for times asks `mayMove` instead.
+- The picker of a failure's events went through the log once, backwards. An end that arrives first needs a later record, so it now follows the needs until none is left.
+
+## Results
+
+The job of the bug's page passes 16 of 16 trials of 3,000 events. Its twin that ignores an early end fails 16 of 16, and shrinks to 2 events with no fault.

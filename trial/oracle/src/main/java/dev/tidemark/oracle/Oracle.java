@@ -96,7 +96,7 @@ public final class Oracle implements Judge {
             ? null
             : new Partners(
                 join,
-                spec.workload().keys(),
+                spec.mostKeys(),
                 inputs.get(inputs.indexOf(join.input())).fields().size(),
                 scenario.lineage(),
                 spill);

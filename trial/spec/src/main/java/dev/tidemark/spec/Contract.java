@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -252,6 +253,7 @@ public record Contract(
    * @param deduplicateBy the field by which the pipeline drops a record that was sent again
    * @param maxAheadMillis an event stamped further ahead of its timestamp counts as unreadable
    * @param changelog null if each record is a fact by itself
+   * @param life null if no event depends on an earlier one
    */
   public record Input(
       Watermarks watermarks,
@@ -266,7 +268,8 @@ public record Contract(
       @Nullable Envelope envelope,
       @Nullable String deduplicateBy,
       @Nullable Long maxAheadMillis,
-      @Nullable Changelog changelog) {
+      @Nullable Changelog changelog,
+      @Nullable Life life) {
 
     public Input withFields(List<Field> others) {
       return with(timestamp, others, filter);
@@ -294,7 +297,22 @@ public record Contract(
           envelope,
           deduplicateBy,
           maxAheadMillis,
-          changelog);
+          changelog,
+          life);
+    }
+
+    /** Whether each of its keys is that of one life. */
+    public boolean hasAKeyForEachLife() {
+      return life != null && life.ownsKey();
+    }
+
+    /** Whether its key's fields are described as another input's are, whatever their names. */
+    public boolean hasTheKeysOf(Input other) {
+      List<Field> own = keyFields();
+      List<Field> theirs = other.keyFields();
+      return own.size() == theirs.size()
+          && IntStream.range(0, own.size())
+              .allMatch(part -> own.get(part).equals(theirs.get(part).named(own.get(part).name())));
     }
 
     public boolean fromDebezium() {

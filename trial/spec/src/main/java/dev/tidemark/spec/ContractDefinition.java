@@ -16,6 +16,7 @@ import static dev.tidemark.spec.yaml.Setting.section;
 import static dev.tidemark.spec.yaml.Setting.shortSection;
 
 import dev.tidemark.spec.yaml.Includes;
+import dev.tidemark.spec.yaml.Scalars;
 import dev.tidemark.spec.yaml.Setting;
 import dev.tidemark.spec.yaml.Shape;
 import dev.tidemark.spec.yaml.Shape.ListOf;
@@ -26,6 +27,27 @@ import dev.tidemark.spec.yaml.Shape.Section;
 final class ContractDefinition {
   private static final Shape TEXTS = new MapOf(TEXT);
   private static final Shape FORMAT = choice(Wire.Format.class);
+  private static final Section LIFE =
+      section(
+          required("field", TEXT, "The field that says which step an event is."),
+          required(
+              "steps",
+              new ListOf(TEXT),
+              "Its values, in the order of event time, as in `[PLACED, FILLED*, PAID|CANCELLED?]`. `?` is at most once, `*` any number of times, and `+` at least once."),
+          optional(
+              "of",
+              TEXT,
+              "An `id` or `uuid` field that each life has to itself. By default each life has a `key` of its own."),
+          optional("same", new ListOf(TEXT), "The fields that do not change within a life."),
+          optional(
+              "lasts",
+              Scalars.of("duration or range", LifeReader::lasts),
+              "The longest time from a life's first event to its last, or a range such as `1s..30m`. By default up to the span."),
+          defaulted(
+              "in-order",
+              FLAG,
+              "false",
+              "Whether a life's events also arrive in their order, in one partition."));
   private static final Setting SCHEMA =
       optional(
           "schema",
@@ -163,6 +185,10 @@ final class ContractDefinition {
               "changelog",
               choice(Contract.Changelog.class),
               "Its records [insert, update and delete](changelogs.md) the row of their `key`."),
+          optional(
+              "life",
+              LIFE,
+              "Its events are the steps of [lives](workloads.md#life-cycles), such as those of orders."),
           optional("filter", TEXT, "An expression; only events for which it is true count."),
           optional(
               "from",

@@ -54,7 +54,8 @@ final class ContractReader {
     Window window = node.at("window").given() ? window(node.at("window")) : null;
     Join join = node.at("join").given() ? join(node.at("join"), window) : null;
     Node mainNode = inputNodes.at(window == null ? firstInput() : window.input());
-    Input main = new InputReader(mainNode, pipeline, folder).read(keys, null);
+    int mainKeys = LifeChecks.needsManyKeys(inputNodes) ? (int) Field.OPEN_KEY_VALUES : keys;
+    Input main = new InputReader(mainNode, pipeline, folder).read(mainKeys, null);
     Map<String, Input> inputs =
         inputNodes.map(
             input ->

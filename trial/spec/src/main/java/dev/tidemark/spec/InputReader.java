@@ -102,6 +102,8 @@ final class InputReader {
     for (VersionReader version : versions) {
       version.unmappedColumns().forEach(column -> infer(column, keys));
     }
+    LifeReader life =
+        node.at("life").given() ? new LifeReader(node, fields, versions.get(0).described()) : null;
     for (int part = 0; part < key.size(); part++) {
       settleKey(part, keys, main);
     }
@@ -141,7 +143,8 @@ final class InputReader {
         beside,
         deduplicateBy(),
         maxAheadMillis(),
-        node.at("changelog").given() ? node.at("changelog").as(Contract.Changelog.class) : null);
+        node.at("changelog").given() ? node.at("changelog").as(Contract.Changelog.class) : null,
+        life == null ? null : life.read(key, time));
   }
 
   private @Nullable String deduplicateBy() {
@@ -242,6 +245,7 @@ final class InputReader {
     return !key.contains(name)
         && !ownKeys.contains(name)
         && !name.equals(time)
+        && !(node.at("life").given() && name.equals(node.at("life").at("field").text()))
         && !name.equals(node.at("deduplicate-by").textOrNull());
   }
 

@@ -109,6 +109,14 @@ public record Spec(
             && !contract.inputs().keySet().stream().allMatch(logsOrNone()::has));
   }
 
+  /** A number above every key's index. Where each life has a key, any event may begin a life. */
+  public int mostKeys() {
+    return contract.inputs().entrySet().stream()
+        .filter(input -> input.getValue().hasAKeyForEachLife() && !logsOrNone().has(input.getKey()))
+        .mapToInt(input -> input.getValue().keyCount(workload.events()))
+        .reduce(workload.keys(), Math::max);
+  }
+
   /** Whether it has only the few events of one failure. */
   public boolean isACase() {
     return workload.cutDown()

@@ -191,6 +191,7 @@ public final class SpecFile {
     Contract contract = new ContractReader(root.at("contract"), pipeline, folder).read(keys);
     PipelineReader.checkTopics(root.at("pipeline"), contract);
     WorkloadSpec workload = new WorkloadReader(root, contract).read();
+    LifeChecks.check(root, contract, workload);
     Node run = root.at("run");
     return new Spec(
         Spec.VERSION,

@@ -28,7 +28,12 @@ public final class Stretching {
    */
   public static Spec of(Spec spec, long factor) {
     WorkloadSpec workload = spec.workload();
-    long events = Math.max(workload.events(), Math.min(MOST_EVENTS, eventsNeeded(spec, factor)));
+    long room =
+        spec.contract().inputs().values().stream()
+            .filter(Contract.Input::hasAKeyForEachLife)
+            .mapToLong(input -> input.keyCount(MOST_EVENTS))
+            .reduce(MOST_EVENTS, Math::min);
+    long events = Math.max(workload.events(), Math.min(room, eventsNeeded(spec, factor)));
     return spec.withWorkload(workload.withSpan(workload.spanMillis() * factor, events));
   }
 

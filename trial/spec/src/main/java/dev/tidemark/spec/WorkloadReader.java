@@ -179,7 +179,8 @@ final class WorkloadReader {
     if (compared && late + tooLate > 0) {
       throw place.error(NOTHING_LATE);
     }
-    boolean byKey = setting(name, "by-key", Node::asBoolean, compared || table);
+    boolean ordered = table || (input.life() != null && input.life().inOrder());
+    boolean byKey = setting(name, "by-key", Node::asBoolean, compared || ordered);
     boolean preloaded = setting(name, "preloaded", Node::asBoolean, false);
     if (preloaded && (main || (!compared && contract.accountsFor(name)))) {
       throw place

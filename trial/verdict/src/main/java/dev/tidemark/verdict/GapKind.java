@@ -24,6 +24,7 @@ public enum GapKind {
   BOUNDARY(Effect.BARS, "assume.unreached-boundaries"),
   UNPLAYED_SCENE(Effect.BARS, "more run.trials, or assume.unreached-boundaries"),
   LAST_DELETE(Effect.BARS, "more workload.events"),
+  STEP_OF_A_LIFE(Effect.BARS, "more workload.events, or a life that lasts longer"),
   FIELD_OF_A_LOG(Effect.BARS, "the input's fields without it"),
   OWN_SPAN(Effect.BARS, "more run.trials"),
   FINE_TIMES(Effect.BARS, "more run.trials"),

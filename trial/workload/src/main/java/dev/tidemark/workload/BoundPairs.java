@@ -116,7 +116,9 @@ final class BoundPairs {
       int source = gives.input().indexOf(from.get(part).field());
       int slot = takes.input().indexOf(to.get(part).field());
       if (takes.fields().isUnique(slot)) {
-        if (!gives.fields().isUnique(source) || from.get(part).equals(to.get(part))) {
+        if (!gives.fields().isUnique(source)
+            || gives.input().life() != null
+            || from.get(part).equals(to.get(part))) {
           return false;
         }
         // Both get an id that no other event has.

@@ -188,7 +188,7 @@ final class EdgeCases {
       event.time =
           timeline.probes().get(Lane.probe(mark)).windowStart()
               + (session ? 0 : Dice.below(reach, bits));
-    } else if ((mark & Lane.FAR_AHEAD) != 0 && place == 0) {
+    } else if (lane.stampsFarAhead(offset)) {
       long days = model.input().maxAheadMillis() == null ? FURTHER_DAYS_IF_IT_COUNTS : FURTHER_DAYS;
       event.time = lane.nominalTime(offset) + DAY_MILLIS + Dice.below(days * DAY_MILLIS, bits);
     } else {

@@ -13,11 +13,13 @@ import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeyRanks;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.OddTexts;
+import dev.tidemark.workload.lives.Lives;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Lanes;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,8 @@ final class EventSource {
   final Lane[] lanes;
   final @Nullable Resender resender;
   final @Nullable Changelog changelog;
+  final @Nullable Lives lives;
+  private final @Nullable SharedLives shared;
   private final long disorderMillis;
   final AimedEvents aimed = new AimedEvents();
 
@@ -64,6 +68,10 @@ final class EventSource {
 
   private final long[] fieldBits = new long[EventRun.MOST];
 
+  /**
+   * @param sharedLives those of another input, whose keys this one has
+   * @param limitsMillis gives the durations at which its own lives are aimed
+   */
   EventSource(
       Spec spec,
       InputModel model,
@@ -71,6 +79,8 @@ final class EventSource {
       Texts texts,
       List<NeededValues> needed,
       boolean joined,
+      @Nullable Lives sharedLives,
+      Supplier<List<Long>> limitsMillis,
       Timeline timeline,
       Event cursor,
       long variant) {
@@ -106,6 +116,7 @@ final class EventSource {
         joined
             && keyed
             && input.changelog() == null
+            && !input.hasAKeyForEachLife()
             && keySpace.keys() >= 3 * homes
             && timeline.has(Edge.UNMATCHED_KEYS);
     absentKey =
@@ -122,6 +133,7 @@ final class EventSource {
     // An event has a spare value at its end, which stands in for a field that the input lacks.
     keySlot = input.key() == null ? input.fields().size() : input.indexOf(input.key());
     timeSlot = input.time() == null ? input.fields().size() : input.indexOf(input.time());
+    shared = sharedLives == null ? null : new SharedLives(sharedLives, homes);
     changelog =
         input.changelog() == null
             ? null
@@ -130,6 +142,22 @@ final class EventSource {
                 lanes,
                 new HistoryDraw(model, keySpace.keys(), spec, timeline.dice(800 + model.index())),
                 this::draw,
+                new EventRun(cursor));
+    lives =
+        input.life() == null
+            ? null
+            : new Lives(
+                new Lives.Input(
+                    model.index(),
+                    input,
+                    lanes,
+                    model.feed().byKey(),
+                    model.stepValues(),
+                    this::draw,
+                    id -> originalOf(id) != Resender.NONE),
+                spec.workload().spanMillis(),
+                limitsMillis.get(),
+                timeline.dice(1_500 + model.index()),
                 new EventRun(cursor));
   }
 
@@ -150,10 +178,14 @@ final class EventSource {
     if (!keyed) {
       return true;
     }
+    long drawn = draft.key;
     draft.key =
         keyParts == null
             ? keySpace.indexOf(draft.values[keySlot])
             : keyParts.indexOf(part -> draft.values[keyPartSlots[part]]);
+    if (lives != null) {
+      return draft.key == drawn;
+    }
     return draft.key != KeySpace.UNKNOWN
         && draft.key != absentKey
         && draft.key % homes == EventIds.partition(draft.id) % homes;
@@ -171,6 +203,9 @@ final class EventSource {
     draw(firstId, count, run);
     if (changelog != null) {
       changelog.place(run);
+    }
+    if (lives != null) {
+      lives.place(run);
     }
     spellKeysAndTimes(run);
     if (changelog != null) {
@@ -209,6 +244,9 @@ final class EventSource {
     }
     for (OddTexts field : oddTexts) {
       field.putInto(run.versions, run.values, count);
+    }
+    if (shared != null) {
+      shared.putInto(run, bits);
     }
     for (int i = 0; hasFewerKeys && i < count; i++) {
       run.keys[i] %= keySpace.keys();

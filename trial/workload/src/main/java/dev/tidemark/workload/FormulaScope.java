@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Life;
 import dev.tidemark.spec.expression.Boundary;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.UncomparedFormulas;
@@ -17,7 +18,9 @@ import dev.tidemark.workload.aim.SharedWatch;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** How far one trial has put the contract's formulas to the test. */
@@ -30,7 +33,7 @@ public final class FormulaScope {
   private final Map<Aim, Result> aimed;
   private final List<ModelBoundary> inModels;
   private final List<SharedWatch> shared;
-  private final List<Target> deletes;
+  private final List<Target> histories;
 
   FormulaScope(Model model, BoundaryWatch watch, SeededWorkload workload) {
     this.model = model;
@@ -38,7 +41,7 @@ public final class FormulaScope {
     aimed = workload.aimed.results();
     inModels = workload.aimed.inModels();
     shared = workload.aimed.watches();
-    deletes = workload.deletes(model::generates);
+    histories = workload.histories(model::generates);
   }
 
   /** The boundaries that the spec does not assume away. */
@@ -56,7 +59,7 @@ public final class FormulaScope {
                 .filter(this::isOwed)
                 .map(aim -> targetOf(aim, isMet(aim) || isExcused(aim))),
             inModels().filter(each -> each.state() != State.UNCERTAIN).map(FormulaScope::targetOf),
-            deletes.stream())
+            histories.stream())
         .flatMap(some -> some)
         .toList();
   }
@@ -180,7 +183,8 @@ public final class FormulaScope {
     return Stream.of(
             model.formulas().uncompared().stream().map(FormulaScope::targetOf),
             aimsOf(model).stream().filter(model::canAim).map(aim -> targetOf(aim, false)),
-            model.inputs().stream().map(input -> deletesIn(input, false)))
+            model.inputs().stream().map(input -> deletesIn(input, false)),
+            model.inputs().stream().flatMap(input -> stepsIn(input, any -> false).stream()))
         .flatMap(some -> some.map(Target::subject))
         .collect(Collectors.toSet());
   }
@@ -197,6 +201,19 @@ public final class FormulaScope {
         "deletes in " + input.name(),
         "no key ended with one (raise workload.events or that input's share, or lower workload.keys)",
         met);
+  }
+
+  static List<Target> stepsIn(InputModel input, IntPredicate met) {
+    Life life = input.input().life();
+    List<Life.Step> steps = life == null ? List.of() : life.steps();
+    return IntStream.range(1, steps.size())
+        .mapToObj(
+            step ->
+                GapKind.STEP_OF_A_LIFE.target(
+                    "the step %s in %s".formatted(steps.get(step).spelled(), input.name()),
+                    "no life came so far (raise workload.events, or let 'lasts' fit into workload.span and hold more events)",
+                    met.test(step)))
+        .toList();
   }
 
   private static Target targetOf(UncomparedFormulas.Formula formula) {

@@ -9,6 +9,7 @@ import dev.tidemark.workload.draw.Delays;
 import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.draw.KeyRanks;
+import dev.tidemark.workload.draw.LifeFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -18,7 +19,9 @@ import java.util.Objects;
  *
  * @param windowed whether it is the window's input
  * @param delays for each window that takes its events
+ * @param stepValues by step of its life, the values that the step may have
  */
+@SuppressWarnings("ArrayRecordComponent") // Never compared.
 record InputModel(
     int index,
     String name,
@@ -28,7 +31,8 @@ record InputModel(
     boolean windowed,
     KeyRanks ranks,
     List<Delays> delays,
-    FieldDraws fields) {
+    FieldDraws fields,
+    long[][] stepValues) {
 
   /** Those of the window at which a late event is aimed. */
   Delays delays(long bits) {
@@ -49,6 +53,7 @@ record InputModel(
               : Math.min(1, share + feed.share());
       long events = Math.round(spec.workload().events() * share) - taken;
       taken += events;
+      FieldDraws fields = new FieldDraws(input, texts, feed.late() + feed.tooLate() > 0);
       models.add(
           new InputModel(
               models.size(),
@@ -64,7 +69,8 @@ record InputModel(
                           new Delays(
                               spec.workload().delays(), each, input.watermarks().disorderMillis()))
                   .toList(),
-              new FieldDraws(input, texts, feed.late() + feed.tooLate() > 0)));
+              fields,
+              LifeFields.stepValues(input, fields, texts)));
     }
     return List.copyOf(models);
   }

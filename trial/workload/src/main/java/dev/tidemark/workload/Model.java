@@ -2,7 +2,6 @@ package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
-import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
@@ -17,6 +16,7 @@ import dev.tidemark.workload.aim.Variation;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.KeyTable;
 import dev.tidemark.workload.draw.Needs;
+import dev.tidemark.workload.durations.Stated;
 import dev.tidemark.workload.format.Registry;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.LinkedHashMap;
@@ -25,7 +25,8 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All that follows from a spec alone. No trial can learn from another through it. */
 record Model(
@@ -59,7 +60,7 @@ record Model(
         spec,
         formulas,
         inputs,
-        new KeySpace(main, spec.workload().keys(), formulas.texts()),
+        new KeySpace(main, spec.mostKeys(), formulas.texts()),
         new Registry(spec.contract()),
         aimsOver.apply(inputs),
         needs,
@@ -86,20 +87,33 @@ record Model(
         ? keySpace
         : new SeedKeys(needs, timeline, texts, spec.workload().scene())
             .of(
-                new KeySpace(input.input(), input.input().keyCount(keySpace.keys()), texts),
+                new KeySpace(input.input(), input.input().keyCount(spec.workload().keys()), texts),
                 List.of(input));
   }
 
   /** A changelog may describe its keys otherwise than the first input does. */
   private boolean sharesKeys(InputModel input) {
-    List<Field> own = input.input().keyFields();
-    List<Field> shared = inputs.get(0).input().keyFields();
-    boolean alike =
-        own.size() == shared.size()
-            && IntStream.range(0, own.size())
-                .allMatch(
-                    part -> own.get(part).equals(shared.get(part).named(own.get(part).name())));
-    return alike || input.input().changelog() == null;
+    return input.input().hasTheKeysOf(inputs.get(0).input()) || input.input().changelog() == null;
+  }
+
+  /** The generated input whose lives have the keys that this one shares, if that is another. */
+  @Nullable InputModel livesSharedBy(InputModel input) {
+    boolean shares =
+        sharesKeys(input)
+            && !input.input().keyFields().isEmpty()
+            && !input.input().hasAKeyForEachLife();
+    return inputs.stream()
+        .filter(each -> shares && each.input().hasAKeyForEachLife() && each.events() > 0)
+        .findFirst()
+        .orElse(null);
+  }
+
+  /** The durations that the contract measures between events, at which lives are aimed. */
+  List<Long> limitsMillis(ClassLoader userCode) {
+    return Stream.concat(
+            needs.pairings().stream().flatMap(pairing -> pairing.boundsMillis().stream()),
+            Stated.betweenEvents(spec.contract(), userCode).stream())
+        .toList();
   }
 
   InputModel input(String name) {

@@ -1,6 +1,5 @@
 package dev.tidemark.workload;
 
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,7 +20,7 @@ public final class Relations {
 
     void drawsFrom(long subject);
 
-    /** A changelog is not lawful without this other record, which may be a later one. */
+    /** A changelog or a life is not lawful without this other record, which may be a later one. */
     default void needs(long originalId) {}
   }
 
@@ -29,7 +28,8 @@ public final class Relations {
 
   public static boolean mayExist(Spec spec) {
     return spec.workload().generator() != null
-        || spec.contract().inputs().values().stream().anyMatch(Contract.Input::fromDebezium)
+        || spec.contract().inputs().values().stream()
+            .anyMatch(input -> input.fromDebezium() || input.life() != null)
         || spec.workload().inputs().values().stream().anyMatch(feed -> feed.resends() != null);
   }
 

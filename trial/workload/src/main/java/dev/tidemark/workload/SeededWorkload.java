@@ -21,10 +21,12 @@ import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Boxing;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.OpaqueFields;
+import dev.tidemark.workload.lives.Lives;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -80,7 +82,12 @@ final class SeededWorkload implements Workload {
     boolean meets = timeline.has(Edge.MET_CONDITIONS);
     List<KeySpace> keys =
         models.stream().map(input -> model.keysOf(input, timeline, texts)).toList();
-    for (InputModel input : models) {
+    // The input whose lives have the keys comes first, since the others take theirs from it.
+    for (InputModel input :
+        models.stream()
+            .sorted(Comparator.comparing(each -> !each.input().hasAKeyForEachLife()))
+            .toList()) {
+      InputModel owner = model.livesSharedBy(input);
       sources[input.index()] =
           new EventSource(
               model.spec(),
@@ -89,6 +96,8 @@ final class SeededWorkload implements Workload {
               texts,
               meets ? NeededValues.of(model, input, keys, texts, seed) : List.of(),
               model.needs().joins(input.name()),
+              owner == null ? null : sources[owner.index()].lives,
+              () -> model.limitsMillis(user.loader),
               timeline,
               newEvent(),
               variant);
@@ -294,7 +303,13 @@ final class SeededWorkload implements Workload {
     }
     if (loadOriginalOf(id)) {
       listener.repeats(finishing.id);
-    } else if (userEvents != null) {
+      return;
+    }
+    Lives lives = sources[EventIds.input(id)].lives;
+    if (lives != null && lives.neededBy(id) != id) {
+      listener.needs(lives.neededBy(id));
+    }
+    if (userEvents != null) {
       draw(id);
       finish(listener::drawsFrom);
     }
@@ -381,13 +396,17 @@ final class SeededWorkload implements Workload {
     return Boxing.box(value, type, texts);
   }
 
-  /** For each generated changelog, that its last state shows a delete. */
-  List<Target> deletes(IntPredicate generated) {
+  /** That each generated changelog's last state shows a delete, and that lives have each step. */
+  List<Target> histories(IntPredicate generated) {
     List<Target> targets = new ArrayList<>();
     for (InputModel input : models) {
       Changelog changelog = sources[input.index()].changelog;
       if (changelog != null && generated.test(input.index())) {
         targets.add(FormulaScope.deletesIn(input, changelog.endsWithoutARow()));
+      }
+      Lives lives = sources[input.index()].lives;
+      if (lives != null && generated.test(input.index())) {
+        targets.addAll(FormulaScope.stepsIn(input, lives::reaches));
       }
     }
     return targets;

@@ -48,7 +48,10 @@ final class UserEvents {
       for (int slot = 0; slot < input.fields().size(); slot++) {
         Field field = input.fields().get(slot);
         boolean computed = field.draw() == Field.Draw.LOGIC;
-        boolean fixed = view.keySlots().contains(slot) || field.name().equals(input.time());
+        boolean fixed =
+            view.keySlots().contains(slot)
+                || field.name().equals(input.time())
+                || (input.life() != null && input.life().decides(field.name()));
         view.drawn()
             .add(field.name(), slot, field.type().orNull(field.nulls()), !computed && !fixed);
         view.derived().add(field.name(), slot, field.type(), computed);
@@ -127,6 +130,11 @@ final class UserEvents {
       if (view.model().input().changelog() != null) {
         throw new UnsupportedOperationException(
             "'%s' is a changelog, so the workload decides which key each change has"
+                .formatted(view.model().name()));
+      }
+      if (view.model().input().life() != null) {
+        throw new UnsupportedOperationException(
+            "'%s' has a life, so the workload decides which key each event has"
                 .formatted(view.model().name()));
       }
       event.key = Objects.checkIndex(index, keys());

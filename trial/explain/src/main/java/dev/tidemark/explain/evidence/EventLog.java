@@ -65,7 +65,7 @@ final class EventLog {
 
   /** The key that the records spell so, or {@link #NO_KEY}. */
   long keyOf(@Nullable String text) {
-    int[] keys = {spec.workload().keys()};
+    int[] keys = {spec.mostKeys()};
     if (spec.logs() != null) {
       forEach(event -> keys[0] = Math.max(keys[0], (int) event.key + 1));
     }

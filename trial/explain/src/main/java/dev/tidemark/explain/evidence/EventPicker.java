@@ -7,8 +7,10 @@ import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Relations;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Workload;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -89,11 +91,13 @@ final class EventPicker implements Recording {
     List<Long> all = inLogOrder(ids, log, workload);
     Map<Long, List<Long>> known = Relations.needs(workload, all);
     Set<Long> kept = new HashSet<>(events);
-    for (int i = all.size() - 1; i >= 0; i--) {
-      List<Long> needed = known.get(all.get(i));
-      if (needed != null && kept.contains(all.get(i))) {
-        needs.put(all.get(i), needed);
-        kept.addAll(needed);
+    // An event may need one that comes later in the log, as an end does whose start is delayed.
+    for (Deque<Long> open = new ArrayDeque<>(events); !open.isEmpty(); ) {
+      Long id = open.pop();
+      List<Long> needed = known.get(id);
+      if (needed != null) {
+        needs.put(id, needed);
+        needed.stream().filter(kept::add).forEach(open::push);
       }
     }
     events = all.stream().filter(kept::contains).toList();

@@ -188,7 +188,7 @@ public final class RowFindings {
   }
 
   private @Nullable String keyAmong(Collection<String> values) {
-    return IntStream.range(0, spec.workload().keys())
+    return IntStream.range(0, spec.mostKeys())
         .mapToObj(workload::keyText)
         .filter(key -> values.contains(key) || values.contains('"' + key + '"'))
         .findFirst()

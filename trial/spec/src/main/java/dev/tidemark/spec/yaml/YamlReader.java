@@ -33,6 +33,13 @@ public final class YamlReader {
   /** The library's time grows with the square of a line's length. */
   private static final int MAX_LINE = 1_000_000;
 
+  /**
+   * Stands for a question mark after a word while the library reads. YAML 1.2 allows one in a list
+   * such as {@code [START, END?]}, and the library does not. Unicode keeps this code free for such
+   * uses.
+   */
+  private static final String QUESTION_MARK = "\uFDD0";
+
   private final IntFunction<String> placeOfLine;
   private int nodes;
 
@@ -44,7 +51,8 @@ public final class YamlReader {
     return read(yaml, line -> fileName + ":" + line);
   }
 
-  static Node read(String yaml, IntFunction<String> placeOfLine) {
+  static Node read(String written, IntFunction<String> placeOfLine) {
+    String yaml = written.replaceAll("(?<=[\\p{L}\\p{N}_])\\?", QUESTION_MARK);
     LoaderOptions options = new LoaderOptions();
     options.setCodePointLimit(Integer.MAX_VALUE);
     refuseLongLines(yaml, placeOfLine);
@@ -127,7 +135,7 @@ public final class YamlReader {
     }
     if (source instanceof ScalarNode scalar) {
       Kind kind = scalar.getTag().equals(Tag.NULL) ? Kind.ABSENT : Kind.SCALAR;
-      return new Node(kind, place, scalar.getValue());
+      return new Node(kind, place, textOf(scalar));
     }
     if (source instanceof SequenceNode sequence) {
       Node list = new Node(Kind.LIST, place, "");
@@ -147,14 +155,18 @@ public final class YamlReader {
         merge(value, merged);
         continue;
       }
-      Node earlier = map.entries.putIfAbsent(key.getValue(), value);
+      Node earlier = map.entries.putIfAbsent(textOf(key), value);
       if (earlier != null) {
         throw value.error(
-            "the key " + Nearest.quoted(key.getValue()) + " is also at " + earlier.place);
+            "the key " + Nearest.quoted(textOf(key)) + " is also at " + earlier.place);
       }
     }
     merged.entries.forEach(map.entries::putIfAbsent);
     return map;
+  }
+
+  private static String textOf(ScalarNode scalar) {
+    return scalar.getValue().replace(QUESTION_MARK, "?");
   }
 
   /** YAML's {@code <<}, done here because the library's own hides duplicate keys. */

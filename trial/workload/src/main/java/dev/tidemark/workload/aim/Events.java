@@ -30,6 +30,13 @@ public interface Events {
     boolean isTable() {
       return rules.changelog() != null;
     }
+
+    /**
+     * Whether an event may be given another key or time, which those of a table or a life may not.
+     */
+    boolean mayMove() {
+      return !isTable() && rules.life() == null;
+    }
   }
 
   List<Input> inputs();

@@ -84,7 +84,7 @@ final class Headcount implements Knob {
   private static @Nullable Member memberOf(Folded home, Node record, Drafts drafts) {
     Leaf event = record.carrier();
     return event != null
-            && !event.input().isTable()
+            && event.input().mayMove()
             && record.fresh().passes
             && drafts.mayChange(event)
         ? new Member(event, record, home)

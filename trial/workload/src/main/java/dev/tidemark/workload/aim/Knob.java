@@ -37,7 +37,10 @@ interface Knob {
 
   static Optional<Knob> ofTime(Leaf leaf, Drafts drafts) {
     boolean ordinary = !leaf.unsure && (leaf.lane().mark(leaf.offset) & Lane.UNUSUAL) == 0;
-    return ordinary && drafts.mayChange(leaf) && leaf.input().disorderMillis() > 0
+    return ordinary
+            && drafts.mayChange(leaf)
+            && leaf.input().mayMove()
+            && leaf.input().disorderMillis() > 0
         ? Optional.of(new OfTime(drafts, leaf))
         : Optional.empty();
   }

@@ -4,6 +4,7 @@ import static dev.tidemark.spec.expression.Type.NULL;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Life;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.expression.Range;
@@ -36,6 +37,10 @@ public final class FieldDraws {
   private final boolean coarse;
   private final int[] otherSlots;
   private final int[] drawnSlots;
+
+  /** Those of the drawn fields that no life decides, so that an event may be aimed by them. */
+  private final int[] freeSlots;
+
   private final long[] timeSteps;
   private final long commonTimeMillis;
 
@@ -60,6 +65,11 @@ public final class FieldDraws {
     drawnSlots =
         IntStream.range(0, fields)
             .filter(slot -> !key.contains(input.fields().get(slot)) && slot != timeSlot)
+            .toArray();
+    Life life = input.life();
+    freeSlots =
+        Arrays.stream(drawnSlots)
+            .filter(slot -> life == null || !life.decides(input.fields().get(slot).name()))
             .toArray();
     evenSlots = Arrays.stream(drawnSlots).filter(this::even).toArray();
     otherSlots = Arrays.stream(drawnSlots).filter(slot -> !even(slot)).toArray();
@@ -171,11 +181,11 @@ public final class FieldDraws {
   /** What an event of a version can be given. It has nothing for the key, the time or an id. */
   public Lattice latticeOf(int version, int slot, long time) {
     FieldRule rule = rules[version][slot];
-    return Arrays.binarySearch(drawnSlots, slot) < 0 ? Lattice.none(rule) : Lattice.of(rule, time);
+    return Arrays.binarySearch(freeSlots, slot) < 0 ? Lattice.none(rule) : Lattice.of(rule, time);
   }
 
   public boolean allows(int version, int slot, long value) {
-    return Arrays.binarySearch(drawnSlots, slot) >= 0 && rules[version][slot].allows(value);
+    return Arrays.binarySearch(freeSlots, slot) >= 0 && rules[version][slot].allows(value);
   }
 
   public boolean mayBeNull(int version, int slot) {
@@ -194,6 +204,10 @@ public final class FieldDraws {
 
   public boolean isUnique(int slot) {
     return Arrays.stream(rules).anyMatch(version -> version[slot].unique());
+  }
+
+  Absences absencesOf(int version) {
+    return absences[version];
   }
 
   FieldRule ruleOf(int version, int slot) {

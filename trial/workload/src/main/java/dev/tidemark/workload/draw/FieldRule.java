@@ -185,6 +185,16 @@ final class FieldRule {
     return value >= first && (value - first) / step < count && (value - first) % step == 0;
   }
 
+  /** Whether another version's field can have just the values that this one can. */
+  boolean hasTheValuesOf(FieldRule other) {
+    return List.of(first, step, count, min, max, unset)
+            .equals(
+                List.of(other.first, other.step, other.count, other.min, other.max, other.unset))
+        && List.of(lacking, nulls, whole, single == null)
+            .equals(List.of(other.lacking, other.nulls, other.whole, other.single == null))
+        && Arrays.equals(symbols, other.symbols);
+  }
+
   boolean unique() {
     return !lacking && (field.draw() == Draw.SERIAL || field.draw() == Draw.UUID);
   }
@@ -288,7 +298,7 @@ final class FieldRule {
     return narrow(Type.bits(unscaled / Type.powerOfTen(field.scale())));
   }
 
-  private static long literal(String text, Type type, Texts texts) {
+  static long literal(String text, Type type, Texts texts) {
     if (text.equals(Defaults.NULL)) {
       return NULL;
     }

@@ -36,13 +36,15 @@ final class ModelDurations {
 
   /** Or 0 if it has none. */
   static long longestMillis(String model, ClassLoader loader) {
+    return allMillis(model, loader).max().orElse(0);
+  }
+
+  static LongStream allMillis(String model, ClassLoader loader) {
     return ModelCode.reachedFrom(model, loader).stream()
         .map(method -> method.instructions)
         .flatMapToLong(
             code -> IntStream.range(0, code.size()).boxed().flatMapToLong(at -> read(code, at)))
-        .filter(millis -> millis > 0 && millis <= LONGEST_MILLIS)
-        .max()
-        .orElse(0);
+        .filter(millis -> millis > 0 && millis <= LONGEST_MILLIS);
   }
 
   /** Each duration that one instruction may stand for. */

@@ -107,6 +107,17 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
     return all;
   }
 
+  /** The lengths of the contract's gaps and bounds, and all those that its models' code spells. */
+  public static List<Long> betweenEvents(Contract contract, ClassLoader userCode) {
+    return Stream.concat(
+            in(contract).stream()
+                .filter(each -> each.kind == Kind.GAP || each.kind == Kind.BOUND)
+                .map(Stated::millis),
+            models(contract).values().stream()
+                .flatMap(model -> ModelDurations.allMillis(model, userCode).boxed()))
+        .toList();
+  }
+
   static List<Stated> in(Contract contract) {
     List<Stated> all = new ArrayList<>();
     Graph graph = contract.graph();

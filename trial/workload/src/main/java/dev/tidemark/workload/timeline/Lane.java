@@ -85,6 +85,16 @@ public final class Lane {
     return marks[offset >>> shift];
   }
 
+  /** Whether a record is the one that is stamped far ahead. */
+  public boolean stampsFarAhead(int offset) {
+    return (mark(offset) & FAR_AHEAD) != 0 && placeInBatch(offset) == 0;
+  }
+
+  /** When its first record happens, if it has one. */
+  public long startTime() {
+    return startTimes[0];
+  }
+
   public long nominalTime(int offset) {
     int batch = offset >>> shift;
     long start = startTimes[batch];

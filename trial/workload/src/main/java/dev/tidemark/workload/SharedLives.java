@@ -1,0 +1,27 @@
+package dev.tidemark.workload;
+
+import dev.tidemark.workload.draw.Dice;
+import dev.tidemark.workload.lives.Lives;
+
+/**
+ * Gives the events of an input with no life of its own the keys of another input's recent lives.
+ * Keys that were drawn blindly would belong to lives at any time of the trial, or to none.
+ *
+ * @param homes over how many partitions the keys are dealt; 1 if any key may come in any
+ */
+record SharedLives(Lives lives, int homes) {
+  /** After so many tries for each partition, the key is moved to this one, and may match none. */
+  private static final int TRIES_A_HOME = 8;
+
+  void putInto(EventRun run, long[] bits) {
+    int home = EventIds.partition(run.firstId) % homes;
+    for (int index = 0; index < run.size; index++) {
+      long state = bits[index];
+      int tries = TRIES_A_HOME * homes;
+      do {
+        state = Dice.mix(state + Dice.GAMMA);
+        run.keys[index] = lives.keyBefore(run.times[index], state);
+      } while (run.keys[index] % homes != home && --tries > 0);
+    }
+  }
+}
