@@ -250,6 +250,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The guard restores its watermark by a name, and guesses nothing](guard-with-a-named-timeline.md)
 - [Idleness under a comparison](idleness-under-a-comparison.md)
 - [Mutants of the contract measure `values`](mutants-measure-values.md)
+- [A scene may use what a script's column allows](what-a-column-allows.md)
 - [One rule over executions confirms a failure](one-rule-confirms-a-failure.md)
 - [One rule for static fields](one-rule-for-statics.md)
 - [The hour that summer time skips](summer-time.md)

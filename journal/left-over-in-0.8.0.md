@@ -6,7 +6,7 @@ Each needs reproducing, and then its own page.
 ## A wrong job may pass
 
 - An uneven hold of rows under a minute, or of a few rows, passes anywhere. A hold under a query's interval join is only listed, and so is a rolled-back row's partner that came after the checkpoint.
-- Lengths in libraries and in a later stage's formula, gaps under a minute, doubles, and a model's regular expressions are not aimed at. Behind a log, a wrong test of a text is only listed as not proved.
+- Behind a log, a wrong test of a text is only listed as not proved.
 - A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
 - A short recording can miss a join's wrong bound.
@@ -14,7 +14,6 @@ Each needs reproducing, and then its own page.
 
 ## A right job may not pass
 
-- A query differs from Flink [on one compound of 1.20](a-query-on-each-flink.md), which was not traced. The tests compare only with Flink 2.3.
 - `compare` samples only ten reruns. A watermark whose lead varies, and an own operator with late events, are inconclusive.
 - Some targets cannot be met, such as `MAX` of a window's sums. A large model or join can fill the heap, and a job that spins on a send through its own getter hangs.
 - A run of two trials on a short recording can be inconclusive, with the wrong advice.

@@ -67,4 +67,3 @@ The machine was heavily loaded, so the times are CPU times of single runs.
 - **Recorded and chained inputs have no scenes.** Their results say so. `GeneratedTwin` could play the scenes, with its rule that a failure on generated events is only undecided. A short recording that misses a join's bound is still not named.
 - **Isolated runners, and contracts with the user's classes, search again in each runner that plays.** A worker could keep a commit's programme, and hand it to that commit's runners.
 - **The cache has no test,** and its files are never removed. Each has a few kilobytes.
-- [A script's `DECIMAL` is never negative in a scene](bugs/scripts-decimal-is-never-negative-in-a-scene.md).

@@ -23,7 +23,8 @@ record Commit(
     InputLogs logs) {
 
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
-    Queries queries = new Queries(written, sandbox);
+    Queries queries =
+        new Queries(written, OneRelease.behind(engines).sqlRelease(written.pipeline()), sandbox);
     Spec spec = queries.settle(written);
     Scenarios asWritten = Scenarios.of(spec, queries.copied(), queries.sketches(spec));
     Scenarios scenarios = asWritten;
@@ -58,6 +59,12 @@ record Commit(
   Commit under(Spec other, Scenarios its) {
     return new Commit(
         other, its, queries, fineTimes, durations.under(other), engines, sandbox, logs);
+  }
+
+  /** The same, for a spec that plays a scene, whose fields may have other values. */
+  Commit staging(Spec other, Scenarios its) {
+    Queries over = queries.over(other.contract());
+    return new Commit(other, its, over, fineTimes, durations.under(other), engines, sandbox, logs);
   }
 
   Commit hostedBy(EngineProvider other) {

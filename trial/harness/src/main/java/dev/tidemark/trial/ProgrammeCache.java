@@ -39,19 +39,16 @@ public final class ProgrammeCache {
     this.folder = folder;
   }
 
-  /**
-   * @param callsTheJob whether a query has one of the job's functions
-   */
-  Programme of(Spec spec, boolean callsTheJob, Supplier<Programme> search) {
+  Programme of(Spec spec, Queries queries, Supplier<Programme> search) {
     // The spec does not show what the user's own classes compute.
     if (folder == null
-        || callsTheJob
+        || queries.callTheJob()
         || spec.workload().generator() != null
         || spec.contract().logic() != null
         || !Stated.models(spec.contract()).isEmpty()) {
       return search.get();
     }
-    Path file = Path.of(folder, digestOf(spec) + ".json");
+    Path file = Path.of(folder, digestOf(spec, queries) + ".json");
     try {
       return Json.MAPPER.readValue(file.toFile(), Programme.class);
     } catch (IOException notYetKnown) {
@@ -71,7 +68,7 @@ public final class ProgrammeCache {
     }
   }
 
-  private static String digestOf(Spec spec) {
+  private static String digestOf(Spec spec, Queries queries) {
     // Two builds of Tidemark may have one version, and search differently.
     List<String> build =
         Arrays.stream(CLASS_PATH.split(File.pathSeparator, -1))
@@ -86,8 +83,7 @@ public final class ProgrammeCache {
             spec.workload(),
             spec.assume(),
             spec.contract().queried().stream().map(spec.pipeline()::hasTable).toList(),
-            spec.pipeline().isScript(),
-            String.valueOf(spec.pipeline().flinkVersion()));
+            queries.release);
     try {
       return HexFormat.of()
           .formatHex(

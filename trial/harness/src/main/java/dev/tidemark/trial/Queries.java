@@ -33,17 +33,21 @@ import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The queries of a contract's outputs. Only those that call the job's functions run in its sandbox.
  */
 final class Queries {
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
+  final Release release;
 
-  Queries(Spec spec, Sandbox sandbox) {
+  /**
+   * @param sqlRelease the Flink that plans the job's own SQL, whose meaning the queries then have
+   */
+  Queries(Spec spec, @Nullable String sqlRelease, Sandbox sandbox) {
     Contract contract = spec.contract();
-    Release release =
-        spec.pipeline().isScript() ? Release.of(spec.pipeline().flinkVersion()) : Release.NEWEST;
+    release = Release.of(sqlRelease);
     JobCode job =
         work ->
             sandbox.runTrial(
@@ -54,6 +58,17 @@ final class Queries {
                   return true;
                 });
     contract.queried().forEach(name -> byOutput.put(name, new Query(contract, name, job, release)));
+  }
+
+  private Queries(Release release) {
+    this.release = release;
+  }
+
+  /** The same queries, on the inputs of a scene. */
+  Queries over(Contract contract) {
+    Queries same = new Queries(release);
+    byOutput.forEach((name, query) -> same.byOutput.put(name, query.over(contract.inputs())));
+    return same;
   }
 
   /** The spec, with the opaque fields ignored of which no query says anything. */

@@ -165,9 +165,7 @@ final class Scenes {
 
   private Programme programme(Progress progress) {
     if (programme == null) {
-      programme =
-          ProgrammeCache.OF_THIS_JVM.of(
-              spec, commit.queries().callTheJob(), () -> searched(progress));
+      programme = ProgrammeCache.OF_THIS_JVM.of(spec, commit.queries(), () -> searched(progress));
     }
     return programme;
   }
@@ -220,7 +218,7 @@ final class Scenes {
 
   private Verdict play(Scene scene, Progress progress, Recording shown) {
     Spec applied = scene.appliedTo(spec);
-    Commit staged = commit.under(applied, scenariosOf(applied));
+    Commit staged = commit.staging(applied, scenariosOf(applied));
     return progress.aside(() -> player.play(staged, progress, shown));
   }
 
@@ -296,6 +294,11 @@ final class Scenes {
     String found =
         "This was in a scene of %d events without faults, which tests the contract's values."
             .formatted(scene.events());
+    if (!scene.nulled().isEmpty()) {
+      return found
+          + " A query takes care of nulls in %s, so the scene had some. If production has none, describe each such field, or declare its column NOT NULL."
+              .formatted(String.join(", ", scene.nulled()));
+    }
     return scene.freed() == null
         ? found
         : found

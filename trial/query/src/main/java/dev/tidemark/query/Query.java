@@ -311,6 +311,13 @@ public final class Query {
     return !functions.isEmpty();
   }
 
+  /** The same query, on inputs whose fields have other types. */
+  public Query over(Map<String, Contract.Input> inputs) {
+    return inputs.equals(contract.inputs())
+        ? this
+        : new Query(contract.withInputs(inputs), name, job, release);
+  }
+
   /** Another query on the same tables, which has the same columns. */
   Program compile(String sql) {
     return new Program(dialect.plan(sql));

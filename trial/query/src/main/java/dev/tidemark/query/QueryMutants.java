@@ -2,14 +2,19 @@ package dev.tidemark.query;
 
 import dev.tidemark.query.mutants.MutatedQuery;
 import dev.tidemark.query.sql.Program;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.SceneEvents;
+import dev.tidemark.workload.aim.Constants;
+import dev.tidemark.workload.aim.Variation;
 import dev.tidemark.workload.mutants.Mutants;
 import dev.tidemark.workload.mutants.Rows;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -24,7 +29,7 @@ public final class QueryMutants implements Mutants {
   private record Mutant(String output, String name, String sql, Program program) {}
 
   private final Spec spec;
-  private final Map<String, Query> queries;
+  private final Map<String, Query> queries = new LinkedHashMap<>();
   private final Runnable onStep;
   private final List<Mutant> mutants = new ArrayList<>();
   private final List<String> notMeasured = new ArrayList<>();
@@ -35,17 +40,24 @@ public final class QueryMutants implements Mutants {
    */
   public QueryMutants(Spec spec, Map<String, Query> queries, Runnable onStep) {
     this.spec = spec;
-    this.queries = queries;
+    // A planner drops what a query does with nulls in a column that it takes to have none.
+    Contract widest =
+        Latitude.withNullsIn(
+            Variation.neverNull(spec.contract(), Constants.in(spec.contract())), spec.contract());
+    queries.forEach((output, query) -> this.queries.put(output, query.over(widest.inputs())));
     this.onStep = onStep;
     List<Planted> all = new ArrayList<>();
     for (String output : queries.keySet()) {
       String sql = Objects.requireNonNull(queryOf(output).output().query());
       if (queryOf(output).means(() -> MutatedQuery.respelled(sql))) {
         MutatedQuery.allOf(sql).forEach(mistake -> all.add(new Planted(output, mistake)));
+        MutatedQuery.partsWithoutMutantsIn(sql)
+            .forEach(part -> notMeasured.add(part + " in the query of " + output));
       } else {
         notMeasured.add("the query of " + output + ", since Calcite cannot spell it again");
       }
     }
+    notMeasured.addAll(Mutants.beyondTheSampleOf(all.size()));
     Set<List<String>> spelled = new HashSet<>();
     Mutants.sampleOf(all).forEach(planted -> add(planted, spelled));
   }
@@ -94,6 +106,10 @@ public final class QueryMutants implements Mutants {
         for (String output : queries.keySet()) {
           // The job gets these events too, so no query may fail on them.
           Rows right = rowsOf(output, queryOf(output).program, events);
+          if (right.lacksAKey() && !scene.nulled().isEmpty()) {
+            // A sink refuses such a row, and so no right job could pass.
+            return new BitSet();
+          }
           int[] own =
               asked.stream().filter(each -> mutants.get(each).output.equals(output)).toArray();
           Rows reversed = null;

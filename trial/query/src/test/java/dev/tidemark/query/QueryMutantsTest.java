@@ -2,6 +2,7 @@ package dev.tidemark.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -64,15 +64,17 @@ class QueryMutantsTest {
 
     /** On the events that a trial of each scene gives the job, under any seed. */
     List<List<String>> rowsOf(String sql) throws SQLException {
-      Query any = new Query(specOf(sql, sets.toArray(String[]::new)).contract(), "out");
+      Spec own = specOf(sql, sets.toArray(String[]::new));
       List<List<String>> all = new ArrayList<>();
       for (Scene scene : scenes()) {
         var workload = scenariosOf(scene.appliedTo(spec), query).create(77, LOADER).workload();
         List<String> rows = new ArrayList<>();
-        any.run(
-            new TrueEvents(spec.contract(), workload, () -> {}),
-            false,
-            row -> rows.add(row.toString()));
+        Contract played = own.contract().withInputs(scene.appliedTo(spec.contract()).inputs());
+        new Query(played, "out")
+            .run(
+                new TrueEvents(spec.contract(), workload, () -> {}),
+                false,
+                row -> rows.add(row.toString()));
         all.add(rows.stream().sorted().toList());
       }
       return all;
@@ -171,51 +173,89 @@ class QueryMutantsTest {
         .allMatch(scene -> scene.freed() == null);
   }
 
-  @Test
-  void aScriptsDecimalIsNeverNegativeInAScene(@TempDir Path folder) throws IOException {
+  private static Spec ofAScript(Path folder, String sql, String... sets) throws IOException {
     Files.writeString(
         folder.resolve("job.sql"),
         """
-        CREATE TABLE o (k STRING, price DECIMAL(10, 2)) WITH ('connector' = 'kafka', 'topic' = 'o', 'format' = 'json');
-        CREATE TABLE `out` (price DECIMAL(10, 2)) WITH ('connector' = 'kafka', 'topic' = 'out', 'format' = 'json');
-        INSERT INTO `out` SELECT price FROM o WHERE price <= 500;
+        CREATE TABLE o (k STRING, country STRING, city STRING, qty INT, lots INT, price DECIMAL(10, 2),
+          small SMALLINT, tiny TINYINT, code INT, never INT NOT NULL, due DATE, paid BOOLEAN)
+          WITH ('connector' = 'kafka', 'topic' = 'o', 'format' = 'json');
+        CREATE TABLE `out` (k STRING, n STRING) WITH ('connector' = 'kafka', 'topic' = 'out', 'format' = 'json');
+        INSERT INTO `out` SELECT k, k FROM o;
         """);
     String yaml =
         """
         pipeline: {sql: job.sql}
         workload: {events: 1000, keys: 20}
-        contract: {outputs: {out: {query: SELECT price FROM o WHERE price BETWEEN 0 AND 500}}}
+        contract: {inputs: {o: {key: k}}, outputs: {out: {query: "%s"}}}
         """;
+    return SpecFile.parse(yaml.formatted(sql), folder, List.of(sets));
+  }
 
-    assertThat(Searched.of(SpecFile.parse(yaml, folder, List.of())).survivors())
-        .as("expected to fail: scripts-decimal-is-never-negative-in-a-scene")
-        .anyMatch(name -> name.endsWith("-> price <= 500 in the query of out"));
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          price BETWEEN 0 AND 500                            ; price <= 500
+          small BETWEEN 0 AND 500                            ; small <= 500
+          tiny BETWEEN 0 AND 50                              ; tiny <= 50
+          price BETWEEN 1 AND 50000                          ; price >= 1
+          code = 3 OR code BETWEEN 0 AND 1                   ; code = 3 OR code <= 1
+          UPPER(country) IS DISTINCT FROM 'US'               ; UPPER(country) <> 'US'
+          (qty > 500) IS NOT TRUE                            ; qty <= 500
+          NOT ((qty > 500) IS FALSE)                         ; qty > 500
+          (due < DATE '2026-01-01' OR paid) IS NOT FALSE     ; due < DATE '2026-01-01' OR paid
+          qty + 1 IS NULL OR qty > 500                       ; qty > 500
+          (qty + lots > 500) IS NOT TRUE                     ; qty + lots <= 500 OR qty * 1 IS NULL
+          (qty + lots > 500) IS NOT TRUE                     ; qty + lots <= 500 OR lots * 1 IS NULL
+          qty * 2 IS NOT DISTINCT FROM lots * 2              ; qty = lots
+          COALESCE(qty * 2, lots * 2, 7) > 5                 ; COALESCE(qty * 2, lots * 2) > 5
+          IFNULL(price * 2, 7) > 5                           ; price * 2 > 5
+          CONCAT_WS('-', country, city) <> ''                ; country || '-' || city <> ''
+          CASE WHEN qty > 5 THEN 1 WHEN qty <= 5 THEN 2 ELSE 1 END = 1 ; qty > 5
+          """)
+  void aSceneHasWhatAScriptsColumnAllows_ifAMutantNeedsThat(
+      String condition, String mistake, @TempDir Path folder) throws IOException, SQLException {
+    String sql = "SELECT k, k AS n FROM o WHERE ";
+    Searched right = Searched.of(ofAScript(folder, sql + condition));
+
+    assertThat(right.rowsOf(sql + mistake)).isNotEqualTo(right.rowsOf(sql + condition));
   }
 
   @Test
-  void aColumnIsNullOnlyIfTheQueryTestsItsBareName(@TempDir Path folder) throws IOException {
-    Files.writeString(
-        folder.resolve("job.sql"),
-        """
-        CREATE TABLE o (k STRING, qty INT) WITH ('connector' = 'kafka', 'topic' = 'o', 'format' = 'json');
-        CREATE TABLE `out` (k STRING) WITH ('connector' = 'kafka', 'topic' = 'out', 'format' = 'json');
-        INSERT INTO `out` SELECT k FROM o WHERE qty <= 500;
-        """);
-    String yaml =
-        """
-        pipeline: {sql: job.sql}
-        contract: {outputs: {out: {query: SELECT k FROM o WHERE %s}}}
-        """;
-    var inputs =
-        Stream.of("qty <= 500", "qty <= 500 OR qty IS NULL", "(qty > 500) IS NOT TRUE")
-            .map(test -> SpecFile.parse(yaml.formatted(test), folder, List.of()))
-            .map(spec -> spec.contract().inputs())
-            .toList();
+  void aColumnHasNoNullsIfNoMutantNeedsThem_andTheResultSaysSo(@TempDir Path folder)
+      throws IOException {
+    String sql = "SELECT k, city AS n FROM o WHERE (qty > 500) IS NOT TRUE AND lots < 900";
+    Searched right = Searched.of(ofAScript(folder, sql));
 
-    assertThat(inputs.get(1)).isNotEqualTo(inputs.get(0));
-    assertThat(inputs.get(2))
-        .as("expected to fail: null-test-on-an-expression-draws-no-null")
-        .isEqualTo(inputs.get(0));
+    assertThat(right.scenes()).flatMap(Scene::nulled).containsExactly("o.qty");
+    assertThat(right.programme.notMeasured()).singleElement().asString().contains("o.city, o.lots");
+  }
+
+  @Test
+  void noSceneHasANullThatTheSpecTheTableOrTheSinksKeyRulesOut(@TempDir Path folder)
+      throws IOException {
+    String sql =
+        "SELECT k, city AS n FROM o WHERE (qty > never OR city > 'city-5') IS NOT TRUE GROUP BY k, city";
+    Searched right =
+        Searched.of(
+            ofAScript(
+                folder,
+                sql,
+                "contract.inputs.o.fields.qty=int 0..1000",
+                "contract.outputs.out.guarantee=upsert",
+                "contract.outputs.out.key=[k, n]"));
+
+    assertThat(right.scenes()).isNotEmpty().flatMap(Scene::nulled).isEmpty();
+    assertThat(right.survivors()).anyMatch(name -> name.contains("IS NOT TRUE -> NOT"));
+  }
+
+  @Test
+  void aRegularExpressionIsListedAsNotMeasured() {
+    assertThat(Searched.of("SELECT REGEXP(isin, '[0-4]$') AS n FROM o").programme.notMeasured())
+        .containsExactly("the regular expression '[0-4]$' in the query of out");
   }
 
   @Test

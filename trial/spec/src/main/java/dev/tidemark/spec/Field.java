@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param wholeDecimal whether it is a decimal with no digits after its point, which SQL does not
  *     divide as an integer
  * @param ceiling how far a range that nobody stated may grow, or else 0
+ * @param latitude null unless a script's table has implied it
  */
 public record Field(
     String name,
@@ -34,7 +35,8 @@ public record Field(
     @Nullable Long usualMax,
     @Nullable Alphabet alphabet,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean wholeDecimal,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ceiling) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long ceiling,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Latitude latitude) {
 
   Field(
       String name,
@@ -45,7 +47,7 @@ public record Field(
       int scale,
       String pattern,
       List<String> symbols) {
-    this(name, type, draw, min, max, scale, pattern, symbols, false, null, null, false, 0);
+    this(name, type, draw, min, max, scale, pattern, symbols, false, null, null, false, 0, null);
   }
 
   /** What a string may hold beyond its pattern. Each includes the one before it. */
@@ -106,7 +108,8 @@ public record Field(
         null,
         null,
         wholeDecimal,
-        0);
+        0,
+        null);
   }
 
   public Field named(String other) {
@@ -123,7 +126,8 @@ public record Field(
         usualMax,
         alphabet,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   Field allowingNull(boolean drawn) {
@@ -140,7 +144,8 @@ public record Field(
         usualMax,
         alphabet,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   /** The same, but that a few values go on up to a greater bound. */
@@ -158,7 +163,8 @@ public record Field(
         max,
         alphabet,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   /** The same, with a range that nobody stated. */
@@ -176,7 +182,26 @@ public record Field(
         usualMax,
         alphabet,
         wholeDecimal,
-        most);
+        most,
+        latitude);
+  }
+
+  Field with(Latitude other) {
+    return new Field(
+        name,
+        type,
+        draw,
+        min,
+        max,
+        scale,
+        pattern,
+        symbols,
+        nulls,
+        usualMax,
+        alphabet,
+        wholeDecimal,
+        ceiling,
+        other);
   }
 
   /** Whether it is a number whose range nobody stated. Such a range starts at 0. */
@@ -206,7 +231,8 @@ public record Field(
         usualMax == null ? max : usualMax,
         alphabet,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   /** If nobody stated its strings, this is one of them too. */
@@ -228,7 +254,8 @@ public record Field(
         usualMax,
         alphabet,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   Field spelledIn(@Nullable Alphabet other) {
@@ -245,7 +272,8 @@ public record Field(
         usualMax,
         other,
         wholeDecimal,
-        ceiling);
+        ceiling,
+        latitude);
   }
 
   Field asDecimal() {
@@ -262,6 +290,7 @@ public record Field(
         usualMax,
         alphabet,
         scale == 0,
-        ceiling);
+        ceiling,
+        latitude);
   }
 }

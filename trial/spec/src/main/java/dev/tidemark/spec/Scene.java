@@ -1,8 +1,14 @@
 package dev.tidemark.spec;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.spec.WorkloadSpec.Feed;
 import dev.tidemark.verdict.Shortcuts;
+import java.net.URLDecoder;
+import java.net.URLEncoder;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -22,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *     Otherwise they are drawn and aimed as in any trial
  * @param freed a field that the spec leaves open, as {@code input.field}. It gets values that
  *     ordinary trials do not draw, such as negative amounts
+ * @param nulled fields whose {@link Latitude} allows nulls, and that have some in this scene
  */
 public record Scene(
     int events,
@@ -29,7 +36,8 @@ public record Scene(
     long spanMillis,
     long seed,
     boolean varied,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String freed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String freed,
+    List<String> nulled) {
   private static final String CELL = "scene/";
 
   /** With fewer events, an input that has a small share would get none. */
@@ -87,7 +95,8 @@ public record Scene(
         Math.min(spanMillis, whole.spanMillis()),
         0,
         varied,
-        null);
+        null,
+        List.of());
   }
 
   /**
@@ -106,7 +115,18 @@ public record Scene(
   }
 
   public Scene drawn(long otherSeed, @Nullable String field) {
-    return new Scene(events, keys, spanMillis, otherSeed, varied, field);
+    return new Scene(events, keys, spanMillis, otherSeed, varied, field, nulled);
+  }
+
+  public Scene withNullsIn(List<String> fields) {
+    return new Scene(events, keys, spanMillis, seed, varied, freed, List.copyOf(fields));
+  }
+
+  /** The contract whose fields have the values that this scene gives them. */
+  public Contract appliedTo(Contract contract) {
+    Contract opened =
+        freed == null ? contract : Latitude.changed(contract, List.of(freed), Latitude::opened);
+    return Latitude.withNullsIn(nulled, opened);
   }
 
   /** The spec whose every trial plays this scene to the job's newest version. */
@@ -119,7 +139,8 @@ public record Scene(
       }
     }
     PipelineSpec job = spec.pipeline();
-    return spec.withWorkload(
+    return spec.withContract(appliedTo(spec.contract()))
+        .withWorkload(
             new WorkloadSpec(
                 events,
                 keys,
@@ -173,6 +194,8 @@ public record Scene(
         + "/"
         + varied
         + "/"
+        + nulled.stream().map(name -> URLEncoder.encode(name, UTF_8)).collect(joining(","))
+        + "/"
         + (freed == null ? "" : freed);
   }
 
@@ -181,7 +204,7 @@ public record Scene(
     return cells.stream()
         .filter(cell -> cell.startsWith(CELL))
         .findFirst()
-        .map(cell -> cell.split("/", 7))
+        .map(cell -> cell.split("/", 8))
         .map(
             parts ->
                 new Scene(
@@ -190,6 +213,10 @@ public record Scene(
                     Long.parseLong(parts[3]),
                     Long.parseLong(parts[4]),
                     Boolean.parseBoolean(parts[5]),
-                    parts[6].isEmpty() ? null : parts[6]));
+                    parts[7].isEmpty() ? null : parts[7],
+                    Arrays.stream(parts[6].split(",", -1))
+                        .filter(name -> !name.isEmpty())
+                        .map(name -> URLDecoder.decode(name, UTF_8))
+                        .toList()));
   }
 }

@@ -14,8 +14,12 @@ import java.util.Map;
 final class ScriptReader {
   private ScriptReader() {}
 
-  /** Adds what the script implies to a document that has not been checked yet. */
-  static void complete(Node document, SpecFolder folder) {
+  /**
+   * Adds what the script implies to a document that has not been checked yet.
+   *
+   * @return those of its inputs' fields
+   */
+  static Map<String, Latitude> complete(Node document, SpecFolder folder) {
     Draft spec = new Draft(document);
     Draft pipeline = spec.at("pipeline");
     Draft ddl = spec.at("contract").at("ddl");
@@ -23,7 +27,7 @@ final class ScriptReader {
       if (ddl.given()) {
         throw ddl.error("only a job with 'pipeline.sql' has tables");
       }
-      return;
+      return Map.of();
     }
     for (String key : List.of("entry-point", "arguments", "options", "consumers")) {
       if (pipeline.at(key).given()) {
@@ -43,7 +47,7 @@ final class ScriptReader {
       agreed = read(ddl, pipeline.at("environment"), folder);
       pipeline.at("files").at(AgreedTables.FILE).fill(ddl.text());
     }
-    ImpliedSpec.fill(spec, script, agreed, name -> SpecFolder.text(folder.resolve(name)));
+    return ImpliedSpec.fill(spec, script, agreed, name -> SpecFolder.text(folder.resolve(name)));
   }
 
   /** These files with the script that a release names, in the place of any other. */

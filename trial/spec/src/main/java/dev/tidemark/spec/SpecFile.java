@@ -10,6 +10,7 @@ import dev.tidemark.verdict.BadInputException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -33,7 +34,7 @@ public final class SpecFile {
   /** A key's column may have room for few, and a changelog needs one for each partition. */
   private static final List<Integer> KEYS_TO_COMPARE_AT = List.of(50_000, 256, 16, 1);
 
-  private record Document(Node root, Set<DraftMark> marks) {}
+  private record Document(Node root, Set<DraftMark> marks, Map<String, Latitude> latitudes) {}
 
   private SpecFile() {}
 
@@ -180,8 +181,9 @@ public final class SpecFile {
       root = Overrides.apply(root, Definition.SPEC, assignment);
       includes.expand(root, inputs);
     }
-    ScriptReader.complete(root, folder);
-    return new Document(Conformer.conform(root, Definition.SPEC), DraftMark.among(texts));
+    Map<String, Latitude> latitudes = ScriptReader.complete(root, folder);
+    return new Document(
+        Conformer.conform(root, Definition.SPEC), DraftMark.among(texts), latitudes);
   }
 
   private static Spec read(Document document, SpecFolder folder) {
@@ -197,7 +199,7 @@ public final class SpecFile {
         Spec.VERSION,
         pipeline,
         workload,
-        contract,
+        Latitude.addedTo(contract, document.latitudes),
         faults(root.at("faults"), contract),
         AssumeReader.read(root.at("assume"), contract, document.marks),
         new RunSpec(run.at("trials").asInt(), run.at("recheck").asDouble()),

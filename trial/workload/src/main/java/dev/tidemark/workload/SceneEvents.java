@@ -6,6 +6,8 @@ import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.workload.aim.Events;
+import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -18,6 +20,11 @@ import java.util.function.UnaryOperator;
  * @param drafts the same events, as the contract's steps read them
  */
 public record SceneEvents(Spec spec, Workload workload, Events drafts, Texts texts) {
+  /** The fields that have nulls only in this scene. */
+  public List<String> nulled() {
+    return Objects.requireNonNull(spec.workload().scene()).nulled();
+  }
+
   public UserModel model(Supplier<SequentialModel> instances) {
     return new UserModel(spec.contract(), workload, texts, instances, UnaryOperator.identity());
   }

@@ -91,6 +91,19 @@ class RuleMutantsTest {
     assertThat(survivorsOf(programme)).isEmpty();
   }
 
+  @Test
+  void aModelsLibrariesAndRegularExpressionsAreListedAsNotMeasured() {
+    Programme programme = searched("  model: com.example.models.Borrowing\n  outputs: {out: {}}");
+
+    assertThat(programme.notMeasured())
+        .satisfiesExactly(
+            first -> assertThat(first).startsWith("the regular expression in Borrowing.java:"),
+            second ->
+                assertThat(second)
+                    .isEqualTo(
+                        "what it.unimi.dsi.fastutil.HashCommon computes for Borrowing.java"));
+  }
+
   /** It needs a key for each partition, and refuses the amount that a mutant needs. */
   public static final class Dealer implements EventGenerator {
     @Override
@@ -117,7 +130,8 @@ class RuleMutantsTest {
   @Test
   void aSceneSurvivesItsCellAndAStoredSpec() {
     Spec spec = specOf(WINDOW.formatted("count()"));
-    Scene scene = Scene.of(spec, 48, 2, 16, true).drawn(5, "o.a/b");
+    Scene scene =
+        Scene.of(spec, 48, 2, 16, true).drawn(5, "o.a/b").withNullsIn(List.of("o.c,d", "o.e/f"));
 
     assertThat(Scene.in(List.of("size/1/1/1", scene.cell()))).contains(scene);
     assertThat(SpecJson.read(SpecJson.write(scene.appliedTo(spec))).workload().scene())

@@ -144,6 +144,24 @@ class MutantsAsJobsIT {
     }
   }
 
+  @Test
+  void aScriptThatMishandlesTheNullsOfItsQueryFails_andItsTwinPasses() throws IOException {
+    String sql = "SELECT k, ts AS since, price AS n FROM orders WHERE ";
+    String contract = BY_QUERY.formatted(sql + "(v > 500) IS NOT TRUE");
+    LoadedSpec spec = load(sql + "v <= 500", contract);
+    try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
+      Verdict failed = harness.run(5, new Progress());
+
+      assertThat(failed.outcome()).isEqualTo(Outcome.FAIL);
+      assertThat(failed.findings().get(0).message()).contains("nulls in orders.v");
+      Spec ofTheScene = Scene.in(failed.coverage()).orElseThrow().appliedTo(spec.spec());
+      assertThat(harness.withSpec(ofTheScene).run(5, new Progress()).outcome())
+          .isEqualTo(Outcome.FAIL);
+    }
+    assertThat(verdictOf(sql + "CASE WHEN v > 500 THEN FALSE ELSE TRUE END", contract).outcome())
+        .isEqualTo(Outcome.PASS);
+  }
+
   private static String sqlOf(Contract contract) {
     return new DrawnContract(
             requireNonNull(requireNonNull(contract.outputs().get("totals")).fields().get("n")),

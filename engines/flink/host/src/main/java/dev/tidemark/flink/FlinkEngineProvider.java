@@ -30,6 +30,7 @@ import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.ServiceLoader;
 import java.util.Set;
 import org.apache.flink.runtime.util.EnvironmentInformation;
@@ -71,6 +72,14 @@ public final class FlinkEngineProvider implements EngineProvider {
   @Override
   public List<Path> overlays(PipelineSpec pipeline, List<Path> jars) {
     return Overlays.before(pipeline, jars);
+  }
+
+  @Override
+  public @Nullable String sqlRelease(PipelineSpec pipeline) {
+    // A host has the Table API only for a job that uses it.
+    return platform().getResource("org/apache/flink/table/api/TableEnvironment.class") == null
+        ? null
+        : Objects.requireNonNullElse(pipeline.flinkVersion(), EnvironmentInformation.getVersion());
   }
 
   @Override

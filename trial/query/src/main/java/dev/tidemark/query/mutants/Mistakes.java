@@ -144,6 +144,7 @@ final class Mistakes {
     if (call.getOperator() instanceof SqlFunction) {
       all.addAll(ofFunction(call));
     }
+    all.addAll(NullMistakes.of(call));
     return all;
   }
 

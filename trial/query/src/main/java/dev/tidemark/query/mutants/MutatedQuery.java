@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDialect;
 import org.apache.calcite.sql.SqlIdentifier;
@@ -65,6 +66,20 @@ public record MutatedQuery(String right, String wrong, List<Supplier<String>> sp
       all.add(new MutatedQuery("each " + name, "none", List.of(() -> spelled(query, forgetting))));
     }
     return all;
+  }
+
+  /** What decides a query's values in a language of its own, which no mutant changes. */
+  public static List<String> partsWithoutMutantsIn(String sql) {
+    return nodesOf(Dialect.parse(sql)).stream()
+        .flatMap(
+            node ->
+                node instanceof SqlCall call
+                        && Mistakes.nameOf(call).startsWith("REGEXP")
+                        && call.operandCount() > 1
+                    ? Stream.of("the regular expression " + plain(call.operand(1)))
+                    : Stream.empty())
+        .distinct()
+        .toList();
   }
 
   /** The query with no mistake, spelled as its mutants are. */

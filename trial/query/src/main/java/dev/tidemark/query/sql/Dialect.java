@@ -19,7 +19,6 @@ import org.apache.calcite.rel.RelCollationTraitDef;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
-import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.schema.Table;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -145,12 +144,13 @@ public final class Dialect {
   private RelNode plan(String sql, UnaryOperator<SqlNode> edit, SqlRexConvertletTable conversions) {
     SqlValidator validator = validator(sql);
     SqlNode valid = validator.validate(edit.apply(read(sql)));
+    release.refuseWhatItGetsWrongIn(valid);
     UsedForms.of(valid, validator).forEach(Accepted::require);
     VolcanoPlanner planner = new VolcanoPlanner(Contexts.of(SETTINGS));
 
     planner.addRelTraitDef(ConventionTraitDef.INSTANCE);
     planner.addRelTraitDef(RelCollationTraitDef.INSTANCE);
-    RelOptCluster cluster = RelOptCluster.create(planner, new RexBuilder(types));
+    RelOptCluster cluster = RelOptCluster.create(planner, new RoundingBuilder(types));
     SqlToRelConverter.Config config = SqlToRelConverter.config().withTrimUnusedFields(false);
     SqlToRelConverter converter =
         new SqlToRelConverter(null, validator, catalog, cluster, conversions, config);

@@ -133,7 +133,9 @@ final class Expressions extends RexShuttle {
     RelDataType type = call.getType();
     return switch (call.getKind()) {
       case EXTRACT -> unitAt(call, 0) != TimeUnitRange.EPOCH;
-      case FLOOR -> call.getOperands().size() == 2 && unitAt(call, 1).startUnit.yearMonth;
+      case FLOOR ->
+          call.getOperands().size() == 2
+              && (unitAt(call, 1).startUnit.yearMonth || unitAt(call, 1) == TimeUnitRange.WEEK);
       case CAST ->
           SqlTypeUtil.isDatetime(type)
               && (!SqlTypeUtil.isTimestamp(type)

@@ -129,7 +129,7 @@ public final class Program {
     }
     return step instanceof Aggregate totals
         ? new Totals(new Calls(rex)).mend(totals)
-        : step.accept(new Expressions(rex));
+        : FloatConditions.simplifiedIn(step).accept(new Expressions(rex));
   }
 
   private static RelNode cast(RelNode rows, RelDataType type) {

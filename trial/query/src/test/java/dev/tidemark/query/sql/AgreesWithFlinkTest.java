@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Holds every accepted form to Flink. {@code -Dseed=7} draws other types, literals and events, and
- * {@code -Dforms=ROUND} tries only the forms in which that pattern is found.
+ * {@code -Dforms=ROUND} tries only the forms in which that pattern is found. {@code
+ * -Dflink.version=1.20.3} holds the meaning of that release to it.
  */
 class AgreesWithFlinkTest {
   /** The parser turns these into other forms, so no query is ever admitted by their lines. */

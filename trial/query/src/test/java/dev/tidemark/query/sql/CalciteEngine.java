@@ -24,10 +24,14 @@ import org.apache.calcite.schema.Table;
 import org.apache.calcite.schema.impl.AbstractTable;
 import org.apache.calcite.sql.type.SqlTypeName;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.apache.flink.runtime.util.EnvironmentInformation;
 import org.jspecify.annotations.Nullable;
 
 /** The engine of a contract's query. */
 final class CalciteEngine implements Engine {
+  /** That of the Flink on the class path, which {@code -Dflink.version} chooses. */
+  static final Release RELEASE = Release.of(EnvironmentInformation.getVersion());
+
   private static final class Rows extends AbstractTable implements Scannable {
     private final Map<String, String> columns;
     private List<List<@Nullable Object>> shown;
@@ -69,6 +73,8 @@ final class CalciteEngine implements Engine {
           new Dialect(
                   tables,
                   tables,
+                  false,
+                  RELEASE,
                   JobFunction.declaredIn(question.sql(), CalciteEngine.class.getClassLoader()))
               .plan(question.sql());
       Program program = new Program(plan);

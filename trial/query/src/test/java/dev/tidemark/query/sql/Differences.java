@@ -33,7 +33,8 @@ final class Differences {
 
   /** An engine need not compute an operand that cannot change the result. */
   private static final Pattern BAD_VALUE =
-      Pattern.compile("by zero|Division undefined|Invalid time format|is no integer|NumberFormat");
+      Pattern.compile(
+          "by zero|Division undefined|Invalid time format|is no integer|NumberFormat|neither a decimal digit");
 
   /** Totals of doubles are rounded to one in so many. No decimal value lies halfway on it. */
   private static final double GRID = 1 << 30;
@@ -87,7 +88,8 @@ final class Differences {
         }
       } else if (batch.instances.size() > 1) {
         batch.instances.forEach(one -> split.add(new Batch(List.of(one), random)));
-      } else if (flinks.failure() == null || !batch.instances.get(0).isNested()) {
+      } else if (!isRuledOutOnAnOlderFlink(our, flinks)
+          && (flinks.failure() == null || !batch.instances.get(0).isNested())) {
         found.add(
             "%s: fails with %s, and in Flink with %s"
                 .formatted(batch.instances.get(0), our.failure(), flinks.failure()));
@@ -96,6 +98,12 @@ final class Differences {
     if (!split.isEmpty()) {
       compare(split);
     }
+  }
+
+  /** A query is refused what its release gets wrong, and no job has what its release rejects. */
+  private static boolean isRuledOutOnAnOlderFlink(Answer our, Answer flinks) {
+    return CalciteEngine.RELEASE != Release.NEWEST
+        && (flinks.failure() != null || String.valueOf(our.failure()).startsWith(Release.REFUSAL));
   }
 
   /** One column that fails on its filler would take the rows of all others with it. */

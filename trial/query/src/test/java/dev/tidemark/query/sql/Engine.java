@@ -35,7 +35,11 @@ interface Engine {
 
   /** Without what bears on no value: nullness, and the length of a string. */
   static String type(String sql) {
-    return sql.replaceAll(" NOT NULL| \\*ROWTIME\\*", "")
+    // Before 2.3 a TIME may have a fraction though its type has no digits, so only values tell.
+    return (CalciteEngine.RELEASE.knowsDigitsOfTime()
+            ? sql
+            : sql.replaceAll("TIME\\(\\d\\)", "TIME"))
+        .replaceAll(" NOT NULL| \\*ROWTIME\\*", "")
         .replaceAll("(VAR)?CHAR(\\(\\d+\\))?", "STRING")
         .replace("INTEGER", "INT")
         .replace("REAL", "FLOAT")

@@ -126,7 +126,9 @@ record Operand(String type, List<@Nullable Object> values, boolean constant) {
           yield number.precision() > Integer.parseInt(parts[1]) ? null : number;
         }
         case "DATE" -> time(text, "0").toLocalDate();
-        case "TIME" -> time(text, parts[1]).toLocalTime();
+        // An input has no TIME, and on 2.2 no cast gives one with a fraction.
+        case "TIME" ->
+            time(text, CalciteEngine.RELEASE == Release.V2_2 ? "0" : parts[1]).toLocalTime();
         case "TIMESTAMP" -> time(text, parts[1]);
         default -> text;
       };

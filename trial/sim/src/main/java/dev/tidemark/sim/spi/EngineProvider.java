@@ -5,6 +5,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import java.nio.file.Path;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Hosts one kind of pipeline. One instance serves many commits, so that its classes stay warm. */
 public interface EngineProvider {
@@ -32,6 +33,11 @@ public interface EngineProvider {
   /** Jars that go before the user's in their loader, to stand in for clients of real systems. */
   default List<Path> overlays(PipelineSpec pipeline, List<Path> jars) {
     return List.of();
+  }
+
+  /** The release of Flink that plans the job's SQL. It is null if the job has none. */
+  default @Nullable String sqlRelease(PipelineSpec pipeline) {
+    return null;
   }
 
   /**

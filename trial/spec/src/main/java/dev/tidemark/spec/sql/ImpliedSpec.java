@@ -1,5 +1,6 @@
 package dev.tidemark.spec.sql;
 
+import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.spec.yaml.Draft;
@@ -29,8 +30,12 @@ public final class ImpliedSpec {
     catalog = new Catalog(script, settings, new AgreedTables(ddl));
   }
 
-  /** {@code ddl} holds the {@link AgreedTables}, and may be empty. */
-  public static void fill(Draft spec, Script script, Script ddl, UnaryOperator<String> textOfFile) {
+  /**
+   * @param ddl holds the {@link AgreedTables}, and may be empty
+   * @return those of the fields that only a table describes, which a spec has no words for
+   */
+  public static Map<String, Latitude> fill(
+      Draft spec, Script script, Script ddl, UnaryOperator<String> textOfFile) {
     ImpliedSpec implied = new ImpliedSpec(script, ddl, spec.at("pipeline"));
     List<Lookup> lookups = new ImpliedLookups(implied.catalog, implied.pipeline).fill(textOfFile);
     Draft contract = spec.at("contract");
@@ -39,10 +44,11 @@ public final class ImpliedSpec {
       implied.catalog.required.add(new Statement(query, 1, Token.in(query)));
     }
     Draft keys = spec.at("workload").at("keys");
+    TestedValues tested = new TestedValues(implied.catalog);
     Map<Table, Draft> inputs =
         implied.inputs(
             contract.at("inputs"),
-            new TestedValues(implied.catalog),
+            tested,
             keys.given() ? keys.attempt(() -> Quantities.integer(keys.text())) : 0);
     implied.outputs(contract, new ImpliedQuery(implied.catalog, inputs, lookups));
     inputs.forEach(
@@ -59,6 +65,7 @@ public final class ImpliedSpec {
     } else if (!contract.at("model").given() && !contract.at("stages").given()) {
       contract.at("compare").fill("fault-free");
     }
+    return tested.latitudes;
   }
 
   private Map<Table, Draft> inputs(Draft inputs, TestedValues tested, long keyCount) {

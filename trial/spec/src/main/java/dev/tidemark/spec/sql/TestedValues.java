@@ -1,16 +1,19 @@
 package dev.tidemark.spec.sql;
 
+import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.yaml.Draft;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
  * Gives the columns that a spec does not describe the nulls that its script or its queries test
- * for, and the signs that its queries do. No other column is null, since a right job may well crash
- * on a null in its key.
+ * for, and the signs that its queries do. No other column is null in a trial, since a right job may
+ * well crash on a null in its key. A scene may go further, within each column's {@link Latitude}.
  */
 final class TestedValues {
   private static final List<String> OF_NULLS = List.of("COALESCE", "IFNULL", "COUNT");
@@ -19,6 +22,9 @@ final class TestedValues {
   private final Catalog catalog;
   private final List<Statement> statements;
   private final List<Table> sources;
+
+  /** Of the columns that the spec does not describe, by their names in a scene. */
+  final Map<String, Latitude> latitudes = new HashMap<>();
 
   TestedValues(Catalog catalog) {
     this.catalog = catalog;
@@ -50,6 +56,10 @@ final class TestedValues {
                   || EventTime.columns(table).containsKey(column)) {
                 return;
               }
+              latitudes.put(
+                  Latitude.nameOf(input.key(), column),
+                  new Latitude(
+                      type.nullable(), type.name().matches("DECIMAL|.*INT") ? type.largest() : 0));
               // The other numbers have open ranges, which grow as the query needs.
               if (type.name().matches("DECIMAL|SMALLINT|TINYINT")
                   && isTestedForSign(input.key(), column)) {

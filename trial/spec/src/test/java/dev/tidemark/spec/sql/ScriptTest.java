@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import org.assertj.core.api.recursive.comparison.RecursiveComparisonConfiguration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +24,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 @SuppressWarnings("NullAway.Init")
 class ScriptTest {
+  /** A field that the spec describes has no latitude, which only scenes use. */
+  private static final RecursiveComparisonConfiguration AS_DRAWN =
+      RecursiveComparisonConfiguration.builder()
+          .withIgnoredFieldsMatchingRegexes("(.*\\.)?latitude")
+          .build();
+
   private static final String SCRIPT =
       """
       SET 'table.exec.source.idle-timeout' = '2 min';
@@ -75,7 +82,7 @@ class ScriptTest {
                   watermarks: {disorder: 4999ms, idleness: 2m}
               outputs: {totals: {guarantee: upsert, key: card}}
             """);
-    assertThat(implied.contract()).isEqualTo(written.contract());
+    assertThat(implied.contract()).usingRecursiveComparison(AS_DRAWN).isEqualTo(written.contract());
     assertThat(implied.workload()).isEqualTo(written.workload());
     assertThat(implied.pipeline().bindings()).containsEntry("prod.payments", "payments");
     assertThat(implied.pipeline().tables())
@@ -139,6 +146,7 @@ class ScriptTest {
 
     assertThat(loadAgreed(SCRIPT.replace(right, changed)).contract().inputs().values())
         .flatMap(Contract.Input::fields)
+        .usingRecursiveFieldByFieldElementComparator(AS_DRAWN)
         .containsExactlyInAnyOrderElementsOf(
             described.contract().inputs().values().iterator().next().fields());
   }
@@ -151,7 +159,9 @@ class ScriptTest {
     String described =
         BARE
             + "contract: {inputs: {payments: {fields: {shop: [A, B, other], card: string, paid.cents: int 6..8 rarely to 1000}}}}";
-    assertThat(load(filtered, BARE).contract()).isEqualTo(load(SCRIPT, described).contract());
+    assertThat(load(filtered, BARE).contract())
+        .usingRecursiveComparison(AS_DRAWN)
+        .isEqualTo(load(SCRIPT, described).contract());
   }
 
   @ParameterizedTest

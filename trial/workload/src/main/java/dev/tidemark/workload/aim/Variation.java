@@ -1,9 +1,11 @@
 package dev.tidemark.workload.aim;
 
+import static dev.tidemark.spec.Latitude.nameOf;
 import static dev.tidemark.spec.expression.Type.NULL;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
@@ -87,7 +89,7 @@ public final class Variation {
                         ? !constants.times().isEmpty()
                         : input.keyFields().contains(field)
                             ? field.alphabet() != null && field.draw() == Field.Draw.RANGE
-                            : field.mayGrow() || texts.isFree(field);
+                            : Latitude.opened(field).mayGrow() || texts.isFree(field);
                 if (isOpen && (modelled || constants.mention(field.name()))) {
                   open.add(nameOf(name, field.name()));
                 }
@@ -96,12 +98,23 @@ public final class Variation {
     return open;
   }
 
-  public static boolean frees(@Nullable Scene scene, String input, @Nullable String field) {
-    return scene != null && field != null && nameOf(input, field).equals(scene.freed());
+  /**
+   * The fields that a query may read, and that no event of a trial has the null of its column in.
+   */
+  public static List<String> neverNull(Contract contract, Constants constants) {
+    List<String> names = new ArrayList<>();
+    contract
+        .inputs()
+        .forEach(
+            (name, input) ->
+                input.fields().stream()
+                    .filter(field -> Latitude.hidesNulls(field) && constants.mention(field.name()))
+                    .forEach(field -> names.add(nameOf(name, field.name()))));
+    return contract.queried().isEmpty() ? List.of() : names;
   }
 
-  private static String nameOf(String input, String field) {
-    return input + "." + field;
+  public static boolean frees(@Nullable Scene scene, String input, @Nullable String field) {
+    return scene != null && field != null && nameOf(input, field).equals(scene.freed());
   }
 
   /**

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
@@ -36,7 +38,18 @@ final class ModelCopies {
   /** A class's file, with the mistake of some number or with none. */
   private record Copy(String type, int mistake) {}
 
+  /** These hold none of a team's rules, as a library of fees or of holidays may. */
+  private static final Pattern PLATFORM =
+      Pattern.compile("\\[.*|(java|scala|kotlin|dev/tidemark/api)/.*");
+
+  private static final Pattern TAKES_A_REGULAR_EXPRESSION =
+      Pattern.compile(
+          "java/lang/String\\.(matches|split|replaceAll|replaceFirst)"
+              + "|java/util/regex/Pattern\\.(matches|matcher|split|splitAsStream|as\\w*Predicate)"
+              + "|(scala/util/matching|kotlin/text)/Regex\\.[^<]*");
+
   final OwnClasses own;
+  private final Set<String> withoutMutants = new TreeSet<>();
   private final RuleMutants.Taming taming;
   private final List<Site> sites = new ArrayList<>();
   private final Map<Copy, byte[]> files = new HashMap<>();
@@ -90,10 +103,12 @@ final class ModelCopies {
         line = start.line;
       } else if (code[place] instanceof MethodInsnNode call) {
         open.add(new Method(call.owner.replace('/', '.'), call.name, call.desc));
+        note(call.owner, call.name, OwnClasses.fileOf(type), line);
       } else if (code[place] instanceof InvokeDynamicInsnNode lambda) {
         for (Object argument : lambda.bsmArgs) {
           if (argument instanceof Handle body && body.getTag() >= Opcodes.H_INVOKEVIRTUAL) {
             open.add(new Method(body.getOwner().replace('/', '.'), body.getName(), body.getDesc()));
+            note(body.getOwner(), body.getName(), OwnClasses.fileOf(type), line);
           }
         }
       }
@@ -103,6 +118,20 @@ final class ModelCopies {
         sites.add(new Site(mistake.words() + " in " + where, name, method, place));
       }
     }
+  }
+
+  private void note(String owner, String method, String file, int line) {
+    String type = owner.replace('/', '.');
+    if (TAKES_A_REGULAR_EXPRESSION.matcher(owner + "." + method).matches()) {
+      withoutMutants.add("the regular expression in " + file + ":" + line);
+    } else if (!own.has(type) && !PLATFORM.matcher(owner).matches()) {
+      withoutMutants.add("what " + type + " computes for " + file);
+    }
+  }
+
+  /** The libraries and the regular expressions that the models use. No mutant changes those. */
+  Set<String> partsWithoutMutants() {
+    return withoutMutants;
   }
 
   /** By their numbers. */

@@ -61,6 +61,13 @@ public interface Mutants {
     return distinct;
   }
 
+  /** What {@link #sampleOf} leaves out of so many mistakes, as a part that is not measured. */
+  static List<String> beyondTheSampleOf(int mistakes) {
+    return mistakes <= MOST
+        ? List.of()
+        : List.of("%d further mistakes, since a run tries %d".formatted(mistakes - MOST, MOST));
+  }
+
   /** At most {@link #MOST} of some mistakes, evenly spread over them. */
   static <T> List<T> sampleOf(List<T> all) {
     int count = Math.min(MOST, all.size());

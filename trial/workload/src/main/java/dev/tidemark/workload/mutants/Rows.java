@@ -58,6 +58,7 @@ public final class Rows {
    */
   private final Set<Object> fractional = new HashSet<>();
 
+  private boolean lacksAKey;
   private List<Row> rows = List.of();
   private @Nullable Set<Object> settledFor;
 
@@ -65,7 +66,14 @@ public final class Rows {
     this.output = output;
   }
 
+  /** Whether some row that was added by its fields' names has a null in the output's key. */
+  public boolean lacksAKey() {
+    return lacksAKey;
+  }
+
   public void add(Map<String, ?> fields) {
+    lacksAKey |=
+        output.key() != null && output.key().stream().anyMatch(part -> fields.get(part) == null);
     add(new ArrayList<>(new TreeMap<>(fields).entrySet()));
   }
 

@@ -61,6 +61,7 @@ public final class RuleMutants implements Mutants {
   private final Map<Integer, ModelLoader> loaders = new HashMap<>();
   private final List<Pace> paces;
   private final List<Mutant> mutants;
+  private final int mistakes;
 
   /**
    * @param userCode has the contract's models, and must stay valid during the whole search
@@ -83,6 +84,7 @@ public final class RuleMutants implements Mutants {
       Mutant mutant = new Mutant(names.get(number), right.formulas, contract, number);
       all.add(() -> Optional.of(mutant));
     }
+    mistakes = all.size();
     mutants = Mutants.sampleOf(all).stream().flatMap(each -> each.get().stream()).toList();
   }
 
@@ -119,6 +121,8 @@ public final class RuleMutants implements Mutants {
     if (contract.logic() != null) {
       parts.add("what " + contract.logic() + " computes");
     }
+    parts.addAll(models.partsWithoutMutants());
+    parts.addAll(Mutants.beyondTheSampleOf(mistakes));
     return parts;
   }
 

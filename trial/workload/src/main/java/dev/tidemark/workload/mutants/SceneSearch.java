@@ -62,6 +62,11 @@ public final class SceneSearch {
 
   private static final List<Size> FREED = List.of(new Size(256, 32, 1, 6), new Size(32, 4, 64, 16));
 
+  private static final List<Size> NULLED =
+      List.of(new Size(512, 32, 1, 1), new Size(128, 4, 64, 2));
+
+  private static final int MOST_PAIRED_FIELDS = 12;
+
   /** For the limits that only a trial of some size reaches. */
   private static final List<Size> LARGE = List.of(new Size(20_000, 500, 1, 2));
 
@@ -78,7 +83,7 @@ public final class SceneSearch {
   private final Mutants mutants;
   private final UserCode userCode;
   private final Runnable onStep;
-  private final Map<Scene, Scenarios> bySize = new HashMap<>();
+  private final Map<List<Object>, Scenarios> bySize = new HashMap<>();
   private final BitSet untold = new BitSet();
   private final List<Found> found = new ArrayList<>();
   private long steps;
@@ -102,30 +107,91 @@ public final class SceneSearch {
   }
 
   public Programme run() {
+    Constants constants = Constants.in(spec.contract());
+    List<String> neverNull = new ArrayList<>(Variation.neverNull(spec.contract(), constants));
     tryAll(AIMED, false, null);
     // A blind search cannot keep away from what the spec says that production never reaches.
     if (!spec.assume().taken().containsKey(Assumption.UNREACHED_BOUNDARIES.toString())) {
       tryAll(VARIED, true, null);
       if (spec.workload().mayHave(Edge.MET_CONDITIONS)) {
-        Variation.openFields(spec.contract(), Constants.in(spec.contract()))
+        Variation.openFields(spec.contract(), constants)
             .forEach(field -> tryAll(FREED, true, field));
+        tryNulls(neverNull);
       }
     }
     dropThoseThatLaterOnesCover();
     if (spec.workload().events() > AIMED.get(0).events) {
       tryAll(LARGE, false, null);
     }
+    List<String> notMeasured = new ArrayList<>(mutants.notMeasured());
+    found.forEach(each -> neverNull.removeAll(each.scene.nulled()));
+    if (!neverNull.isEmpty()) {
+      notMeasured.add(
+          "nulls in %s (if production has some, describe the field with 'or null')"
+              .formatted(String.join(", ", neverNull)));
+    }
     return new Programme(
         Mutants.numbered(mutants.names()),
         found.stream()
             .map(each -> new Programme.Entry(each.scene, each.tells.stream().boxed().toList()))
             .toList(),
-        mutants.notMeasured());
+        notMeasured);
+  }
+
+  /**
+   * One part of a query may take care of several fields' nulls, and a job may mishandle any one of
+   * those. So a scene has nulls in every field where they alone tell some mutant apart.
+   */
+  private void tryNulls(List<String> fields) {
+    BitSet left = (BitSet) untold.clone();
+    List<List<String>> telling = new ArrayList<>();
+    for (String field : fields) {
+      BitSet tells = toldByNullsIn(List.of(field), untold);
+      if (!tells.isEmpty()) {
+        left.andNot(tells);
+        telling.add(List.of(field));
+      }
+    }
+    // Some mistakes need two, as that of a join on which a null is to meet a null.
+    for (int one = 0; one < Math.min(fields.size(), MOST_PAIRED_FIELDS); one++) {
+      for (int other = 0; other < one; other++) {
+        List<String> pair = List.of(fields.get(other), fields.get(one));
+        BitSet tells = toldByNullsIn(pair, left);
+        if (!tells.isEmpty()) {
+          left.andNot(tells);
+          telling.add(pair);
+        }
+      }
+    }
+    if (!telling.isEmpty()) {
+      tryAll(NULLED, true, null, telling.stream().flatMap(List::stream).distinct().toList());
+      telling.forEach(some -> tryAll(NULLED, true, null, some));
+    }
+  }
+
+  private BitSet toldByNullsIn(List<String> fields, BitSet asked) {
+    BitSet left = (BitSet) asked.clone();
+    for (Size size : NULLED) {
+      for (int seed = 0; seed < size.seeds && !left.isEmpty() && goesOn(); seed++) {
+        left.andNot(toldBy(firstOf(size, true).withNullsIn(fields).drawn(seed, null), left));
+      }
+    }
+    left.xor(asked);
+    return left;
+  }
+
+  private Scene firstOf(Size size, boolean varied) {
+    return Scene.of(spec, size.events, size.keys, size.spanDivisor, varied);
   }
 
   private void tryAll(List<Size> sizes, boolean varied, @Nullable String freed) {
+    tryAll(sizes, varied, freed, List.of());
+  }
+
+  private void tryAll(
+      List<Size> sizes, boolean varied, @Nullable String freed, List<String> nulled) {
     for (Size size : sizes) {
-      Scene first = Scene.of(spec, size.events, size.keys, size.spanDivisor, varied);
+      Scene first = firstOf(size, varied).withNullsIn(nulled);
       for (int seed = 0; seed < size.seeds && goesOn(); seed++) {
         Scene scene = first.drawn(seed, freed);
         BitSet tells = toldBy(scene, untold);
@@ -164,7 +230,9 @@ public final class SceneSearch {
     onStep.run();
     steps += scene.events() * (asked.cardinality() + 2L);
     Scenarios scenarios =
-        bySize.computeIfAbsent(scene.drawn(0, null), any -> scenariosOf.apply(any.appliedTo(spec)));
+        bySize.computeIfAbsent(
+            List.of(scene.drawn(0, null), scene.appliedTo(spec.contract())),
+            any -> scenariosOf.apply(scene.appliedTo(spec)));
     Supplier<BitSet> answer =
         userCode.run(
             loader ->
