@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.load.ClassPath;
 import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.fine.FineColumn;
 import dev.tidemark.oracle.fine.TimeCopies;
@@ -17,15 +18,11 @@ import dev.tidemark.verdict.Target;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.zip.ZipFile;
 
 /**
  * The copies of times, which must keep their digits below a millisecond. Three seeds in eight draw
@@ -124,14 +121,9 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
     return copies;
   }
 
-  private static boolean hasParquet(Path jar) {
-    if (!Files.isRegularFile(jar)) {
-      return Files.exists(jar.resolve(PARQUET));
-    }
-    try (ZipFile zip = new ZipFile(jar.toFile())) {
-      return zip.getEntry(PARQUET) != null;
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+  private static boolean hasParquet(List<Path> jars) {
+    try (ClassPath entries = new ClassPath(jars)) {
+      return entries.has(PARQUET);
     }
   }
 
@@ -139,7 +131,7 @@ record FineTimes(List<FineColumn> columns, List<String> withItems) {
   boolean any(List<Path> jars) {
     return !withItems.isEmpty()
         || columns.stream().anyMatch(column -> !column.onlyInParquet())
-        || (!columns.isEmpty() && jars.stream().anyMatch(FineTimes::hasParquet));
+        || (!columns.isEmpty() && hasParquet(jars));
   }
 
   /** Why the job did not end. What the contract found in its rows does not count. */

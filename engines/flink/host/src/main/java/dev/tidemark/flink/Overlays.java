@@ -1,5 +1,6 @@
 package dev.tidemark.flink;
 
+import dev.tidemark.determinism.load.ClassPath;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.sql.Script;
@@ -13,7 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import java.util.zip.ZipFile;
 
 /** The jars that take the place of a job's network clients, from the folder beside the host's. */
 final class Overlays {
@@ -83,11 +83,11 @@ final class Overlays {
   }
 
   /** Whether there is a jar with this file, and the first of them also has the other. */
-  private static boolean firstWith(String file, List<Path> jars, String other) throws IOException {
+  private static boolean firstWith(String file, List<Path> jars, String other) {
     for (Path jar : jars.stream().filter(Files::isRegularFile).toList()) {
-      try (ZipFile zip = new ZipFile(jar.toFile())) {
-        if (zip.getEntry(file) != null) {
-          return zip.getEntry(other) != null;
+      try (ClassPath entries = new ClassPath(List.of(jar))) {
+        if (entries.has(file)) {
+          return entries.has(other);
         }
       }
     }

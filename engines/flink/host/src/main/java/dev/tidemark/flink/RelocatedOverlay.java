@@ -1,10 +1,12 @@
 package dev.tidemark.flink;
 
+import dev.tidemark.determinism.load.ClassPath;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.zip.ZipEntry;
@@ -28,12 +30,11 @@ final class RelocatedOverlay {
   private RelocatedOverlay() {}
 
   /** Empty if the jar has the client in its usual package, or has none. */
-  static Optional<String> clientsPackageIn(Path jar) throws IOException {
-    try (ZipFile zip = new ZipFile(jar.toFile())) {
-      return zip.getEntry(KAFKA + LANDMARK) != null
+  static Optional<String> clientsPackageIn(Path jar) {
+    try (ClassPath entries = new ClassPath(List.of(jar))) {
+      return entries.has(KAFKA + LANDMARK)
           ? Optional.empty()
-          : zip.stream()
-              .map(ZipEntry::getName)
+          : entries.entriesCalled(LANDMARK.substring(LANDMARK.lastIndexOf('/') + 1)).stream()
               .filter(name -> name.endsWith("/" + LANDMARK))
               .map(name -> name.replace(LANDMARK, ""))
               .findFirst();

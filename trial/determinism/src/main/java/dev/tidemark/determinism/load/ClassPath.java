@@ -13,12 +13,18 @@ import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import org.jspecify.annotations.Nullable;
 
-/** Jars and class folders, in order. A multi-release jar reads as on Java 17, whatever the JDK. */
+/**
+ * Jars and class folders, in order. A multi-release jar reads as on Java 17, whatever the JDK.
+ *
+ * <p>Whatever a runner wants to know of a user's jar, it asks here. {@code JarReadersIT} holds all
+ * other code to that.
+ */
 public final class ClassPath implements AutoCloseable {
   /** The fingerprint of a file that is not there. */
   static final long ABSENT = -1;
@@ -175,6 +181,28 @@ public final class ClassPath implements AutoCloseable {
   long fingerprint(String name) {
     Item item = find(name);
     return item == null ? ABSENT : item.fingerprint();
+  }
+
+  /** Whether one of the jars or folders has this file. */
+  public boolean has(String name) {
+    return find(name) != null;
+  }
+
+  /** The names of the jars' entries that are files of this name, in any folder. */
+  public List<String> entriesCalled(String fileName) {
+    return roots.stream()
+        .flatMap(ClassPath::entriesOf)
+        .filter(name -> name.endsWith("/" + fileName))
+        .toList();
+  }
+
+  /** The names of all of a jar's entries, in order. */
+  static List<String> list(Root root) {
+    return entriesOf(root).toList();
+  }
+
+  private static Stream<String> entriesOf(Root root) {
+    return Stream.ofNullable(root.jar()).flatMap(JarFile::stream).map(JarEntry::getName).sorted();
   }
 
   static @Nullable Item find(Root root, String name) {

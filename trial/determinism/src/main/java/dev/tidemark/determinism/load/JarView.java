@@ -93,8 +93,7 @@ final class JarView extends JarFile {
   }
 
   private List<String> names() {
-    return Resources.unobserved(
-        () -> Objects.requireNonNull(root.jar()).stream().map(JarEntry::getName).sorted().toList());
+    return Resources.unobserved(() -> ClassPath.list(root));
   }
 
   @Override
