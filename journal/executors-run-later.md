@@ -36,6 +36,10 @@ MySQL's driver 5.1 hands an endless clean-up loop to an executor as it loads. Ru
 - Taking the work out with `pool.remove` let a pool that was shut down terminate first, and a scheduled pool then cancelled the work.
 - The first version watched fields in `close` too, where a sink closes the connection that its thread uses. That added the hazard to 25 of the faulty sink's 32 seeds, for a race that spoils no checkpoint.
 - A wait first ran the oldest work of any executor. A model, testing this, wrote a sink with two threads that waits for only one, and it passed 32 of 32. Now the seed chooses the one executor that goes on. That sink then lost rows in only 2 seeds of 32, which `compare` called inconclusive. One that waits for an idle executor failed 5.
-- The same model wrote totals on two one-thread executors in turn, and the job passed with its order proved. Two such executors are several threads, so they now need the line.
+- The same model wrote totals on two one-thread executors in turn, and the job passed with its order proved. For a while two executors with work at once needed the line. That left the sink that waits for both inconclusive, too.
+  Now each executor has later steps of its own, so their work does overtake, and a wait for a future runs only that future's executor. Two executors need the line only if their work uses one field of one object.
+  The first version of that went by the field's name alone, and stopped a sink with two `Writer` objects that each have a connection. The hook now gets the object.
+  A sink that waits only for the thread with its latest row fails 14 of 32 seeds at 20,000 events, and 2 of 32 at 2,000. At 300 it passed all of eight, since a row then seldom comes in the 20 s before a barrier.
+  A stall that lasts until the next barrier would not depend on the traffic. It was not built, since it would also run into a job's own time-outs.
 - The call that announces a field's use made an empty loop look busy, so a sink that spins on a semaphore in a field never got its receipts. `OutagesIT` hung on it.
 - The job's `wait()` with no time-out went straight to the JVM, past the hook that runs pending work.

@@ -55,6 +55,7 @@ public final class RelayJob {
                       options.get("to", "jdbc:postgresql://db/cards"), how.equals("commits")))
               .uid("relayed");
       case "threaded" -> rows.addSink(new ThreadedInserts(how)).uid("relayed");
+      case "two-threads" -> rows.addSink(new TwoThreadInserts(how)).uid("relayed");
       case "keyed" -> rows.addSink(new KeyedInserts(how)).uid("relayed");
       case "append" -> rows.addSink(new OwnAppends(false, how.equals("drops"))).uid("relayed");
       case "commit" -> rows.addSink(new OwnAppends(true, how.equals("drops"))).uid("relayed");

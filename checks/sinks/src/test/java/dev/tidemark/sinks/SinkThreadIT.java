@@ -2,10 +2,16 @@ package dev.tidemark.sinks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.verdict.Outcome;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkThreadIT {
   private static final int SEEDS = 8;
+
+  /** Work that is handed on with each row is pending at a barrier only if rows are not too rare. */
+  private static final String DENSE = "workload.span=2m";
 
   @Test
   void aSinkThatWaitsForItsThreadAtACheckpointPasses() {
@@ -28,13 +34,40 @@ class SinkThreadIT {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "latest"})
+  void oneThatWaitsForOneOfItsTwoThreadsLosesRows(String how) {
+    try (Job job = open("two-threads", how, DENSE)) {
+      assertThat(job.verdicts(SEEDS))
+          .anyMatch(verdict -> verdict.outcome() == Outcome.FAIL && Job.has(verdict, "lost"));
+    }
+  }
+
+  @Test
+  void twoThreadsDoNotKeepAKeysOrder() {
+    try (Job job = open("two-threads", "both", "contract.outputs.relayed.order=by-key")) {
+      assertThat(job.verdicts(SEEDS)).noneMatch(verdict -> verdict.outcome() == Outcome.PASS);
+    }
+  }
+
+  @Test
+  void oneThatWaitsForBothPasses() {
+    try (Job job = open("two-threads", "both", "assume.harmless-pools=[]")) {
+      job.assertPassesAndReplays(SEEDS);
+    }
+  }
+
   private static Job open(String how, String assumed) {
+    return open("threaded", how, assumed);
+  }
+
+  private static Job open(String sink, String how, String setting) {
     return Job.open(
         "relay",
-        "sink=threaded",
+        "sink=" + sink,
         "how=" + how,
-        assumed,
         "workload.events=300",
+        setting,
         "contract.outputs.relayed.guarantee=at-least-once",
         "pipeline.tables.relayed=CREATE TABLE relayed (card text, time bigint, cents bigint)");
   }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each case is what a task does in one step. After the arrow stand the letters that were done when
- * the step ended, those done after the executors' later step, and what the trial has not tested.
+ * the step ended, those done after the executors' later steps, and what the trial has not tested.
  */
 class PendingWorkTest {
   private static final String CASES =
@@ -23,8 +23,15 @@ class PendingWorkTest {
       one.execute(a); one.submit(b); -> |ab|
       one.submit(a).get(); one.submit(b); -> a|ab|
       one.submit(a); one.submit(b).get(1, TimeUnit.SECONDS); -> ab|ab|
-      one.submit(a); two.submit(b); two.submit(c).get(); -> bc|bca|several threads
-      Future<?> first = one.submit(a); two.submit(b); first.get(); -> ba|ba|several threads
+      one.submit(a); two.submit(b); two.submit(c).get(); -> bc|bca|
+      Future<?> first = one.submit(a); two.submit(b); first.get(); -> a|ab|
+      var done = new CountDownLatch(1); one.execute(done::countDown); two.execute(b); done.await(); -> b|b|
+      Job other = new Job(); one.execute(() -> wide = 1); two.execute(() -> other.wide = 2); -> ||
+      one.execute(() -> wide = 1); two.execute(() -> wide = 2); -> ||several threads that uses Job.wide
+      one.execute(a); two.execute(b); one.execute(c); -> |acb|
+      one.execute(() -> plain++); two.execute(() -> plain++); -> ||several threads that uses Job.plain
+      one.execute(() -> plain++); two.execute(() -> batch.clear()); -> ||
+      one.submit(() -> plain++).get(); two.submit(() -> plain++).get(); -> ||
       one.submit(a).get(); two.submit(b).get(); -> ab|ab|
       CompletableFuture.runAsync(a, one).thenRunAsync(b, one).join(); -> ab|ab|
       one.execute(() -> { one.execute(c); a.run(); }); one.execute(b); -> |ab|
@@ -65,6 +72,7 @@ class PendingWorkTest {
       final List<Integer> batch = new ArrayList<>();
       final ConcurrentLinkedQueue<Integer> queue = new ConcurrentLinkedQueue<>();
       int plain;
+      long wide;
       volatile int shown;
       static Runnable adds(StringBuffer done, String letter) { return () -> done.append(letter); }
       static ThreadPoolExecutor bounded(int most) { return new ThreadPoolExecutor(1, 1, 0, TimeUnit.SECONDS, new ArrayBlockingQueue<>(most)); }
@@ -131,11 +139,13 @@ class PendingWorkTest {
 
   private static String take(String step, ClassLoader loader) {
     List<Long> stepsAskedFor = new ArrayList<>();
+    List<Runnable> steps = new ArrayList<>();
     PendingWork pending =
         new PendingWork(
             new PendingWork.Task() {
               @Override
-              public void stepWithin(long mostMillis) {
+              public void stepWithin(long mostMillis, Runnable step) {
+                steps.add(step);
                 stepsAskedFor.add(mostMillis);
               }
 
@@ -155,9 +165,9 @@ class PendingWorkTest {
       job.getClass().getMethod(step).invoke(job);
       Sandbox.leaveTask();
       String afterItsStep = job.toString();
-      if (!stepsAskedFor.isEmpty()) {
+      for (Runnable later : List.copyOf(steps)) {
         Sandbox.enterTask(0, 0, 0, pending);
-        pending.runAll();
+        later.run();
         Sandbox.leaveTask();
       }
       return afterItsStep

@@ -21,9 +21,12 @@ public final class HolderUses {
     }
   }
 
-  /** Is told of uses on the trial's thread, with the field as {@code Class.field}. */
+  /**
+   * Is told of uses on the trial's thread, with the field as {@code Class.field}. Its owner is null
+   * if that is not known.
+   */
   public interface Listener {
-    void used(String field, Use use);
+    void used(@Nullable Object owner, String field, Use use);
   }
 
   private static boolean listens;
@@ -40,28 +43,28 @@ public final class HolderUses {
     listens = now;
   }
 
-  public static void reads(String field) {
+  public static void reads(@Nullable Object owner, String field) {
     if (listens) {
-      report(field, Use.READ);
+      report(owner, field, Use.READ);
     }
   }
 
-  public static void mayChange(String field) {
+  public static void mayChange(@Nullable Object owner, String field) {
     if (listens) {
-      report(field, Use.CHANGE);
+      report(owner, field, Use.CHANGE);
     }
   }
 
-  public static void publishes(String field) {
+  public static void publishes(@Nullable Object owner, String field) {
     if (listens) {
-      report(field, Use.PUBLISH);
+      report(owner, field, Use.PUBLISH);
     }
   }
 
-  private static void report(String field, Use use) {
+  private static void report(@Nullable Object owner, String field, Use use) {
     Listener told = listener;
     if (told != null && Control.trial() != null) {
-      told.used(field, use);
+      told.used(owner, field, use);
     }
   }
 }

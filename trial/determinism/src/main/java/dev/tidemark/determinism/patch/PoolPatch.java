@@ -22,6 +22,9 @@ final class PoolPatch {
     executes(jdk, "ThreadPoolExecutor");
     runAsWorker(jdk);
     questions(jdk);
+    for (MethodNode method : jdk.methods(CONCURRENT + "FutureTask", "awaitDone\\(")) {
+      method.instructions.insert(Code.of(self(), call(Pools.class, "isAwaited")));
+    }
     String condition = CONCURRENT + "locks/AbstractQueuedSynchronizer$ConditionObject";
     for (MethodNode method : jdk.methods(condition, "await")) {
       method.instructions.insert(call(Pools.class, "beforeCondition"));

@@ -18,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * The job's own hand-offs in one trial, and which of them that trial does not put to the test.
  *
  * <p>A trial tries when the work runs, but runs each piece whole. That is all that can happen on an
- * executor with one thread, unless the work and the task use one field side by side. Several
- * threads also race with each other, and a timer can strike at any moment.
+ * executor with one thread, unless the work uses one field side by side with the task or with
+ * another executor's work. The threads of one pool also race with each other, and a timer can
+ * strike at any moment.
  */
 public final class HandOffs implements Pools.Later, HolderUses.Listener {
   private final NavigableMap<String, String> untested = new TreeMap<>();
@@ -29,6 +30,7 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
   private final NavigableMap<String, Use> usedByWork = new TreeMap<>();
 
   private final Map<String, Use> usedByTask = new HashMap<>();
+  private final NavigableSet<String> racedByExecutors = new TreeSet<>();
   private @Nullable PendingWork ofTask;
 
   /** Says whose code runs from now on. With no task, work runs at once. */
@@ -56,12 +58,10 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
       untested.putIfAbsent(method, "hands work to another thread, outside any task");
       return false;
     }
-    if (!PendingWork.hasOneThread(work.pool)) {
-      untested.putIfAbsent(method, "hands work to a pool of several threads");
-    } else if (task.isPendingBeside(work.pool)) {
-      untested.putIfAbsent(method, "has work on several threads at once");
-    } else {
+    if (PendingWork.hasOneThread(work.pool)) {
       toOneThread.add(method);
+    } else {
+      untested.putIfAbsent(method, "hands work to a pool of several threads");
     }
     task.add(work);
     return true;
@@ -70,6 +70,13 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
   @Override
   public boolean callerWaits() {
     return ofTask != null && ofTask.callerWaits();
+  }
+
+  @Override
+  public void isAwaited(Object future) {
+    if (ofTask != null) {
+      ofTask.isAwaited(future);
+    }
   }
 
   @Override
@@ -87,10 +94,13 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
   }
 
   @Override
-  public void used(String field, Use use) {
+  public void used(@Nullable Object owner, String field, Use use) {
     if (ofTask != null) {
       (ofTask.isRunning() ? usedByWork : usedByTask)
           .merge(field, use, BinaryOperator.maxBy(Comparator.naturalOrder()));
+      if (ofTask.isRunning() && ofTask.racesWithOtherWork(owner, field, use)) {
+        racedByExecutors.add(field);
+      }
     }
   }
 
@@ -105,6 +115,10 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
             toOneThread.forEach(method -> all.putIfAbsent(method, why.formatted(field)));
           }
         });
+    for (String field : racedByExecutors) {
+      String why = "has work on several threads that uses %s at once".formatted(field);
+      toOneThread.forEach(method -> all.putIfAbsent(method, why));
+    }
     return all;
   }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.pools;
 
 import dev.tidemark.determinism.hooks.HolderUses;
+import dev.tidemark.determinism.hooks.HolderUses.Use;
 import dev.tidemark.determinism.runtime.Pools;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -15,13 +16,13 @@ import org.jspecify.annotations.Nullable;
 /**
  * What one task has handed to executors, and they have not begun. Each runs its oldest first, in a
  * later step of that task, or earlier if the task waits. So it can be pending at a barrier, and a
- * crash loses it.
+ * crash loses it. Each executor has steps of its own, so the work of one can overtake another's.
  */
 public final class PendingWork {
   /** The task, as its engine runs it. */
   public interface Task {
-    /** Calls {@link #runAll} within so long from now, as this task, if it is still alive. */
-    void stepWithin(long mostMillis);
+    /** Runs the step within so long from now, as this task, if it is still alive. */
+    void stepWithin(long mostMillis, Runnable step);
 
     /** Runs the work now, as something that the record in the task's hands has not caused. */
     void runAside(Runnable work);
@@ -36,15 +37,44 @@ public final class PendingWork {
    */
   private record Entry(Pools.Work work, @Nullable ThreadPoolExecutor queue) {}
 
+  private record FieldUse(@Nullable Object owner, String field, Use use) {
+    boolean repeats(FieldUse other) {
+      return field.equals(other.field) && isOf(owner, other.owner) && use == other.use;
+    }
+
+    boolean racesWith(FieldUse other) {
+      return field.equals(other.field)
+          && (owner == null || other.owner == null || isOf(owner, other.owner))
+          && use.racesWith(other.use);
+    }
+  }
+
+  /** One executor's part in this task. */
+  private static final class Lane {
+    final @Nullable Executor pool;
+
+    /** What its work did to fields while another executor had work too. */
+    final List<FieldUse> usedBesideOthers = new ArrayList<>();
+
+    boolean awaitsStep;
+
+    /** Whether another executor has had work since this one last had none. */
+    boolean overlaps;
+
+    Lane(@Nullable Executor pool) {
+      this.pool = pool;
+    }
+  }
+
   private final Task task;
+  private final List<Lane> lanes = new ArrayList<>();
   private final Deque<Entry> entries = new ArrayDeque<>();
   private final List<Pools.Work> running = new ArrayList<>();
-  private boolean awaitsStep;
   private boolean hasSlept;
   private boolean closes;
 
-  /** Some work of the executor that goes on while the task waits. */
-  private Pools.@Nullable Work favoured;
+  /** The executor that goes on while the task waits. */
+  private @Nullable Lane favoured;
 
   public PendingWork(Task task) {
     this.task = task;
@@ -54,9 +84,23 @@ public final class PendingWork {
     return entries.isEmpty();
   }
 
-  /** Whether another executor has work, which could run before, after or beside this one's. */
-  boolean isPendingBeside(@Nullable Executor pool) {
-    return entries.stream().anyMatch(entry -> !isOf(entry.work.pool, pool));
+  /**
+   * Notes the running work's use of a field, and tells whether another executor's races with it.
+   */
+  boolean racesWithOtherWork(@Nullable Object owner, String field, Use use) {
+    Lane own = laneOf(running.get(running.size() - 1).pool);
+    if (!own.overlaps) {
+      return false;
+    }
+    FieldUse now = new FieldUse(owner, field, use);
+    if (own.usedBesideOthers.stream().anyMatch(now::repeats)) {
+      return false;
+    }
+    own.usedBesideOthers.add(now);
+    return lanes.stream()
+        .filter(lane -> !isOf(lane.pool, own.pool))
+        .flatMap(lane -> lane.usedBesideOthers.stream())
+        .anyMatch(now::racesWith);
   }
 
   boolean isRunning() {
@@ -77,13 +121,57 @@ public final class PendingWork {
   }
 
   void add(Pools.Work work) {
+    // A job may make an executor for each batch, so those that have finished are forgotten.
+    lanes.removeIf(
+        lane ->
+            !hasWork(lane) && lane.pool instanceof ThreadPoolExecutor pool && pool.isShutdown());
+    Lane own = laneOf(work.pool);
+    own.overlaps &= hasWork(own);
+    for (Lane other : lanes) {
+      if (!isOf(other.pool, own.pool) && hasWork(other)) {
+        own.overlaps = true;
+        other.overlaps = true;
+      }
+    }
     entries.add(new Entry(work, enqueue(work)));
     announce();
     hasSlept = false;
     favoured = null;
-    if (!awaitsStep) {
-      awaitsStep = true;
-      task.stepWithin(Long.MAX_VALUE);
+    askForAStep(own);
+  }
+
+  private Lane laneOf(@Nullable Executor pool) {
+    for (Lane lane : lanes) {
+      if (isOf(lane.pool, pool)) {
+        return lane;
+      }
+    }
+    Lane lane = new Lane(pool);
+    lanes.add(lane);
+    return lane;
+  }
+
+  private boolean hasWork(Lane lane) {
+    return entries.stream().anyMatch(entry -> isOf(entry.work.pool, lane.pool))
+        || running.stream().anyMatch(work -> isOf(work.pool, lane.pool));
+  }
+
+  private int pendingOn(Lane lane) {
+    return (int) entries.stream().filter(entry -> isOf(entry.work.pool, lane.pool)).count();
+  }
+
+  private void askForAStep(Lane lane) {
+    if (!lane.awaitsStep) {
+      lane.awaitsStep = true;
+      task.stepWithin(Long.MAX_VALUE, () -> step(lane));
+    }
+  }
+
+  /** What this work hands to its own executor waits for the next step. */
+  private void step(Lane lane) {
+    lane.awaitsStep = false;
+    for (int left = pendingOn(lane); left > 0; left--) {
+      runOldestOf(lane);
     }
   }
 
@@ -103,56 +191,51 @@ public final class PendingWork {
   /** The timer may be the work's time-out, which a stall that the trial makes up must not reach. */
   void timerIsSet(long delayMillis) {
     if (!isEmpty()) {
-      task.stepWithin(Math.max(1, delayMillis / 2));
+      task.stepWithin(Math.max(1, delayMillis / 2), this::runAll);
     }
   }
 
-  /** The later step. What this work hands on waits for the next. */
+  /** Runs what is pending on any executor, but not what that work hands on. */
   public void runAll() {
-    awaitsStep = false;
     for (int left = entries.size(); left > 0; left--) {
       runOldest(any -> true);
-    }
-    if (!entries.isEmpty() && !awaitsStep) {
-      awaitsStep = true;
-      task.stepWithin(Long.MAX_VALUE);
     }
   }
 
   /**
    * Runs as little as may end the wait, and returns whether there was any. One executor goes on
-   * while the others stall, or waiting for one would pass for waiting for all. What the task waits
-   * for is not known here, so the seed chooses that executor.
+   * while the others stall, or waiting for one would pass for waiting for all. Unless the task
+   * waits for the future of some work, the seed chooses that executor.
    */
   boolean callerWaits() {
-    if (runFavoured()) {
+    if (favoured != null && runOldestOf(favoured)) {
       return true;
     }
-    List<Pools.Work> oldestOfEach = new ArrayList<>();
-    for (Entry entry : entries) {
-      if (!isBusy(entry.work.pool)
-          && oldestOfEach.stream().noneMatch(work -> isOf(work.pool, entry.work.pool))) {
-        oldestOfEach.add(entry.work);
-      }
-    }
-    if (oldestOfEach.isEmpty()) {
+    List<Lane> ready =
+        lanes.stream().filter(lane -> pendingOn(lane) > 0 && !isBusy(lane.pool)).toList();
+    if (ready.isEmpty()) {
       return false;
     }
-    favoured = oldestOfEach.get(oldestOfEach.size() == 1 ? 0 : task.draw(oldestOfEach.size()));
-    return runFavoured();
+    favoured = ready.get(ready.size() == 1 ? 0 : task.draw(ready.size()));
+    return runOldestOf(favoured);
   }
 
-  private boolean runFavoured() {
-    Pools.Work sample = favoured;
-    return sample != null && runOldest(entry -> isOf(entry.work.pool, sample.pool));
+  void isAwaited(Object future) {
+    for (Entry entry : entries) {
+      if (isOf(entry.work.task, future)) {
+        favoured = laneOf(entry.work.pool);
+      }
+    }
+  }
+
+  private boolean runOldestOf(Lane lane) {
+    return runOldest(entry -> isOf(entry.work.pool, lane.pool));
   }
 
   /** One sleep runs nothing, or sleeping would pass for flushing. A loop of them does. */
   void callerSleeps() {
     if (hasSlept) {
-      for (int left = entries.size(); left > 0; left--) {
-        runOldest(any -> true);
-      }
+      runAll();
     }
     hasSlept = true;
   }
@@ -196,7 +279,7 @@ public final class PendingWork {
   }
 
   @SuppressWarnings("ReferenceEquality") // The job's equals must not run here.
-  private static boolean isOf(@Nullable Executor one, @Nullable Executor other) {
+  private static boolean isOf(@Nullable Object one, @Nullable Object other) {
     return one == other;
   }
 

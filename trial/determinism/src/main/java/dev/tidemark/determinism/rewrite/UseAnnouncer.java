@@ -7,9 +7,11 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -25,6 +27,8 @@ final class UseAnnouncer extends MethodNode {
    * method announces all its fields as it begins, whether or not it gets to them.
    */
   private static final int MOST_INSTRUCTIONS = 4_000;
+
+  private static final int EXTRA_STACK_SLOTS = 2;
 
   private final MethodVisitor next;
   private final Plans plans;
@@ -58,6 +62,9 @@ final class UseAnnouncer extends MethodNode {
       Call call = instruction instanceof FieldInsnNode use ? callFor(use) : null;
       if (call != null && isLong) {
         atEntry.add(call);
+      } else if (call != null && call.takesOwner()) {
+        instructions.insertBefore(instruction, copyOfOwner((FieldInsnNode) instruction));
+        instructions.insertBefore(instruction, call.code());
       } else if (call != null) {
         instructions.insert(instruction, call.code());
       } else if (!isLong && instruction instanceof MethodInsnNode called && maySet(called)) {
@@ -65,7 +72,13 @@ final class UseAnnouncer extends MethodNode {
         instructions.insert(instruction, new Call("SetterCalls", "made", number).code());
       }
     }
-    atEntry.forEach(call -> instructions.insert(call.code()));
+    for (Call call : atEntry) {
+      instructions.insert(call.code());
+      if (call.takesOwner()) {
+        instructions.insert(new InsnNode(Opcodes.ACONST_NULL));
+      }
+    }
+    maxStack += EXTRA_STACK_SLOTS;
     accept(next);
   }
 
@@ -76,6 +89,23 @@ final class UseAnnouncer extends MethodNode {
         && (call.desc.endsWith(")V") || call.desc.endsWith(")L" + call.owner + ";"))
         && !call.owner.startsWith("java/lang/")
         && !plans.isOwn(call.owner);
+  }
+
+  /** Puts the field's object on top of the stack, past a value that is about to be assigned. */
+  private static InsnList copyOfOwner(FieldInsnNode use) {
+    int[] opcodes;
+    if (use.getOpcode() == Opcodes.GETFIELD) {
+      opcodes = new int[] {Opcodes.DUP};
+    } else if (Type.getType(use.desc).getSize() == 1) {
+      opcodes = new int[] {Opcodes.DUP2, Opcodes.POP};
+    } else {
+      opcodes = new int[] {Opcodes.DUP2_X1, Opcodes.POP2, Opcodes.DUP_X2};
+    }
+    InsnList code = new InsnList();
+    for (int opcode : opcodes) {
+      code.add(new InsnNode(opcode));
+    }
+    return code;
   }
 
   /** No other thread sees a class or an object while its own initialiser runs. */
@@ -102,8 +132,12 @@ final class UseAnnouncer extends MethodNode {
   }
 
   private record Call(String hook, String method, Object argument) {
+    boolean takesOwner() {
+      return argument instanceof String;
+    }
+
     InsnList code() {
-      String descriptor = argument instanceof String ? "(Ljava/lang/String;)V" : "(I)V";
+      String descriptor = takesOwner() ? "(Ljava/lang/Object;Ljava/lang/String;)V" : "(I)V";
       InsnList code = new InsnList();
       code.add(new LdcInsnNode(argument));
       code.add(new MethodInsnNode(Opcodes.INVOKESTATIC, HOOKS + hook, method, descriptor, false));

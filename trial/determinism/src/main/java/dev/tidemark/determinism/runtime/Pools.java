@@ -45,6 +45,9 @@ public final class Pools {
     /** Returns whether work was done that may have ended the wait. */
     boolean callerWaits();
 
+    /** The caller is about to wait for this future, which may be a piece of work. */
+    void isAwaited(Object future);
+
     void callerSleeps();
 
     /** The job is about to ask whether the pool has finished. */
@@ -217,6 +220,12 @@ public final class Pools {
   public static void beforeWaitForCollector() {
     if (ofCaller() != null) {
       throw new Idle();
+    }
+  }
+
+  public static void isAwaited(Object future) {
+    if (later != null && Control.trial() != null) {
+      later.isAwaited(future);
     }
   }
 

@@ -31,10 +31,10 @@ final class ExecutorSteps implements PendingWork.Task {
   }
 
   @Override
-  public void stepWithin(long mostMillis) {
+  public void stepWithin(long mostMillis, Runnable step) {
     long drawnMillis = random.nextInt(4) == 0 ? LONGEST_DELAY_MILLIS : LONGEST_STALL_MILLIS;
     host.schedule(
-        1 + random.nextLong(Math.min(mostMillis, drawnMillis)), () -> caller.call(pending::runAll));
+        1 + random.nextLong(Math.min(mostMillis, drawnMillis)), () -> caller.call(step::run));
   }
 
   @Override
