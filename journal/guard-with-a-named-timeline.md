@@ -40,7 +40,12 @@ The guard now has about 1,370 lines, of which about 500 keep it in one task with
 ## What the gate checks
 
 **A guard with no name** fails only where a trial shows a reopened window. For the job with an as-of join that was 2 of 100 trials of 4,000 events, of which 15 had a deployment.
-We thought of making every such run inconclusive, as 0.8.0 did for a source that it could not name. That would also stop a job whose windows cannot reopen. So a pass lists deployments as not checked instead.
+We thought of making every such run inconclusive, as 0.8.0 did for a source that it could not name. That would also stop a job whose windows cannot reopen. So a pass at first only listed deployments as not checked, and most short runs passed the job.
+
+Two things replaced that. A job with such a guard gets three more deployments in each trial, the last with the longest outage, so that it starts on a backlog. 17 of 32 trials of 4,000 events then failed.
+And a run passes only if some deployment lost a watermark, and no operator in any trial asked for that watermark while it judged a record. That is the watch that `compare` already had.
+It is a target of the run, and not a hazard of the trial, so a trial that met no straggler still passes by itself. Waiting for a straggler would not have done: one that is only late, and not too late, shows nothing.
+
 The failure prints one line, which has `drop-late` only if the guard has found no late output. `TimelinesIT` pastes that line into the spec, and requires a pass.
 
 **A kept name** is checked by running each release alone on the same few records, once for a commit. Comparing times inside the upgrade trial would not do, since the two releases then read different records.

@@ -224,7 +224,7 @@ final class Execution {
     Simulation simulation =
         new Simulation(
             spec, seed, scenario, outputs, trace, MemoryBudgets.OF_THIS_JVM.forRows(scratch));
-    List<Fault> planned = Simulation.plan(spec, seed, engine.dataflow(), scenario.workload());
+    List<Fault> planned = Simulation.plan(spec, seed, engine, scenario.workload());
     parts =
         new Parts(
             spec,

@@ -412,7 +412,7 @@ public final class Harness implements AutoCloseable {
               Workload workload = reading.scenarios().create(seed, userCode).workload();
               try (Engine engine =
                   commit.engines().create(built, userCode, seed, Instructions.NONE)) {
-                return Simulation.plan(spec, seed, engine.dataflow(), workload);
+                return Simulation.plan(spec, seed, engine, workload);
               }
             });
   }

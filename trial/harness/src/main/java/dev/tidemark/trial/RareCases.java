@@ -34,6 +34,7 @@ final class RareCases {
   void hazards(Hazards hazards) {
     hazards.missed().forEach(hazard -> note(hazard, false));
     hazards.met().forEach(hazard -> note(hazard, true));
+    add(hazards.targets());
   }
 
   private void note(Hazard hazard, boolean met) {

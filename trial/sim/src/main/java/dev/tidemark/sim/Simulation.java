@@ -50,7 +50,8 @@ public final class Simulation {
   }
 
   /** The faults that this seed plans for a job of this shape. */
-  public static List<Fault> plan(Spec spec, long seed, Dataflow dataflow, Workload workload) {
+  public static List<Fault> plan(Spec spec, long seed, Engine engine, Workload workload) {
+    Dataflow dataflow = engine.dataflow();
     Set<Role> roles = EnumSet.noneOf(Role.class);
     dataflow.stages().forEach(stage -> roles.addAll(stage.roles()));
     LongFunction<List<Fault>> plans =
@@ -64,7 +65,8 @@ public final class Simulation {
                 spec.contract().upserts());
     List<Fault> plan =
         FaultSearch.withRescale(plans, spec.faults(), seed, workload.durationMillis());
-    List<Fault> aimed = Suspects.faultsFor(dataflow, spec, seed, workload.durationMillis());
+    List<Fault> aimed =
+        Suspects.faultsFor(dataflow, engine.guards(), spec, seed, workload.durationMillis());
     plan = Stream.concat(plan.stream(), aimed.stream()).toList();
     plan = FaultSearch.withOutage(plan, spec.faults(), seed, workload.durationMillis());
     List<PipelineSpec.Consumer> versions = spec.pipeline().consumers();

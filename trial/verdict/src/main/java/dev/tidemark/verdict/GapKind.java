@@ -34,6 +34,7 @@ public enum GapKind {
   PINNED_FAULT(Effect.BARS, "no such entry in faults.pinned"),
   UPGRADE(Effect.BARS, "faults.exclude: [upgrade]"),
   LAST_RESTART(Effect.BARS, "assume.resubmitted-after-failure"),
+  UNNAMED_DEPLOYMENT(Effect.BARS, "a name in tidemark.guard.timeline"),
 
   // What the spec leaves out in so many words.
   COPIED_CONTRACT(Effect.STATED, "the marks that confirm took off"),
@@ -54,7 +55,7 @@ public enum GapKind {
   FIXED_LOOKUP(Effect.STATED, "the rows of pipeline.tables"),
   REPLACED_SINK(Effect.STATED, "assume.sink-guarantee"),
   NO_PREVIOUS_RELEASE(Effect.STATED, "a spec with no pipeline.previous"),
-  NO_TIMELINE(Effect.STATED, "a WatermarkGuard with no tidemark.guard.timeline"),
+  NO_TIMELINE(Effect.STATED, "no timeline, and no deployment or no too-late event"),
   NEW_TIMELINE(Effect.STATED, "another name in tidemark.guard.timeline"),
   NO_REWIND(Effect.STATED, "faults that do not include rewind"),
 

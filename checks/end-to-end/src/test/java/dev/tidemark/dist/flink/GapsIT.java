@@ -190,6 +190,12 @@ class GapsIT {
               List.of(
                   "pipeline.configuration={restart-strategy.type: fixed-delay, restart-strategy.fixed-delay.attempts: 999}"),
               "assume.resubmitted-after-failure=true");
+      case UNNAMED_DEPLOYMENT ->
+          lifts(
+              "tidemark.guard.timeline: first",
+              WINDOW,
+              List.of(PLAIN, "unnamed=true", "workload.too-late=0.000001"),
+              "pipeline.configuration={tidemark.guard.timeline: first, tidemark.guard.drop-late: true}");
       default -> throw new AssertionError(kind + " needs a case here");
     }
   }

@@ -63,6 +63,12 @@ class TimelinesIT {
   }
 
   @Test
+  void aShortRunWithDefaultFaultsFailsIt() throws Exception {
+    TimeRun.of(folder, TimeRun.Basis.STAGES, 4, "unnamed=true", "workload.events=20000")
+        .assertFailsWith(FindingKind.WINDOW_REOPENED, "tidemark.guard.timeline: first");
+  }
+
+  @Test
   void aComparisonNamesThatLineToo() throws Exception {
     String[] sets =
         with(

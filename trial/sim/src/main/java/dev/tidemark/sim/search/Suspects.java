@@ -4,6 +4,7 @@ import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Dataflow.Spare;
 import dev.tidemark.sim.spi.Dataflow.Stage;
+import dev.tidemark.sim.spi.Guard;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
@@ -23,11 +24,13 @@ public final class Suspects {
   private static final int SEEDS_PER_TURN = 4;
   private static final int FALSE_START_TURN = 1;
   private static final int SPARE_READERS_TURN = 0;
+  private static final int DEPLOYMENTS = 3;
 
   private Suspects() {}
 
   /** The faults that a seed plans beside those of {@link FaultSearch}. */
-  public static List<Fault> faultsFor(Dataflow job, Spec spec, long seed, long durationMillis) {
+  public static List<Fault> faultsFor(
+      Dataflow job, List<Guard> guards, Spec spec, long seed, long durationMillis) {
     FaultSpec asked = spec.faults();
     if (asked.search() != FaultSpec.Search.TARGETED) {
       return List.of();
@@ -47,6 +50,29 @@ public final class Suspects {
       if (any(job, Stage::autoscaled)) {
         faults.add(rescale(Rescale.AUTOSCALER, seed, durationMillis * 2 / 3));
       }
+    }
+    if (guards.stream().anyMatch(Guard::isUnnamed) && Guard.meetsDeployments(spec)) {
+      faults.addAll(deployments(seed, durationMillis));
+    }
+    return faults;
+  }
+
+  /**
+   * A straggler reopens a window only if it comes before the first watermark. The last deployment
+   * is slow, since a job reads most records before that watermark when it starts on a backlog.
+   */
+  private static List<Fault> deployments(long seed, long durationMillis) {
+    Draws draws = new Draws(seed, "deployments");
+    long shareMillis = durationMillis / (DEPLOYMENTS + 2);
+    List<Fault> faults = new ArrayList<>();
+    for (int turn = 1; turn <= DEPLOYMENTS; turn++) {
+      long atMillis = draws.between(turn * shareMillis, (turn + 1) * shareMillis);
+      long salt =
+          turn == DEPLOYMENTS
+              ? FaultSearch.saltThat(Downtime::isAlwaysLongest, draws)
+              : draws.nextLong() | 1;
+      faults.add(
+          new Fault(FaultKind.NEW_JOB_ID, Point.ANY_TIME, Role.SOURCE, 0, 0, atMillis, salt));
     }
     return faults;
   }

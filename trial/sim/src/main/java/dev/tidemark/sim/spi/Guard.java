@@ -1,5 +1,10 @@
 package dev.tidemark.sim.spi;
 
+import dev.tidemark.sim.search.FaultSearch;
+import dev.tidemark.spec.Assumption;
+import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.FaultSpec;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Gap;
 import java.util.Collections;
@@ -54,6 +59,13 @@ public record Guard(
                     "that deployment starts without the watermark, as plain Flink does"))
         .distinct()
         .toList();
+  }
+
+  /** Whether the search deploys a job again, and a watermark that this loses can do harm. */
+  public static boolean meetsDeployments(Spec spec) {
+    return spec.faults().search() != FaultSpec.Search.NONE
+        && FaultSearch.kinds(spec.faults()).contains(FaultKind.NEW_JOB_ID)
+        && !spec.assume().has(Assumption.NO_TOO_LATE_AFTER_RESTORE);
   }
 
   public boolean isOutdated() {

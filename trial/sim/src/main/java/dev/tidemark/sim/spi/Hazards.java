@@ -4,6 +4,7 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Scope.Assumed;
 import dev.tidemark.verdict.Scope.Gap;
+import dev.tidemark.verdict.Target;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -24,6 +25,7 @@ public final class Hazards {
   private final Set<Hazard> met = new LinkedHashSet<>();
   private final Set<Assumed> trusted = new LinkedHashSet<>();
   private final Set<Gap> gaps = new LinkedHashSet<>();
+  private final Set<Target> targets = new LinkedHashSet<>();
 
   /** The hazard applies to this job, and trials exercise it unless the spec assumes it away. */
   public void exercised(Assumption assumption, String detail) {
@@ -79,6 +81,15 @@ public final class Hazards {
   /** Something that this trial does not put to the test. A finding still fails it. */
   public void untested(Gap gap) {
     gaps.add(gap);
+  }
+
+  /** Something that some trial of a run must meet, and whether this one has. */
+  public void owed(Target target) {
+    targets.add(target);
+  }
+
+  public List<Target> targets() {
+    return List.copyOf(targets);
   }
 
   /** Something that the job writes, and that the contract does not speak of. */

@@ -2,6 +2,7 @@ package dev.tidemark.dist.flink.jobs;
 
 import dev.tidemark.api.contract.SequentialModel;
 import dev.tidemark.api.contract.Values;
+import dev.tidemark.guard.WatermarkGuard;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
@@ -41,7 +42,11 @@ public final class TimeJob {
     DataStream<Row> events = fresh(events(flink, options), options);
     KeyedStream<Row, String> keyed =
         Delays.apply(events, options.get("before", "")).keyBy(row -> row.key);
-    keyed = options.has("unguarded") ? keyed : Guards.of(keyed, "guard");
+    if (options.has("unnamed")) {
+      keyed = WatermarkGuard.of(keyed, "guard");
+    } else if (!options.has("unguarded")) {
+      keyed = Guards.of(keyed, "guard");
+    }
     DataStream<Row> totals = totals(keyed, options).uid("sum");
     for (String step : options.get("then", "").split(",", -1)) {
       totals = TimeSteps.after(totals, step);

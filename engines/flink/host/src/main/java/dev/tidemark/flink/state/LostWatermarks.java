@@ -30,6 +30,7 @@ public final class LostWatermarks {
   private final boolean compared;
   private final boolean assumedAway;
   private final boolean hasTooLateEvents;
+  private final boolean plansDeployments;
   private final Set<String> exposed = new TreeSet<>();
   private final Set<String> cells = new TreeSet<>();
 
@@ -39,7 +40,13 @@ public final class LostWatermarks {
   /** Whether the running tasks have started from a snapshot of another timeline. */
   private boolean onNewTimeline;
 
+  /** Whether they have started from another submission's snapshot, behind a guard with no name. */
+  private boolean deployedUnnamed;
+
+  private boolean aDeploymentLostOne;
+
   public LostWatermarks(Spec spec) {
+    plansDeployments = Guard.meetsDeployments(spec);
     compared = spec.contract().basis() == Contract.Basis.FAULT_FREE;
     assumedAway = spec.assume().has(Assumption.NO_TOO_LATE_AFTER_RESTORE);
     hasTooLateEvents = spec.workload().inputs().values().stream().anyMatch(in -> in.tooLate() > 0);
@@ -52,6 +59,7 @@ public final class LostWatermarks {
    */
   public void restores(List<Guard> savers, List<Guard> restorers, boolean deployed) {
     onNewTimeline = false;
+    deployedUnnamed = false;
     for (Guard.Handover handover : Guard.handovers(savers, restorers).toList()) {
       Guard guard = handover.to();
       if (handover.changesTimeline()) {
@@ -59,6 +67,7 @@ public final class LostWatermarks {
       } else if (guard.isOutdated()) {
         cells.add(GuardCells.OUTDATED);
       } else if (deployed && guard.isUnnamed()) {
+        deployedUnnamed = true;
         cells.add(GuardCells.UNNAMED);
         if (restorers.stream().anyMatch(Guard::lacksLateOutput)) {
           cells.add(GuardCells.UNNAMED_WITHOUT_LATE_OUTPUT);
@@ -73,6 +82,7 @@ public final class LostWatermarks {
 
   /** Up to which watermark a late event finds an operator's back, given what its subtasks saved. */
   long grantedUpTo(OperatorID operator, List<Long> saved) {
+    aDeploymentLostOne |= deployedUnnamed && saved.stream().anyMatch(each -> each > Long.MIN_VALUE);
     if (compared) {
       return Long.MIN_VALUE;
     }
@@ -82,9 +92,9 @@ public final class LostWatermarks {
     return assumedAway ? Long.MAX_VALUE : leftBehind.getOrDefault(operator, Long.MIN_VALUE);
   }
 
-  /** Whether no input could show the mistake, so that the operators must be watched for it. */
+  /** Whether the inputs may not show the mistake, so that the operators must be watched for it. */
   boolean untested() {
-    return compared && !onNewTimeline;
+    return (compared || deployedUnnamed) && !onNewTimeline;
   }
 
   void exposed(String operator) {
@@ -92,12 +102,8 @@ public final class LostWatermarks {
   }
 
   public void report(List<Guard> guards, List<String> unknownToGuards, Hazards hazards) {
-    // A trial that shows a reopened window fails, but a short run may have none.
     if (!assumedAway && guards.stream().anyMatch(Guard::isUnnamed)) {
-      hazards.untested(
-          GapKind.NO_TIMELINE.of(
-              "the watermark across deployments",
-              "WatermarkGuard guards only failovers until tidemark.guard.timeline has a name"));
+      reportUnnamed(guards, hazards);
     }
     // Few seeds have a too-late event just after a deployment, but the guard's answer is certain.
     if (hasTooLateEvents || compared) {
@@ -111,6 +117,38 @@ public final class LostWatermarks {
     if (hasTooLateEvents) {
       hazards.exercised(Assumption.NO_TOO_LATE_AFTER_RESTORE, "Some events are too late.");
     }
+    if (compared) {
+      reportExposed(hazards);
+    }
+  }
+
+  /**
+   * A trial in which a window reopens fails. A run may be too short to have one, so it passes only
+   * if the job has come through a deployment without judging a record by the lost watermark.
+   */
+  private void reportUnnamed(List<Guard> guards, Hazards hazards) {
+    String what = "the watermark across deployments";
+    if (!plansDeployments || !(hasTooLateEvents || compared)) {
+      hazards.untested(
+          GapKind.NO_TIMELINE.of(
+              what,
+              "WatermarkGuard guards only failovers until tidemark.guard.timeline has a name"));
+      return;
+    }
+    String cure = GuardCells.howToName(guards.stream().anyMatch(Guard::lacksLateOutput));
+    hazards.owed(
+        GapKind.UNNAMED_DEPLOYMENT.target(
+            what, "no deployment came after a watermark was saved. " + cure, aDeploymentLostOne));
+    if (!compared && !exposed.isEmpty()) {
+      hazards.owed(
+          GapKind.UNNAMED_DEPLOYMENT.target(
+              what,
+              "the job judges records without it, so a straggler can reopen a window. " + cure,
+              false));
+    }
+  }
+
+  private void reportExposed(Hazards hazards) {
     String cure =
         cells.contains(GuardCells.UNNAMED)
             ? " " + GuardCells.howToName(cells.contains(GuardCells.UNNAMED_WITHOUT_LATE_OUTPUT))

@@ -66,7 +66,7 @@ public final class OperatorWatermark {
     this.operator = operator;
     long grantedUpTo = trial.grantedUpTo(id, saved);
     granted = grantedUpTo > Long.MIN_VALUE;
-    untested = trial.untested();
+    untested = trial.untested() && !granted;
     this.saved = saved.stream().map(each -> Math.min(each, grantedUpTo)).toList();
     if (saved.isEmpty()) {
       lostAtStart = Long.MIN_VALUE;
