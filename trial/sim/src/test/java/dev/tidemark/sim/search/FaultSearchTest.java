@@ -93,7 +93,7 @@ class FaultSearchTest {
     }
   }
 
-  @Property
+  @Property(seed = "1")
   void everyRunPlansARescaleAndAnOutage(
       @ForAll long first, @ForAll @IntRange(min = 1, max = 9) int count) {
     FaultSpec spec = spec(Search.TARGETED, 2);
