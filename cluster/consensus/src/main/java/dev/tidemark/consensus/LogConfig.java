@@ -41,9 +41,6 @@ public record LogConfig(
     if (members.isEmpty() || members.stream().map(Member::id).distinct().count() < members.size()) {
       throw new RefusedException("A group needs members with different names, not " + members);
     }
-    if (bind.isUnresolved()) {
-      throw new RefusedException("Cannot listen on " + bind.getHostString() + ": unknown host");
-    }
     if (snapshotEveryEntries < 1) {
       throw new RefusedException("Snapshots cannot be " + snapshotEveryEntries + " entries apart");
     }

@@ -17,7 +17,9 @@ import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.security.ClusterFile;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +62,23 @@ class MayStopTest {
       cluster.start(first);
       ids.forEach(cluster::awaitReady);
       assertThat(mayStop(cluster, ids.get(answers.indexOf(false)))).isTrue();
+    }
+  }
+
+  @Test
+  void anOperatorWhoHasOneAddressGetsTheLeadersAnswer() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 3)) {
+      Map<String, Firewall> firewalls = new HashMap<>();
+      cluster.startBehindFirewalls(firewalls, false);
+      Member door = cluster.members.get(0);
+      cluster.members.stream().skip(1).forEach(each -> firewalls.get(each.id()).dropAfterBytes(0));
+      var file = cluster.file(ClusterSetup.ADMIN).withCoordinators(List.of(door.url()));
+      ClusterClient outside = cluster.own(new ClusterClient(file, Duration.ofMinutes(1)));
+
+      outside.requireDispensable(cluster.members.get(1).id());
+
+      assertThatThrownBy(() -> outside.requireDispensable(cluster.members.get(2).id()))
+          .hasMessageContaining("would end service");
     }
   }
 

@@ -71,6 +71,20 @@ class RestoreTest {
   }
 
   @Test
+  void aRestoreNeedsNoAddressButAStartDoes() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1)) {
+      Member self = cluster.members.get(0);
+      Member nowhere = new Member(self.id(), ":::", self.apiPort(), self.raftPort());
+      var config = cluster.config(self.id()).withNetwork(nowhere, List.of());
+
+      Coordinator.restore(backup, config, cluster.data(self.id()));
+
+      assertThatThrownBy(() -> cluster.start(config)).hasMessageContaining("Cannot listen on :::");
+      cluster.startAll().awaitReady(self.id());
+    }
+  }
+
+  @Test
   void aBackupWithAFlippedBitIsRefusedOrRestoredWhole() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1)) {
       Path data = cluster.data(cluster.members.get(0).id());

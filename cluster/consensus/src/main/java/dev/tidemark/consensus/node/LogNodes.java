@@ -39,7 +39,8 @@ public final class LogNodes {
 
   private static ReplicatedLog startNode(
       LogConfig config, ReplicatedState state, Consumer<IOException> onFatal) throws IOException {
-    if (config.tls() == null && !config.bind().getAddress().isLoopbackAddress()) {
+    if (config.tls() == null
+        && (config.bind().isUnresolved() || !config.bind().getAddress().isLoopbackAddress())) {
       throw new RefusedException(
           "Listening on "
               + config.bind().getHostString()

@@ -223,8 +223,11 @@ public final class ClusterClient implements AutoCloseable {
    * askers then take it for stopped. It needs the right to administer.
    */
   public void requireDispensable(String coordinator) {
-    // A cluster that has no leader is refused at once.
-    StopRule.check(coordinator, coordinators().values(), Set.of());
+    // A cluster that has no leader is refused at once. One address may be a balancer's, behind
+    // which only the leader can tell who is up.
+    if (file.coordinators().size() > 1) {
+      StopRule.check(coordinator, coordinators().values(), Set.of());
+    }
     administration().reserveStop(coordinator);
   }
 
