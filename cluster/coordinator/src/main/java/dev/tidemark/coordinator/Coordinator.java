@@ -17,6 +17,7 @@ import dev.tidemark.coordinator.http.ApiServer;
 import dev.tidemark.coordinator.http.LeaderRelay;
 import dev.tidemark.coordinator.http.Metrics;
 import dev.tidemark.coordinator.http.Route;
+import dev.tidemark.coordinator.http.TeamMetrics;
 import dev.tidemark.coordinator.schedule.NodeClock;
 import dev.tidemark.coordinator.service.AccessService;
 import dev.tidemark.coordinator.service.BackupService;
@@ -225,10 +226,18 @@ public final class Coordinator implements AutoCloseable {
     Watchers watchers = new Watchers();
     InquestQueue queue = new InquestQueue(Leadership::monotonicMillis);
     PermitAges permits = new PermitAges(queries, peers);
+    TeamMetrics teamMetrics = new TeamMetrics(leadership, queries);
     Ledger ledger =
         new Ledger(
             database,
-            List.of(repair, leadership, queue, watchers, permits, keyring.following(queries)),
+            List.of(
+                repair,
+                leadership,
+                queue,
+                watchers,
+                permits,
+                teamMetrics,
+                keyring.following(queries)),
             repair::whole);
 
     ReplicatedLog log =
@@ -301,7 +310,7 @@ public final class Coordinator implements AutoCloseable {
             replicator,
             new BackupService(log, localChunks, queries, DataFolder.scratch(data, "backup")),
             new AccessService(proposer, queries, keyring, node, versions),
-            new Metrics(node, work, leadership, database));
+            new Metrics(node, work, leadership, database, teamMetrics));
     return new Service(
         api,
         own(

@@ -33,10 +33,17 @@ public final class Metrics {
   private final WorkService work;
   private final Leadership leadership;
   private final Database database;
+  private final TeamMetrics teams;
   private @Nullable PrometheusMeterRegistry registry;
   private volatile @Nullable Timer acknowledgements;
 
-  public Metrics(NodeService node, WorkService work, Leadership leadership, Database database) {
+  public Metrics(
+      NodeService node,
+      WorkService work,
+      Leadership leadership,
+      Database database,
+      TeamMetrics teams) {
+    this.teams = teams;
     this.node = node;
     this.work = work;
     this.leadership = leadership;
@@ -62,6 +69,7 @@ public final class Metrics {
       registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
       register(registry);
     }
+    teams.refresh(registry);
     return new Route.Raw(
         "text/plain; version=0.0.4; charset=utf-8", registry.scrape().getBytes(UTF_8));
   }

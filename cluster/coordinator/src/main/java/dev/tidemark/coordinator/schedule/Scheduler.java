@@ -43,6 +43,7 @@ public final class Scheduler {
   private final LoopLimit loopLimit;
   private final LeasePlanner planner;
   private final Judge judge;
+  private final Loads loads;
   private final Vanished vanished = new Vanished();
   private boolean closed;
 
@@ -57,6 +58,7 @@ public final class Scheduler {
     loopLimit = new LoopLimit(active, fleet);
     planner = new LeasePlanner(active, fleet, loopLimit);
     judge = new Judge(active, fleet, clock);
+    loads = new Loads(active, fleet);
   }
 
   /** Takes over the runs that earlier leaders accepted. Effects must already be flowing here. */
@@ -149,6 +151,7 @@ public final class Scheduler {
     long nowMillis = clock.monotonicMillis();
     WorkerState agent = fleet.hear(heartbeat.worker(), nowMillis);
     agent.runs(heartbeat.running());
+    loads.heard(heartbeat.running());
     loopLimit.noteStalls(agent);
     Set<TrialId> has = new HashSet<>(heartbeat.waiting());
     heartbeat.running().forEach(running -> has.add(running.id()));
@@ -192,6 +195,7 @@ public final class Scheduler {
     long nowMillis = clock.monotonicMillis();
     WorkerState agent = fleet.hear(report.worker(), nowMillis);
     List<Ruling> rulings = new ArrayList<>();
+    report.results().forEach(loads::reported);
     report.results().forEach(result -> rulings.add(judge.rule(agent, result)));
     for (Report.Problem problem : report.problems()) {
       active.letGo(agent, trial -> trial.commit().equals(problem.commit()));
@@ -379,6 +383,10 @@ public final class Scheduler {
 
   public synchronized Workers workers() {
     return fleet.view(clock.monotonicMillis());
+  }
+
+  public synchronized Loads.Now loads() {
+    return loads.now();
   }
 
   public synchronized long trialsLeft() {

@@ -287,6 +287,11 @@ public final class Queries {
     return new RecentCommits(List.copyOf(byPipeline.values()));
   }
 
+  /** Empty once it has expired. */
+  public Optional<Run> runNumbered(long number) {
+    return Optional.ofNullable(Run.load(rows, number));
+  }
+
   public List<Run> activeRuns() {
     List<Run> active = new ArrayList<>();
     rows.scan(

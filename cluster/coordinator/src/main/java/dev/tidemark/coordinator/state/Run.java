@@ -18,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -283,6 +284,14 @@ public final class Run {
     return tally.failures.values().stream()
         .map(group -> group.seeds.stream().limit(SAMPLES).toList())
         .toList();
+  }
+
+  /** In epoch millis, if its trials gave it a verdict, and nobody cancelled it. */
+  @JsonIgnore
+  public OptionalLong decidedAtMillis() {
+    return state == RunStatus.State.COMPLETE || state == RunStatus.State.FAILED_FAST
+        ? OptionalLong.of(endedAtMillis)
+        : OptionalLong.empty();
   }
 
   public Plan plan() {
