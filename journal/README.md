@@ -258,6 +258,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [The spec says it, or the run does not pass](the-spec-says-it.md)
 - [Where the time of a gate goes](where-the-time-goes.md)
 - [Formulas past 64 bits](wide-formulas.md)
+- [A chart for Kubernetes](a-chart-for-kubernetes.md)
 
 ## Bugs
 
