@@ -37,6 +37,21 @@ So a scene needs no storage format, fits in one coverage cell, and `replay` and 
 Every small trial depends on the scenes, and a runner plays them once. So one trial can pass.
 Trials of over 200,000 events play only at one seed in 16 and below 64. A run's default first seed was already a multiple of 16.
 
+## Behind a recording or a chain
+
+At first such a spec had no scenes, and its pass said "proved values" beside "values not measured". A job that lacked the contract's `abs` passed on a recording with no negative amount.
+
+| Option | Why not |
+|---|---|
+| Evaluate the mutants on the records themselves | It names the mistake, but the wrong job still passes. A chain has other records for each seed, and a recording may have 2 GiB, so no search could be kept |
+| Fail the trial by the scene | A right job may need more of its records than the contract says, such as a header |
+| **Play the scenes on the generated twin** | Chosen. The twin already has a rule for such a failure |
+
+If all scenes pass, the count is that of a generated spec. If one fails and ordinary generated events pass, the trial is undecided and quotes the finding. If those fail too, the job cannot run on generated events, and no values are proved.
+
+A join's bound in a `window` or `stages` is no formula, and has no mutant. The twin owes it as a duration. `flink-visits` on a recording of 150 s is inconclusive under a bound of 6 minutes or 6 hours for its 5 minutes.
+A bound that is one second short passed 8 of 8 trials. That is the twin's size and not the recording: the same spec on 10,000 generated events failed 1 trial of 8.
+
 ## Wrong guesses
 
 - The variation changed only the first event of each partition at first, since it drew a draft while it walked the same buffer. The search still told 234 of 245 mutants apart, which hid that. The end-to-end script with `ABS(SUM(qty))` showed it.
@@ -64,6 +79,5 @@ The machine was heavily loaded, so the times are CPU times of single runs.
 ## What is left
 
 - **No special case was deleted.** The first scenes are aimed by the same code, so `Signs`, `TimeSamples` and the rest still supply inputs. `Witnesses` and the models' reaches also owe what needs a trial of full size, or a log. To delete one, turn it off, and require the same survivors on the 40 queries and on the corpus.
-- **Recorded and chained inputs have no scenes.** Their results say so. `GeneratedTwin` could play the scenes, with its rule that a failure on generated events is only undecided. A short recording that misses a join's bound is still not named.
 - **Isolated runners, and contracts with the user's classes, search again in each runner that plays.** A worker could keep a commit's programme, and hand it to that commit's runners.
 - **The cache has no test,** and its files are never removed. Each has a few kilobytes.

@@ -58,7 +58,7 @@ The jobs upstream run again without faults. The events that are on time in that 
 | **Ask the oracle for routes under `window` and `stages`, and compare rows elsewhere** | Chosen. Where rows also depend on order, the trial is inconclusive |
 
 **A wrong guess of mine.** I took a relay with one input partition for the right twin, since it cannot mix times. It lost 339 of 6,000 events in one seed of three. Its outage outlasted the reader's idleness of two minutes, all partitions went idle, and the first to wake left the others behind.
-That is the same loss by another way, so a model's rows are now compared for it too. Under `compare` or a query it cannot show, since a log is then played at a pace at which nothing goes idle.
+That is the same loss by another way, so a model's rows are now compared for it too.
 
 **A second one.** The reproducer first reported the bug as mended because my code threw, which made the trial inconclusive. Only running the right twin beside it showed that.
 
@@ -67,7 +67,12 @@ The check runs only if the reader's own trial left an event out, or under other 
 An event that is late only at a second window, as part of a total, is not counted. Nor is a loss by idleness if the chain without faults has one too.
 
 On the reproducer's chain of 60,000 events, the wrong reader fails 2 of 4 seeds under `stages`, where it drops 5,443 events in the first. Under a query it fails 1 of 4, and 1 is inconclusive. The twin that allows an hour passes 8 of 8, and 4 of 4 under the query.
-The faster pace makes a query the blunter test: on the smaller chain of `BacklogIT` it missed in all three seeds what a window and a model each caught in one. The cost of the further runs was not measured on a quiet machine.
+
+**A third one.** Under `compare` or a query, a log is played so fast that nothing goes idle, and the further runs inherited that pace. On the chain of `BacklogIT` both contracts then missed, in all three seeds, both losses that a window and a model caught.
+The faster pace exists because a comparison cannot judge a late event. These runs have no judge, so they now keep the topic's own pace under every contract, and all five catch both losses.
+A job with an output for late events was not checked at all under those contracts. It now is, and has lost events only if that output gains no row.
+
+The cost of the further runs was not measured on a quiet machine.
 
 Two jars' topics are compared by their specs, since a job runs only if each topic has the name of an end or is bound to one. A binding by uid looks like another topic, and then costs a line.
 

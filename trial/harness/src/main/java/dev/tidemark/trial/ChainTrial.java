@@ -172,8 +172,8 @@ final class ChainTrial implements AutoCloseable {
     Commit commit = job.commit.reading(logs);
     Unreached played = runOnLogs(job, commit, progress, recording);
     Set<Subject> missed = played.missedWith(commit.scenarios().boundariesBehindLogs());
-    return GeneratedTwin.isNeeded(job.spec(), played.verdict(), missed)
-        ? job.twin().complete(played.verdict(), missed, commit, progress)
+    return played.verdict().outcome() == Outcome.PASS && !job.spec().isACase()
+        ? job.twin().complete(played.verdict(), missed, commit, progress, recording)
         : played.verdict();
   }
 

@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
 
 /**
  * A job that reads logs, on generated events in their place. Nothing aims a log's records, so this
- * tries the thresholds, conditions and durations that they miss.
+ * tries the thresholds, conditions and durations that they miss. It also plays the {@link Scenes},
+ * which measure the values that a pass proves.
  *
  * <p>The job may rely on more than its contract says of those records. So a failure counts only if
  * the aiming, other numbers or a longer span than theirs bring it about. Even then the topic may
@@ -43,12 +44,14 @@ final class GeneratedTwin {
   private final Harness job;
   private final WorkloadSpec workload;
   private final Optional<Harness> aimed;
+  private final Optional<Scenes> scenes;
 
   GeneratedTwin(Harness job) {
     this.job = job;
     WorkloadSpec own = job.spec().workload();
     workload = own.resized(Math.max(LEAST_EVENTS, Math.min(own.events(), MOST_EVENTS)), own.keys());
     aimed = under(workload, job.spec().contract());
+    scenes = aimed.filter(twin -> job.playsScenes()).map(Harness::newScenes);
   }
 
   private Optional<Harness> under(WorkloadSpec events, Contract contract) {
@@ -66,24 +69,39 @@ final class GeneratedTwin {
     }
   }
 
-  static boolean isNeeded(Spec spec, Verdict own, Set<Subject> missed) {
-    return own.outcome() == Outcome.PASS && !spec.isACase() && !logsMetAll(spec, missed);
-  }
-
   /** Only the aiming knows a model's thresholds, so those always count as missed. */
   private static boolean logsMetAll(Spec spec, Set<Subject> missed) {
     return missed.isEmpty() && Stated.models(spec.contract()).isEmpty();
   }
 
-  /** The trial's verdict. It proves no values unless the twin has done what the logs missed. */
-  Verdict complete(Verdict own, Set<Subject> missed, Commit logged, Progress progress) {
+  /**
+   * The verdict of a trial that has passed on its logs. It proves no values unless the twin has
+   * passed the scenes, and has done what the logs missed.
+   */
+  Verdict complete(
+      Verdict passed, Set<Subject> missed, Commit logged, Progress progress, Recording recording) {
     if (aimed.isEmpty()) {
-      return provingValuesIf(logsMetAll(job.spec(), missed), own);
+      return provingValuesIf(
+          logsMetAll(job.spec(), missed),
+          Scenes.predictsValues(job.spec())
+              ? Scenes.notMeasured(passed, "a recorded or chained input cannot be generated")
+              : passed);
+    }
+    Scenes.BesideLogs staged =
+        scenes
+            .map(all -> all.besideLogs(passed, progress, recording))
+            .orElse(new Scenes.BesideLogs(passed, true, null));
+    Verdict own = provingValuesIf(staged.allPassed(), staged.counted());
+    if (own.outcome() != Outcome.PASS
+        || (staged.failure() == null && logsMetAll(job.spec(), missed))) {
+      return own;
     }
     Function<Harness, Verdict> trial = twin -> progress.aside(() -> twin.run(own.seed(), progress));
     Verdict tried = trial.apply(aimed.get());
     if (tried.outcome() == Outcome.PASS) {
-      return withWhatWasMet(own, missed, tried);
+      return staged.failure() == null
+          ? withWhatWasMet(own, missed, tried)
+          : undecided(own, staged.failure());
     }
     Verdict control = tried;
     // A longer span is tried only once the spec's own has passed.
@@ -111,11 +129,14 @@ final class GeneratedTwin {
     }
     if (tried.outcome() == Outcome.FAIL
         && (control.outcome() == Outcome.PASS || tookLonger(control))) {
-      Ending undecided =
-          new Ending(Ending.Kind.UNDECIDED, BROKEN + tried.findings().get(0).message());
-      return Answers.revised(own, List.of(), undecided, false, own.faults());
+      return undecided(own, tried.findings().get(0).message());
     }
     return provingValuesIf(logsMetAll(job.spec(), missed), own);
+  }
+
+  private static Verdict undecided(Verdict own, String finding) {
+    Ending ending = new Ending(Ending.Kind.UNDECIDED, BROKEN + finding);
+    return Answers.revised(own, List.of(), ending, false, own.faults());
   }
 
   private static boolean tookLonger(Verdict verdict) {

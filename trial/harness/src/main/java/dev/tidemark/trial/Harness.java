@@ -72,8 +72,7 @@ public final class Harness implements AutoCloseable {
       Writers writers) {
     this.writers = writers;
     commit = Commit.of(spec, engines, sandbox);
-    scenes =
-        new Scenes(commit, (staged, progress, shown) -> judge(staged, false, 0, progress, shown));
+    scenes = newScenes();
     this.jars = jars;
     copiesTimes =
         commit.fineTimes().any(jars)
@@ -232,6 +231,15 @@ public final class Harness implements AutoCloseable {
     harness.rehearsal = harness.spec().equals(spec()) ? rehearsal : Rehearsal.NONE;
     harness.scenes = harness.spec().equals(spec()) ? scenes : null;
     return harness;
+  }
+
+  Scenes newScenes() {
+    return new Scenes(
+        commit, (staged, progress, shown) -> judge(staged, false, 0, progress, shown));
+  }
+
+  boolean playsScenes() {
+    return scenes != null;
   }
 
   GeneratedTwin twin() {

@@ -25,6 +25,7 @@ import dev.tidemark.workload.mutants.SceneSearch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +48,7 @@ final class Scenes {
   }
 
   private static final String SUBJECT = "the contract's mutants";
+  private static final String NO_BOUNDARIES = "the edge " + Edge.BOUNDARY_VALUES + " is off";
 
   /**
    * Hazards of code that only some values reach. The others come from the job's settings, so a
@@ -73,29 +75,86 @@ final class Scenes {
     spec = commit.spec();
   }
 
+  /**
+   * What the scenes add to a trial whose own events came from logs.
+   *
+   * @param counted that trial's verdict, with the count of mutants
+   * @param allJudged whether each scene got a verdict
+   * @param failure the words for the first scene that failed
+   */
+  record BesideLogs(Verdict counted, boolean allJudged, @Nullable String failure) {
+    boolean allPassed() {
+      return allJudged && failure == null;
+    }
+  }
+
   /** The verdict of a trial whose own events gave this one. */
   Verdict after(Verdict own, Progress progress, Recording recording) {
-    boolean predicts =
-        spec.contract().basis() != Contract.Basis.FAULT_FREE
-            || !spec.contract().queried().isEmpty();
-    if (!predicts
+    // The scenes of a job that reads logs are those of its generated twin.
+    if (!predictsValues(spec)
+        || spec.logs() != null
         || spec.isACase()
         || spec.workload().scene() != null
         || own.outcome() == Outcome.FAIL
         || !own.ending().ranToEnd()) {
       return own;
-    } else if (whyNotMeasured() != null) {
-      return own.withCells(MutantCount.of(0, List.of(), List.of(whyNotMeasured())).cells());
+    } else if (!spec.workload().mayHave(Edge.BOUNDARY_VALUES)) {
+      return notMeasured(own, NO_BOUNDARIES);
     } else if (!Scene.arePlayedBy(spec, own.seed())) {
       return withTargets(own, List.of(ofALargeTrial(false)));
     }
+    Optional<Verdict> obstacle = playTheRest(own, progress);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
+    }
+    Programme all = programme(progress);
+    Verdict counted = withCount(withTargets(own, targetsOf(all)), all);
+    return firstFailure()
+        .map(failed -> failedBy(failed, counted, progress, recording))
+        .orElseGet(() -> withReachedHazards(counted, recording));
+  }
+
+  /**
+   * A job may rightly need more of its records than a scene has, so the caller weighs a failure.
+   */
+  BesideLogs besideLogs(Verdict own, Progress progress, Recording recording) {
+    if (!predictsValues(spec)) {
+      return new BesideLogs(own, true, null);
+    } else if (!spec.workload().mayHave(Edge.BOUNDARY_VALUES)) {
+      return new BesideLogs(notMeasured(own, NO_BOUNDARIES), true, null);
+    }
+    Optional<Verdict> obstacle = playTheRest(own, progress);
+    if (obstacle.isPresent()) {
+      return new BesideLogs(obstacle.get(), false, null);
+    }
+    return new BesideLogs(
+        withReachedHazards(withCount(own, programme(progress)), recording),
+        played.stream().allMatch(Played::wasJudged),
+        firstFailure()
+            .map(
+                each ->
+                    each.verdict.findings().get(0).message() + " " + wordsFor(each.entry.scene()))
+            .orElse(null));
+  }
+
+  static boolean predictsValues(Spec spec) {
+    return spec.contract().basis() != Contract.Basis.FAULT_FREE
+        || !spec.contract().queried().isEmpty();
+  }
+
+  static Verdict notMeasured(Verdict own, String why) {
+    return own.withCells(MutantCount.of(0, List.of(), List.of(why)).cells());
+  }
+
+  /** Returns the trial's verdict if the search or a scene was cut short. */
+  private Optional<Verdict> playTheRest(Verdict own, Progress progress) {
     Programme all;
     try {
       all = programme(progress);
     } catch (MachineFailure notTheTrials) {
       throw notTheTrials;
     } catch (RuntimeException | AssertionError | LinkageError | OutOfMemoryError e) {
-      return Verdict.inconclusive(own.seed(), Breakdowns.endingBy(e));
+      return Optional.of(Verdict.inconclusive(own.seed(), Breakdowns.endingBy(e)));
     }
     for (Programme.Entry entry : all.scenes().subList(played.size(), all.scenes().size())) {
       Verdict verdict = play(entry.scene(), progress, Recording.NOTHING);
@@ -103,16 +162,15 @@ final class Scenes {
         verdict = playedForItsHazards(entry.scene(), progress);
       }
       if (!verdict.ending().repeatable()) {
-        return cutShort(own, verdict);
+        return Optional.of(cutShort(own, verdict));
       }
       played.add(new Played(entry, verdict));
     }
-    Verdict counted = counted(own, all);
-    return played.stream()
-        .filter(each -> each.verdict.outcome() == Outcome.FAIL)
-        .findFirst()
-        .map(failed -> failedBy(failed, counted, progress, recording))
-        .orElseGet(() -> withReachedHazards(counted, recording));
+    return Optional.empty();
+  }
+
+  private Optional<Played> firstFailure() {
+    return played.stream().filter(each -> each.verdict.outcome() == Outcome.FAIL).findFirst();
   }
 
   /** A verdict has its hazards only in words, so they are taken from a recording. */
@@ -152,15 +210,6 @@ final class Scenes {
         ? Answers.revised(
             barred, List.of(), new Ending(Ending.Kind.UNASSUMED, why), true, List.of())
         : barred;
-  }
-
-  private @Nullable String whyNotMeasured() {
-    if (spec.logs() != null) {
-      return "an input is recorded or chained";
-    }
-    return spec.workload().mayHave(Edge.BOUNDARY_VALUES)
-        ? null
-        : "the edge " + Edge.BOUNDARY_VALUES + " is off";
   }
 
   private Programme programme(Progress progress) {
@@ -222,9 +271,14 @@ final class Scenes {
     return progress.aside(() -> player.play(staged, progress, shown));
   }
 
-  private Verdict counted(Verdict own, Programme all) {
+  private Verdict withCount(Verdict own, Programme all) {
     List<String> survivors =
         all.survivorsOf(played.stream().filter(Played::wasJudged).map(Played::entry).toList());
+    return own.withCells(
+        MutantCount.of(all.mutants().size(), survivors, all.notMeasured()).cells());
+  }
+
+  private List<Target> targetsOf(Programme all) {
     List<Target> targets = new ArrayList<>();
     if (!Scene.arePlayedByEverySeed(spec)) {
       targets.add(ofALargeTrial(true));
@@ -235,8 +289,7 @@ final class Scenes {
         targets.add(unplayed(first, each.verdict));
       }
     }
-    return withTargets(own, targets)
-        .withCells(MutantCount.of(all.mutants().size(), survivors, all.notMeasured()).cells());
+    return targets;
   }
 
   private static Target unplayed(String mutant, Verdict verdict) {

@@ -24,10 +24,12 @@ import java.util.stream.Stream;
  *
  * @param digests stand for the trials that wrote them, so that this one's trace covers theirs
  * @param rewritten whether their records are written anew from their true values
+ * @param atOwnPace whether they keep their silences under any contract, since nothing is judged
  */
-public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boolean rewritten) {
+public record InputLogs(
+    Map<String, InputLog> byInput, List<Long> digests, boolean rewritten, boolean atOwnPace) {
   public InputLogs(Map<String, InputLog> byInput, List<Long> digests) {
-    this(byInput, digests, false);
+    this(byInput, digests, false, false);
   }
 
   public static final InputLogs NONE = new InputLogs(Map.of(), List.of());
@@ -157,7 +159,11 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
   }
 
   public InputLogs inWholeMillis() {
-    return new InputLogs(byInput, digests, true);
+    return new InputLogs(byInput, digests, true, atOwnPace);
+  }
+
+  InputLogs playedAtOwnPace() {
+    return new InputLogs(byInput, digests, rewritten, true);
   }
 
   /** Whether the contract's schemas and fields describe all that their records hold. */
@@ -181,8 +187,9 @@ public record InputLogs(Map<String, InputLog> byInput, List<Long> digests, boole
     return byInput.values().stream().anyMatch(log -> log.facts().fineTimes());
   }
 
-  boolean areSaved() {
-    return byInput.values().stream()
-        .anyMatch(log -> log.facts().delivery() == InputLog.Delivery.SAVED);
+  boolean keepTheirPace() {
+    return atOwnPace
+        || byInput.values().stream()
+            .anyMatch(log -> log.facts().delivery() == InputLog.Delivery.SAVED);
   }
 }

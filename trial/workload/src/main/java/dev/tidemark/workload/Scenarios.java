@@ -146,6 +146,11 @@ public final class Scenarios {
     return new Scenarios(model, only, copied, fineDigits, given);
   }
 
+  /** With the silences that the logs have, which a comparison could not judge. */
+  public Scenarios atTheLogsPace() {
+    return reading(logs.playedAtOwnPace());
+  }
+
   private RowShape withoutWindow(
       String name,
       Contract.Output output,
@@ -285,7 +290,7 @@ public final class Scenarios {
     Contract contract = model.spec().contract();
     Workload asWritten = new LoggedWorkload(model.spec(), seed, seeded, played);
     // A comparison can judge nothing that comes after a source has gone idle.
-    return contract.basis() == Contract.Basis.FAULT_FREE && !logs.areSaved()
+    return contract.basis() == Contract.Basis.FAULT_FREE && !logs.keepTheirPace()
         ? Paces.neverIdle(asWritten, contract)
         : asWritten;
   }

@@ -35,14 +35,14 @@ class BacklogIT {
   @TempDir Path folder;
 
   @ParameterizedTest
-  @EnumSource(names = {"WINDOW", "STAGES", "MODEL"})
+  @EnumSource
   void aReaderThatDropsTheBacklogHasLostIt(Basis basis) throws Exception {
     chain(basis, 4, BRIEF).assertFailsWith(FindingKind.LOST, LATE);
     chain(basis, 1, BRIEF).assertEachTrialPasses();
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"WINDOW", "MODEL"})
+  @EnumSource(names = {"WINDOW", "MODEL", "QUERY", "COMPARE"})
   void alsoIfItsPartitionsOnlyWentIdleMeanwhile(Basis basis) throws Exception {
     chain(basis, 1, "10m").assertFailsWith(FindingKind.LOST, LATE);
   }

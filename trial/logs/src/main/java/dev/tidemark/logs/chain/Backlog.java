@@ -19,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -77,15 +76,11 @@ public final class Backlog {
     }
     return hasRoutes()
         ? Drops.mayBeIn(reader.verdict())
-        : contract.outputs().values().stream().noneMatch(out -> out.holds() == Contract.Holds.LATE)
-            && (goesIdle(rule) || !link.timesIn(link.topic).behind().isEmpty());
+        : goesIdle(rule) || !link.timesIn(link.topic).behind().isEmpty();
   }
 
-  /** Under a comparison or a query, a log is played at a pace at which no partition goes idle. */
   private boolean goesIdle(Contract.Watermarks rule) {
-    return reader.spec().contract().basis() == Contract.Basis.MODEL
-        && rule.idlenessMillis() > 0
-        && link.topic.longestSilenceMillis() >= rule.idlenessMillis();
+    return rule.idlenessMillis() > 0 && link.topic.longestSilenceMillis() >= rule.idlenessMillis();
   }
 
   /** Its run without faults would have other events. Every run also has seeds with its own span. */
@@ -133,16 +128,21 @@ public final class Backlog {
   /** Only the rows can tell, and only if they are the same once no event can be late. */
   private Result byRows(Topic calm, LongSet onTime, Link.Times real) {
     Results right = rows(calm, onTime, false);
-    Optional<Results.Difference> lack =
-        usesEventTime ? lackIn(rows(link.topic, onTime, false), right) : Optional.empty();
-    if (lack.isEmpty()) {
+    if (!usesEventTime) {
+      return Result.KEPT;
+    }
+    Results afterFaults = rows(link.topic, onTime, false);
+    Optional<Results.Difference> lack = lackIn(afterFaults, right);
+    if (lack.isEmpty() || afterFaults.lateRows() > right.lateRows()) {
       return Result.KEPT;
     }
     LongSet punctual = new LongOpenHashSet(onTime);
     punctual.removeAll(real.behind());
     Results withNoneLate = rows(calm, punctual, true);
     if (lackIn(rows(link.topic, punctual, true), withNoneLate).isPresent()) {
-      return undecided("the rows of " + reader.name() + " depend on order or timing too");
+      return hasAnOutputForLateEvents()
+          ? Result.KEPT
+          : undecided("the rows of " + reader.name() + " depend on order or timing too");
     }
     // A partition that goes idle can lose events in the chain without faults too.
     if (punctual.size() == onTime.size() && lackIn(right, withNoneLate).isPresent()) {
@@ -153,12 +153,21 @@ public final class Backlog {
         "lacks %d rows of '%s'".formatted(lack.get().lacking(), lack.get().output()));
   }
 
+  private boolean hasAnOutputForLateEvents() {
+    return reader.spec().contract().outputs().values().stream()
+        .anyMatch(output -> output.holds() == Contract.Holds.LATE);
+  }
+
+  /** The topic keeps its pace whatever the contract, since that decides which events are late. */
   private Results rows(Topic topic, LongSet events, boolean neverIdle) {
     Contract contract = reader.spec().contract();
     Results rows = new Results(contract, texts);
-    UnaryOperator<Scenario> pace =
-        made -> neverIdle ? made.withWorkload(Paces.neverIdle(made.workload(), contract)) : made;
-    JobTimers timers = run(reader, logs(topic, events), pace, rows);
+    JobRun.Input paced =
+        (all, create) -> {
+          Scenario made = create.apply(all.atTheLogsPace());
+          return neverIdle ? made.withWorkload(Paces.neverIdle(made.workload(), contract)) : made;
+        };
+    JobTimers timers = run(reader, logs(topic, events), paced, rows);
     usesEventTime |= contract.needsEventTime() || timers.mayUseEventTime();
     return rows.finished();
   }
@@ -188,14 +197,14 @@ public final class Backlog {
             (name, earlier) ->
                 logs.put(name, earlier.log(withoutFaults(earlier), EnumSet.allOf(Flaw.class))));
     Topics again = link.written.again();
-    run(link.writer, logs, UnaryOperator.identity(), again);
+    run(link.writer, logs, (all, create) -> create.apply(all), again);
     return again.get(link.topic.name);
   }
 
   private static JobTimers run(
-      JobRun job, Map<String, InputLog> logs, UnaryOperator<Scenario> pace, RowSink rows) {
+      JobRun job, Map<String, InputLog> logs, JobRun.Input input, RowSink rows) {
     JobTimers timers =
-        job.calm().run(logs, (all, create) -> pace.apply(create.apply(all)).hidingAborted(), rows);
+        job.calm().run(logs, (all, create) -> input.of(all, create).hidingAborted(), rows);
     if (timers == null) {
       throw new Controls.Unfinished();
     }

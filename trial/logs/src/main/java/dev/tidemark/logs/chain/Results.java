@@ -43,6 +43,7 @@ final class Results implements RowSink {
   private final List<Map<Integer, Row>> lastRows = new ArrayList<>();
 
   private List<RowShape> shapes = List.of();
+  private long lateRows;
 
   /**
    * @param texts shared by the executions that are compared
@@ -66,6 +67,7 @@ final class Results implements RowSink {
   public void committed(Rows batch) {
     Contract.Output output = outputs.get(batch.output()).getValue();
     RowShape shape = shapes.get(batch.output());
+    lateRows += output.holds() == Contract.Holds.LATE ? batch.size() : 0;
     for (int index = 0; output.holds() == Contract.Holds.RESULTS && index < batch.size(); index++) {
       Envelope envelope = batch.envelope(index);
       Map<String, Object> fields =
@@ -134,6 +136,11 @@ final class Results implements RowSink {
       }
     }
     return new Row(texts.add(RowText.of(fields)), sum);
+  }
+
+  /** How many rows went to outputs for late events. */
+  long lateRows() {
+    return lateRows;
   }
 
   int outputs() {
