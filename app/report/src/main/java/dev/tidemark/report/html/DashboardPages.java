@@ -14,8 +14,10 @@ import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.report.text.Figures;
+import dev.tidemark.report.text.ShellWords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,15 +66,18 @@ public record DashboardPages(List<String> coordinators) {
         .key(each.pipeline());
   }
 
+  /** Only the team's own token may fetch the jars, and the manual names its file after it. */
+  static String command(String name, String team, String run, String seed) {
+    String file = (team.equals(Team.DEFAULT) ? "client" : team) + ".yaml";
+    return ShellWords.join(
+        List.of("tidemark", name, "--cluster", file, "--run", run, "--seed", seed));
+  }
+
   /** The history has runs of the same pipeline. */
   public String run(RunStatus run, Problems problems, List<RunPage.Summary> history) {
     RunHtml html =
         new RunHtml(
-            run,
-            problems.problems(),
-            (name, seed) ->
-                "tidemark %s --cluster client.yaml --run %s --seed %s"
-                    .formatted(name, run.run(), seed));
+            run, problems.problems(), (name, seed) -> command(name, run.team(), run.run(), seed));
     List<Html> content = new ArrayList<>(html.content());
     List<Html> others =
         Stream.ofNullable(run.obstacles())

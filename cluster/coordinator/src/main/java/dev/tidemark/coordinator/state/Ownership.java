@@ -113,7 +113,7 @@ public final class Ownership {
   private static ApiException refusal(String what, String team) {
     return new ApiException(
         ApiError.Code.FORBIDDEN,
-        "%s does not belong to team '%s'. Only its own team or an administrator reads a spec, a jar or a recording."
+        "%s does not belong to team '%s'. Only its own team or an administrator reads a spec, a jar or a recording, so give --cluster a file with such a token."
             .formatted(what, team));
   }
 }
