@@ -87,6 +87,8 @@
     <formatter.version>1.28.0</formatter.version>
     <!-- Tests load many jobs and run each briefly. At its defaults, the optimising compiler takes half of their CPU time. -->
     <patient.compiler>-XX:Tier4InvocationThreshold=100000 -XX:Tier4MinInvocationThreshold=12000 -XX:Tier4CompileThreshold=300000 -XX:Tier4BackEdgeThreshold=800000 -XX:FreqInlineSize=120 -XX:InlineSmallCode=1000 -XX:ReservedCodeCacheSize=400m</patient.compiler>
+    <!-- A JVM that a test starts is too short-lived for it. The default cache for this mode is too small for Flink's planner. -->
+    <quick.compiler>-XX:TieredStopAtLevel=1 -XX:ReservedCodeCacheSize=256m</quick.compiler>
     <argLine>${patient.compiler}</argLine>
     <!-- The two parts of .ci/run. A module's *IT classes belong to the first, unless it says otherwise. -->
     <skip.product.its>false</skip.product.its>

@@ -44,3 +44,13 @@ It used 36,200 CPU-s, which is 19 minutes of 32 cores, so no order of the tests 
 
 The product's tests ended after 24 minutes, and so did the chain of linted modules and their unit tests. The corpus then took 4 more, on 8 of the cores.
 Next: start the corpus beside the others, give the simulation's tests several forks, and make the tests of the command line run fewer trials on cold runners.
+
+## The JVMs that the tests start
+
+| Change | Why |
+|---|---|
+| Runners have only the quick compiler, through `TIDEMARK_RUNNER_OPTS` | `bugs` with 100 small trials of one bug and its control took 90 CPU-s by default, 74 at 20 times the thresholds, and 56 so. The three ran side by side on a busy machine |
+| Commands see four cores | On 32, each local run started up to twelve runners before it had read its spec |
+| The start-up cache is made before the tests | Hundreds of commands started without it |
+| The replay matrix has one JVM with the quick compiler and one with the patient one | They are no less unlike. It also started a JVM for each cell only to print its flags |
+| The generated jobs and the planted causes are split over forks | They took 1,119 and 882 s in one fork each, which is longer than the aim for all of CI |

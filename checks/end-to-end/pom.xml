@@ -130,12 +130,42 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- The tests start hundreds of commands, and a user would have made the start-up cache too. -->
+        <groupId>org.codehaus.mojo</groupId>
+        <artifactId>exec-maven-plugin</artifactId>
+        <version>3.6.4</version>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>exec</goal>
+            </goals>
+            <configuration>
+              <skip>${skipITs}</skip>
+              <executable>${project.basedir}/../../dist/target/tidemark/bin/tidemark</executable>
+              <arguments>
+                <argument>prepare</argument>
+              </arguments>
+              <environmentVariables>
+                <TIDEMARK_CACHE>${project.build.directory}/test-cache-1</TIDEMARK_CACHE>
+                <TIDEMARK_ISOLATION>optional</TIDEMARK_ISOLATION>
+              </environmentVariables>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <!-- This jar holds its own, older copies of libraries that the tests use. -->
           <classpathDependencyExcludes>
             <exclude>com.example:flink-risk</exclude>
           </classpathDependencyExcludes>
+          <environmentVariables>
+            <!-- Many tests run at once, so no command may start a runner for each of the machine's cores. -->
+            <TIDEMARK_JAVA_OPTS>-XX:ActiveProcessorCount=4</TIDEMARK_JAVA_OPTS>
+            <TIDEMARK_RUNNER_OPTS>${quick.compiler}</TIDEMARK_RUNNER_OPTS>
+          </environmentVariables>
           <systemPropertyVariables>
             <tidemark.home>${project.basedir}/../../dist/target/tidemark</tidemark.home>
             <!-- A test rewrites the history of local runs in it, so forks do not share one. -->

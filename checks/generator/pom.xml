@@ -11,6 +11,11 @@
   <artifactId>tidemark-generator</artifactId>
   <description>Draws Flink jobs, their contracts and their mistakes, and checks each verdict.</description>
 
+  <properties>
+    <!-- In one fork, these sweeps end long after all other tests. -->
+    <forkCount>0.1C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>

@@ -71,6 +71,8 @@
         <configuration>
           <systemPropertyVariables>
             <tidemark.home>${project.basedir}/../../dist/target/tidemark</tidemark.home>
+            <quick.compiler>${quick.compiler}</quick.compiler>
+            <patient.compiler>${patient.compiler}</patient.compiler>
           </systemPropertyVariables>
         </configuration>
       </plugin>

@@ -42,6 +42,12 @@ record Cell(Path javaHome, List<String> options, int order) {
     return cells;
   }
 
+  Cell with(String moreOptions) {
+    List<String> all = new ArrayList<>(options);
+    all.addAll(List.of(moreOptions.split(" ", -1)));
+    return new Cell(javaHome, all, order);
+  }
+
   /** Whether it first runs the earlier commits, if there are any. Each JDK has both kinds. */
   boolean isUsed() {
     return order % 4 == 1 || order % 4 == 2;

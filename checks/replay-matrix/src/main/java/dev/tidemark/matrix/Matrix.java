@@ -1,5 +1,6 @@
 package dev.tidemark.matrix;
 
+import dev.tidemark.determinism.DeterministicJvm;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -44,9 +45,7 @@ record Matrix(
   }
 
   private SortedMap<Long, Verdict> run(Cell cell) throws IOException, InterruptedException {
-    Path flags = file(cell, "flags");
-    java(cell, List.of(), List.of(flags.toString(), folder.resolve("cache").toString()));
-    List<String> options = new ArrayList<>(Files.readAllLines(flags));
+    List<String> options = new ArrayList<>(deterministicFlags(cell));
     options.addAll(cell.options());
     Path out = file(cell, "jsonl");
     List<String> arguments = new ArrayList<>();
@@ -65,6 +64,17 @@ record Matrix(
       verdicts.put(verdict.seed(), verdict);
     }
     return verdicts;
+  }
+
+  /** Only a JVM of the cell's own JDK can make that JDK's patch. */
+  private List<String> deterministicFlags(Cell cell) throws IOException, InterruptedException {
+    Path cache = folder.resolve("cache");
+    if (cell.javaHome().equals(Path.of(System.getProperty("java.home")))) {
+      return DeterministicJvm.flags(cache);
+    }
+    Path flags = file(cell, "flags");
+    java(cell, List.of(), List.of(flags.toString(), cache.toString()));
+    return Files.readAllLines(flags);
   }
 
   private void java(Cell cell, List<String> options, List<String> arguments)

@@ -9,12 +9,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The limits of the runner JVMs that a command starts on this machine. */
 public final class RunnerOptions {
   private static final int MIN_HEAP_MEBIBYTES = 32;
+  private static final String VARIABLE = "TIDEMARK_RUNNER_OPTS";
 
   @Option(
       names = "--heap",
@@ -51,7 +53,12 @@ public final class RunnerOptions {
             ? RunnerMemory.shared(workers, runnersEach)
             : RunnerMemory.fixed(limits.heapMebibytes());
     return new Launcher(scratch, Installation.cache(), memory, stallSeconds)
-        .withOptions(jvmOptions);
+        .withOptions(Stream.concat(optionsOfVariable(), jvmOptions.stream()).toList());
+  }
+
+  private static Stream<String> optionsOfVariable() {
+    String text = System.getenv().getOrDefault(VARIABLE, "");
+    return Stream.of(text.split("\\s+", -1)).filter(option -> !option.isEmpty());
   }
 
   /** As many runners as the machine's cores and memory allow. */
@@ -64,12 +71,15 @@ public final class RunnerOptions {
     int heap = Objects.requireNonNullElse(heapMebibytes, Limits.DEFAULT.heapMebibytes());
     Bounds.require("--heap", heap, MIN_HEAP_MEBIBYTES, 1 << 20);
     Bounds.require("--stall-seconds", stallSeconds, 1, 86_400);
-    for (String option : jvmOptions) {
-      if (!option.startsWith("-")) {
-        throw new BadInputException("--runner-option takes a JVM option, not '" + option + "'.");
-      }
-    }
+    jvmOptions.forEach(option -> requireJvmOption("--runner-option", option));
+    optionsOfVariable().forEach(option -> requireJvmOption(VARIABLE, option));
     return new Limits(heap, stallSeconds);
+  }
+
+  private static void requireJvmOption(String source, String option) {
+    if (!option.startsWith("-")) {
+      throw new BadInputException(source + " takes a JVM option, not '" + option + "'.");
+    }
   }
 
   /** The arguments that give another command the same limits. */

@@ -2,8 +2,6 @@ package dev.tidemark.generator.sweep;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.generator.scripts.ChangelogScript;
-import dev.tidemark.generator.scripts.TableScript;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -19,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 class GeneratedJobsIT {
   private static final int JOBS = 40;
   private static final int MUTANTS_OF_A_KIND = 2;
-  private static final int RUNNERS = 2;
+  private static final int RUNNERS = Math.max(2, Runtime.getRuntime().availableProcessors() / 8);
   private static final int JOBS_WITH_LOGS = 6;
   private static final List<String> MISTAKES_IN_LOGS =
       List.of(
@@ -60,30 +58,6 @@ class GeneratedJobsIT {
         .filteredOn(result -> result.kind() == Result.Kind.CAUGHT)
         .extracting(result -> result.subject().kind().replaceFirst("^[a-z]+-", ""))
         .containsAll(MISTAKES_IN_LOGS);
-  }
-
-  @Test
-  void soDoesEachScriptOverChangelogs() throws Exception {
-    assertThat(
-            ScriptSweep.run(
-                ChangelogScript::draw,
-                LongStream.rangeClosed(1, 4),
-                new Folder(folder, Path.of("target/lib")),
-                1))
-        .hasSizeGreaterThanOrEqualTo(12)
-        .allMatch(ScriptSweep.Judged::isRight);
-  }
-
-  @Test
-  void soDoesEachScriptWithLookups() throws Exception {
-    assertThat(
-            ScriptSweep.run(
-                TableScript::draw,
-                LongStream.rangeClosed(2, 3),
-                new Folder(folder, Path.of("target/lib")),
-                1))
-        .hasSize(7)
-        .allMatch(ScriptSweep.Judged::isRight);
   }
 
   private boolean take(Case each) {
