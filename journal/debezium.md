@@ -64,3 +64,11 @@ Not built: a `before` that is null, incremental snapshots, truncates, Canal and 
 
 **Updates that changed too much.** At first an update drew every column anew. A model, testing it, wrote a job that skips an update whose amount is unchanged though its owner moved, and that passed 32 of 32 trials.
 So did jobs that compare `lsn` as an `int` or as text. Half of all updates now keep about two columns in three, and each trial's `lsn` passes 3 × 2³¹ or 10¹⁰ half-way.
+
+## Why the example did not end at full size
+
+Its spec had `owner: long 1..60`, whatever the number of keys. At 50,000 keys each owner had 830 accounts, and the job's join wrote all of them again at each change of an owner.
+The rows grew with events times keys: 57,000 at 30,000 events, 401,000 at 100,000, and so about 160 million at full size. That was the job's own work, and a profile showed nothing of ours.
+
+A spec could not say that a foreign key grows with the trial. Now it can, as `long 1..keys`, and at the example's own 60 keys the spec is the same as before.
+A warm trial with 50,000 keys then took 7.2 CPU-s at 200,000 events and 58.6 at 2,000,000, which is 8.1 times as much, with 2.3 million rows.

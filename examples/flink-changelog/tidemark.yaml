@@ -19,12 +19,12 @@ contract:
     accounts:
       changelog: debezium
       key: account
-      fields: {owner: long 1..60, status: [OPEN, FROZEN], cents: long -5_000..50_000}
+      fields: {owner: long 1..keys, status: [OPEN, FROZEN], cents: long -5_000..50_000}
     owners:
       changelog: upsert
       key: owner
       key-format: json
-      fields: {owner: long 1..60, country: [DE, FR, US]}
+      fields: {owner: long 1..keys, country: [DE, FR, US]}
     cards:
       changelog: debezium
       key: card

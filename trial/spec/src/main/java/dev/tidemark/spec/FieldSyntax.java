@@ -27,6 +27,7 @@ final class FieldSyntax {
       Pattern.compile("(?s)(\\S+)(.*?)(\\s+or\\s+null)?(" + BY_LOGIC + ")?");
   private static final Pattern OR_NULL = Pattern.compile("(^|\\s++)or\\s++null$");
   private static final Pattern RANGE = Pattern.compile("(\\S+?)\\s*\\.\\.\\s*(\\S+)");
+  private static final Pattern KEYS = Pattern.compile("(?<=\\.\\.|\\s)keys(?=\\s|$)");
   private static final Pattern NUMBERED = Pattern.compile("([^#]*#\\S*)?\\s*(\\S*)");
   private static final BigDecimal MAX_MAGNITUDE = new BigDecimal("4e18");
 
@@ -37,6 +38,11 @@ final class FieldSyntax {
   private static final int MAX_TEXT = 1_000;
 
   private FieldSyntax() {}
+
+  /** Puts the number of the workload's keys where a range or a count ends in {@code keys}. */
+  static String withKeys(String description, int keys) {
+    return KEYS.matcher(description).replaceFirst(Integer.toString(keys));
+  }
 
   /** One description, or a list of symbols. {@code keys} is 0 unless this is the key's field. */
   static Field parse(String name, List<String> written, boolean listed, int keys) {

@@ -213,7 +213,8 @@ final class InputReader {
   }
 
   private Field described(String name, Node field, int keys) {
-    List<String> written = field.list(Node::text);
+    List<String> written =
+        field.list(each -> field.listed() ? each.text() : FieldSyntax.withKeys(each.text(), keys));
     return field.attempt(
         () ->
             FieldSyntax.parse(

@@ -73,6 +73,14 @@ class PlainMeaningTest {
   }
 
   @Test
+  void aForeignKeyHasAsManyValuesAsTheWorkloadHasKeys() {
+    String follows = SPEC.replace("1..100", "1..keys, keys: string keys-# keys or null");
+    String fixed = SPEC.replace("1..100", "1..70, keys: string keys-# 70 or null");
+
+    assertThat(parse(follows, "workload.keys=70")).isEqualTo(parse(fixed, "workload.keys=70"));
+  }
+
+  @Test
   void aFlagReachesAConsumersOption() {
     assertThat(parse(SPEC, "pipeline.consumers.new.est.reader=v3"))
         .isEqualTo(parse(SPEC.replace("v2", "v3")));
