@@ -2,6 +2,7 @@ package dev.tidemark.determinism;
 
 import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.determinism.runtime.Control;
+import dev.tidemark.determinism.stack.Frames;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,6 +47,7 @@ public final class DeterministicJvm {
     flags.add("-XX:-OmitStackTraceInFastThrow");
     // Or Java 17 words a reflective call's errors otherwise from its 16th call in the JVM's life.
     flags.add("-Dsun.reflect.noInflation=true");
+    flags.addAll(Frames.FLAGS);
     flags.add("-Dfile.encoding=UTF-8");
     OPENED_PACKAGES.forEach(name -> flags.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     if (Runtime.version().feature() >= 23) {

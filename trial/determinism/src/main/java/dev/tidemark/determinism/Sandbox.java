@@ -23,6 +23,7 @@ import dev.tidemark.determinism.runtime.References;
 import dev.tidemark.determinism.runtime.StackDepth;
 import dev.tidemark.determinism.runtime.World;
 import dev.tidemark.determinism.runtime.WrittenFiles;
+import dev.tidemark.determinism.stack.DepthWatch;
 import dev.tidemark.determinism.statics.TouchedStatics;
 import java.nio.file.Path;
 import java.util.List;
@@ -62,6 +63,7 @@ public final class Sandbox implements AutoCloseable {
 
   private final CommitCode code;
   private final OwnCode own;
+  private final DepthWatch depth = new DepthWatch();
   private final Map<String, String> environment;
   private final Map<String, byte[]> files;
   private volatile StackReferee referee = new StackReferee(OwnCode.ALL);
@@ -256,7 +258,9 @@ public final class Sandbox implements AutoCloseable {
       watchStatics(own);
       DefaultCharset.choose(machine.charset());
       World trial = World.ofTrial(seed, clockMillis, referee);
-      FutureTask<T> task = new FutureTask<>(() -> controlled(trial, () -> body.apply(loader)));
+      FutureTask<T> task =
+          new FutureTask<>(
+              () -> depth.onTrialsThread(() -> controlled(trial, () -> body.apply(loader))));
       // A new thread has no thread-locals, inherited or left by an earlier trial.
       Thread thread = new Thread(null, task, "trial", STACK_BYTES, false);
       thread.setDaemon(true);
@@ -280,6 +284,11 @@ public final class Sandbox implements AutoCloseable {
         real.install();
       }
     }
+  }
+
+  /** As {@link DepthWatch#bounded}: its trials hold libraries, too, to the limit on recursion. */
+  public <T> T limitingLibraries(Supplier<T> work) {
+    return depth.bounded(work);
   }
 
   private static void watchStatics(OwnCode own) {

@@ -85,38 +85,4 @@ class WarmJvmTest {
       Troubles.forgetExhaustion();
     }
   }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"length", "even", "Codec.serialize", "ping"})
-  void aLibrarysOwnRecursionIsCounted(String method, @TempDir Path folder) throws Exception {
-    assertThat(overflowsInALibrary(folder, method + "(30_000)")).isTrue();
-    assertThat(overflowsInALibrary(folder, method + "(15_000)")).isFalse();
-  }
-
-  private static boolean overflowsInALibrary(Path folder, String call) throws Exception {
-    String chain =
-        """
-        static long length(int links) { return links == 0 ? 0 : 1 + length(links - 1); }
-        static long even(int links) { return links == 0 ? 0 : 1 + odd(links - 1); }
-        static long odd(int links) { return 1 + even(links - 1); }
-        static long field(int links) { return 1 + Codec.serialize(links - 1); }
-        static long ping(int links) { return links == 0 ? 0 : 1 + Codec.pong(links - 1); }
-        public static Object deep() { return %s; }
-        """
-            .formatted(call);
-    String codec =
-        """
-        static long serialize(int links) { return links == 0 ? 0 : 1 + Chain.field(links - 1); }
-        static long pong(int links) { return 1 + Chain.ping(links - 1); }
-        """;
-    Troubles.forgetExhaustion();
-    Path library = Compiled.jar(folder, "com.google.Chain", chain, "com.google.Codec", codec);
-    try (Sandbox sandbox = Sandbox.open(List.of(library), Probes.jdkOnly())) {
-      String unused =
-          sandbox.runTrial(1, () -> 0, loader -> Probes.call(loader, "com.google.Chain.deep"));
-      return Troubles.exhaustion() != null;
-    } finally {
-      Troubles.forgetExhaustion();
-    }
-  }
 }

@@ -83,7 +83,7 @@ final class Executor implements Trial.Executions {
   /** Every run of the job goes through here. */
   Observations execute(Execution.Setup setup, Recording shown, Execution.Judges judges) {
     count++;
-    return new Execution(this, setup, shown, judges).run();
+    return commit.sandbox().limitingLibraries(new Execution(this, setup, shown, judges)::run);
   }
 
   private Function<ClassLoader, Scenario> inputOf(Plan plan) {

@@ -4,6 +4,7 @@ import dev.tidemark.determinism.Refusal;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.Surroundings;
 import dev.tidemark.determinism.load.Stamps;
+import dev.tidemark.determinism.stack.DepthWatch;
 import dev.tidemark.sim.Simulation;
 import dev.tidemark.sim.Throwables;
 import dev.tidemark.sim.spi.Engine;
@@ -264,9 +265,15 @@ public final class Harness implements AutoCloseable {
 
   /** Runs one trial, and shows all of it to a recording. */
   public Verdict run(long seed, Progress progress, Recording recording) {
-    return spec().logs() == null
-        ? runAlone(commit, seed, progress, recording)
-        : inAChain(seed, chain -> chain.run(this, progress, recording));
+    return DepthWatch.retrying(
+        () ->
+            spec().logs() == null
+                ? runAlone(commit, seed, progress, recording)
+                : inAChain(seed, chain -> chain.run(this, progress, recording)),
+        () -> {
+          recording.forget();
+          progress.show(Optional.empty());
+        });
   }
 
   private <T> T inAChain(long seed, Function<ChainTrial, T> work) {
@@ -407,7 +414,8 @@ public final class Harness implements AutoCloseable {
     Commit reading =
         spec().logs() == null
             ? commit
-            : inAChain(seed, chain -> chain.commitOf(this, new Progress()));
+            : DepthWatch.retrying(
+                () -> inAChain(seed, chain -> chain.commitOf(this, new Progress())), () -> {});
     Spec spec = reading.spec();
     Spec built = TrustedSinks.doubting(spec, trusted.runnable());
     commit.sandbox().use(Machines.of(spec, seed));

@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import java.util.jar.Attributes;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,10 @@ public final class JdkFields {
   private static final Method OFFSET = method("objectFieldOffset", Field.class);
   private static final Method STATIC_BASE = method("staticFieldBase", Field.class);
   private static final Method STATIC_OFFSET = method("staticFieldOffset", Field.class);
+  private static final Method COPY =
+      method("copyMemory", Object.class, long.class, Object.class, long.class, long.class);
+  private static final long BYTES_OFFSET =
+      (Integer) Objects.requireNonNull(call(method("arrayBaseOffset", Class.class), byte[].class));
   private static final Object ENUM_CONSTANTS = locate(OFFSET, field(Class.class, "enumConstants"));
   private static final Object ENUM_DIRECTORY =
       locate(OFFSET, field(Class.class, "enumConstantDirectory"));
@@ -68,6 +73,23 @@ public final class JdkFields {
   /** Has a manifest's attributes keep their lines in another map. */
   public static void replaceMapOf(Attributes attributes, Map<Object, Object> lines) {
     call(PUT, attributes, locate(OFFSET, field(Attributes.class, "map")), lines);
+  }
+
+  /** Reads a field of type {@code int} from the objects that it is given. */
+  public static ToIntFunction<Object> intReader(Class<?> owner, String name) {
+    Object offset = locate(OFFSET, field(owner, name));
+    Method get = method("getInt", Object.class, long.class);
+    return object -> (Integer) Objects.requireNonNull(call(get, object, offset));
+  }
+
+  public static void writeMemory(long address, byte[] bytes) {
+    call(COPY, bytes, BYTES_OFFSET, null, address, (long) bytes.length);
+  }
+
+  public static byte[] readMemory(long address, int length) {
+    byte[] bytes = new byte[length];
+    call(COPY, null, address, bytes, BYTES_OFFSET, (long) length);
+    return bytes;
   }
 
   /** Whether each look-up moves an entry of the map. */

@@ -7,6 +7,7 @@ import dev.tidemark.determinism.rewrite.PostgresDriverVisitor;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
+import dev.tidemark.determinism.stack.LibraryCounters;
 import java.lang.reflect.Field;
 import java.net.URL;
 import java.security.CodeSigner;
@@ -135,7 +136,7 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
       Statics.spoil(name + " has static state that cannot be reset");
     }
     beforeDefining(name, item);
-    return define(name, result.classFile());
+    return define(name, LibraryCounters.unlessTheyCanWait(this, name, result.classFile()));
   }
 
   private Class<?> define(String name, byte[] classFile) {

@@ -6,6 +6,7 @@ import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.rewrite.StrictCalls;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.ResettingLoader;
+import dev.tidemark.determinism.stack.LibraryCounters;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;
@@ -56,9 +57,10 @@ public final class TrustedLoader extends URLClassLoader implements ResettingLoad
     if (manifest != null) {
       definePackage(packageName, manifest, location);
     }
-    byte[] classFile =
+    byte[] rewritten =
         Hooks.rewriting(
             name, () -> Rewriter.trusted(StrictCalls.inClassesOf(name, item.read()), plans));
+    byte[] classFile = LibraryCounters.unlessTheyCanWait(this, name, rewritten);
     return defineClass(
         name, classFile, 0, classFile.length, new CodeSource(location, (CodeSigner[]) null));
   }

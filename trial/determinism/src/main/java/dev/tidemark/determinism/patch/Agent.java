@@ -22,7 +22,7 @@ public final class Agent {
   public static void premain(String arguments, Instrumentation instrumentation)
       throws IOException, ClassNotFoundException, UnmodifiableClassException {
     ClassDefinition[] definitions = {read(Object.class, OBJECT), read(System.class, SYSTEM)};
-    Control.arm();
+    Control.arm(instrumentation);
     instrumentation.redefineClasses(definitions);
     Hashes.endBoot();
   }

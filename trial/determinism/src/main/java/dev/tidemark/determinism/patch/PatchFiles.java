@@ -106,7 +106,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
     entries.put(Agent.OBJECT, Objects.requireNonNull(natives.get(NativesPatch.OBJECT + ".class")));
     entries.put(Agent.SYSTEM, Objects.requireNonNull(natives.get(NativesPatch.SYSTEM + ".class")));
     String manifest =
-        "Manifest-Version: 1.0\nPremain-Class: %s\nCan-Redefine-Classes: true\n"
+        "Manifest-Version: 1.0\nPremain-Class: %s\nCan-Redefine-Classes: true\nCan-Retransform-Classes: true\n"
             .formatted(Agent.class.getName());
     entries.put(JarFile.MANIFEST_NAME, manifest.getBytes(StandardCharsets.UTF_8));
     return entries;

@@ -36,10 +36,10 @@ final class TroublePatch {
     countCalls(jdk, "java/io/ObjectOutputStream", "writeObject0");
     countCalls(jdk, "java/io/ObjectInputStream", "readObject0");
     for (String kind : List.of("AbstractList", "ArrayList", "AbstractSet", "AbstractMap")) {
-      countCalls(jdk, "java/util/" + kind, "(hashCode|equals)\\(", "calledInLibrary");
+      countCalls(jdk, "java/util/" + kind, "(hashCode|equals)\\(", "calledInCollection");
     }
     for (String kind : List.of("AbstractCollection", "AbstractMap")) {
-      countCalls(jdk, "java/util/" + kind, "toString\\(", "calledInLibrary");
+      countCalls(jdk, "java/util/" + kind, "toString\\(", "calledInCollection");
     }
 
     watch(jdk, CONCURRENT + "CompletableFuture", "encodeThrowable", 0);

@@ -19,7 +19,7 @@ import org.objectweb.asm.Opcodes;
  * same signature. One across classes is expected under the usual names of codecs and visitors. Any
  * other method that calls one outside the JDK could be in one too, and is counted more coarsely.
  */
-final class LibraryRecursions {
+public final class LibraryRecursions {
   private static final int METHOD_TAG = 10;
   private static final int INTERFACE_METHOD_TAG = 11;
 
@@ -32,14 +32,24 @@ final class LibraryRecursions {
 
   /** Their depth is that of a type, and not of a value. */
   private static final Pattern BOUNDED =
-      Pattern.compile("dev/tidemark/|org/apache/kafka/|org/apache/flink/(?!.*shaded/)");
+      Pattern.compile(
+          "dev\\.tidemark\\.|org\\.apache\\.kafka\\.|org\\.apache\\.flink\\.(?!.*shaded\\.)");
 
   private LibraryRecursions() {}
 
-  static byte[] counted(byte[] classFile) {
+  /** Of an engine's own libraries, only those to which a job hands its data. */
+  public static boolean mayHaveCounters(String className, boolean isInJobsJars) {
+    boolean takesData =
+        isInJobsJars
+            ? KnownLibraries.has(className) && !Plans.isLogging(className)
+            : EngineLibraries.has(className.replace('.', '/'))
+                || className.startsWith("com.esotericsoftware.kryo.");
+    return takesData && !BOUNDED.matcher(className).lookingAt();
+  }
+
+  public static byte[] counted(byte[] classFile) {
     ClassReader reader = new ClassReader(classFile);
-    Map<String, String> hooks =
-        BOUNDED.matcher(reader.getClassName()).lookingAt() ? Map.of() : hooksIn(classFile, reader);
+    Map<String, String> hooks = hooksIn(classFile, reader);
     if (hooks.isEmpty()) {
       return classFile;
     }

@@ -27,9 +27,7 @@ public final class Rewriter {
   /** For a long-lived class, whose static fields are left alone unless the plans reset them. */
   public static byte[] trusted(byte[] compiled, Plans plans) {
     String name = new ClassReader(compiled).getClassName();
-    boolean takesData = EngineLibraries.has(name) || name.startsWith("com/esotericsoftware/kryo/");
-    byte[] classFile =
-        NativeLoaders.withUniqueNames(takesData ? LibraryRecursions.counted(compiled) : compiled);
+    byte[] classFile = NativeLoaders.withUniqueNames(compiled);
     if (Control.isPatched() && EngineLibraries.has(name) && plans.isCollection(name)) {
       classFile = CollectionHashVisitor.rewrite(new ClassReader(classFile));
     }
@@ -58,10 +56,6 @@ public final class Rewriter {
       return new Result(trusted(classFile, plans), NONE, false);
     }
     Shape shape = plans.remember(reader.getClassName(), classFile);
-    if (KnownLibraries.hasInternalName(shape.name())) {
-      classFile = LibraryRecursions.counted(classFile);
-      reader = new ClassReader(classFile);
-    }
     if (Control.isPatched() && plans.isCollection(shape.name())) {
       classFile = CollectionHashVisitor.rewrite(reader);
       reader = new ClassReader(classFile);

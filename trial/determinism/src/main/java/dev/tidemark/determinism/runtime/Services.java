@@ -42,4 +42,7 @@ public interface Services {
 
   /** Whether the calling thread has more than so many frames. */
   boolean isDeeperThan(int frames);
+
+  /** Whether those frames take so many bytes, in any JVM, that they are noticed without a count. */
+  boolean mustReachTheMark();
 }
