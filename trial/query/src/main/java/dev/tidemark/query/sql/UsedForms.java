@@ -1,5 +1,6 @@
 package dev.tidemark.query.sql;
 
+import org.apache.calcite.sql.fun.SqlCase;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -110,6 +111,10 @@ final class UsedForms {
   }
 
   private static boolean isConstant(@Nullable SqlNode node) {
+    if (node instanceof SqlCase choice && isConstant(choice.getWhenOperands().get(0))) {
+      // A planner may know which branch is taken, as for a COALESCE that begins with a constant.
+      return isConstant(choice.getThenOperands().get(0));
+    }
     return node instanceof SqlCall call
         ? !call.isA(SqlKind.QUERY) && call.getOperandList().stream().allMatch(UsedForms::isConstant)
         : node instanceof SqlLiteral || node instanceof SqlDataTypeSpec;

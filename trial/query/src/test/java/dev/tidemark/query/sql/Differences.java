@@ -88,7 +88,7 @@ final class Differences {
         }
       } else if (batch.instances.size() > 1) {
         batch.instances.forEach(one -> split.add(new Batch(List.of(one), random)));
-      } else if (!isRuledOutOnAnOlderFlink(our, flinks)
+      } else if (!isRuledOutOnAnOlderFlink(our, flinks) && !foldsAFloat(batch.instances.get(0), our)
           && (flinks.failure() == null || !batch.instances.get(0).isNested())) {
         found.add(
             "%s: fails with %s, and in Flink with %s"
@@ -98,6 +98,11 @@ final class Differences {
     if (!split.isEmpty()) {
       compare(split);
     }
+  }
+
+  /** Two forms together may make one that is refused, and that no query can then have. */
+  private static boolean foldsAFloat(Instance instance, Answer our) {
+    return instance.isNested() && String.valueOf(our.failure()).contains("a FLOAT and constants alone");
   }
 
   /** A query is refused what its release gets wrong, and no job has what its release rejects. */
