@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.SceneSeeds;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.verdict.BadInputException;
@@ -83,7 +84,7 @@ final class GeneratedTwin {
     if (aimed.isEmpty()) {
       return provingValuesIf(
           logsMetAll(job.spec(), missed),
-          Scenes.predictsValues(job.spec())
+          SceneSeeds.predictsValues(job.spec())
               ? Scenes.notMeasured(passed, "a recorded or chained input cannot be generated")
               : passed);
     }

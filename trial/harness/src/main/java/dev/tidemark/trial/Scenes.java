@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import static dev.tidemark.spec.SceneSeeds.predictsValues;
 import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.determinism.Sandbox;
@@ -8,6 +9,7 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Scene;
+import dev.tidemark.spec.SceneSeeds;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.GapKind;
@@ -95,13 +97,16 @@ final class Scenes {
         || spec.logs() != null
         || spec.isACase()
         || spec.workload().scene() != null
-        || own.outcome() == Outcome.FAIL
-        || !own.ending().ranToEnd()) {
+        || !own.ending().repeatable()) {
+      return own;
+    } else if (own.outcome() == Outcome.FAIL) {
+      return besideAFailure(own, progress);
+    } else if (!own.ending().ranToEnd()) {
       return own;
     } else if (!spec.workload().mayHave(Edge.BOUNDARY_VALUES)) {
       return notMeasured(own, NO_BOUNDARIES);
-    } else if (!Scene.arePlayedBy(spec, own.seed())) {
-      return withTargets(own, List.of(ofALargeTrial(false)));
+    } else if (!SceneSeeds.includes(spec, own.seed())) {
+      return withTargets(own, List.of(ofTheRun(false)));
     }
     Optional<Verdict> obstacle = playTheRest(own, progress);
     if (obstacle.isPresent()) {
@@ -112,6 +117,24 @@ final class Scenes {
     return firstFailure()
         .map(failed -> failedBy(failed, counted, progress, recording))
         .orElseGet(() -> withReachedHazards(counted, recording));
+  }
+
+  /**
+   * A run may tolerate this failure as a known problem, and then needs the scenes from this seed
+   * all the same. The failure stays the seed's own, so the scenes count only if all of them pass.
+   */
+  private Verdict besideAFailure(Verdict own, Progress progress) {
+    if (!SceneSeeds.playsAlone(own.seed()) || !spec.workload().mayHave(Edge.BOUNDARY_VALUES)) {
+      return own;
+    }
+    Optional<Verdict> obstacle = playTheRest(own, progress);
+    if (obstacle.isPresent()) {
+      return obstacle.get().ending().repeatable() ? own : obstacle.get();
+    }
+    Programme all = programme(progress);
+    return firstFailure().isPresent() || Unassumed.reason(reached, spec.assume()) != null
+        ? own
+        : withCount(withTargets(own, targetsOf(all)), all);
   }
 
   /**
@@ -135,11 +158,6 @@ final class Scenes {
                 each ->
                     each.verdict.findings().get(0).message() + " " + wordsFor(each.entry.scene()))
             .orElse(null));
-  }
-
-  static boolean predictsValues(Spec spec) {
-    return spec.contract().basis() != Contract.Basis.FAULT_FREE
-        || !spec.contract().queried().isEmpty();
   }
 
   static Verdict notMeasured(Verdict own, String why) {
@@ -280,9 +298,7 @@ final class Scenes {
 
   private List<Target> targetsOf(Programme all) {
     List<Target> targets = new ArrayList<>();
-    if (!Scene.arePlayedByEverySeed(spec)) {
-      targets.add(ofALargeTrial(true));
-    }
+    targets.add(ofTheRun(true));
     for (Played each : played) {
       String first = all.mutants().get(each.entry.tells().get(0));
       if (!each.wasJudged() && !spec.assume().has(Assumption.UNREACHED_BOUNDARIES, first)) {
@@ -303,12 +319,9 @@ final class Scenes {
         false);
   }
 
-  private static Target ofALargeTrial(boolean met) {
+  private static Target ofTheRun(boolean met) {
     return GapKind.UNPLAYED_SCENE.target(
-        SUBJECT,
-        "trials of this size play their scenes only at one seed in %d (run that many, or leave out --seed)"
-            .formatted(Scene.SEEDS_PER_PLAY),
-        met);
+        SUBJECT, "no seed played their scenes and passed them (run one trial with --seed 1)", met);
   }
 
   private static Verdict withTargets(Verdict own, List<Target> more) {

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.spec.WorkloadSpec.Feed;
-import dev.tidemark.verdict.Shortcuts;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
@@ -42,13 +41,6 @@ public record Scene(
 
   /** With fewer events, an input that has a small share would get none. */
   private static final int FEWEST_FOR_STATED_SHARES = 1_000;
-
-  /** Of larger trials than those of the default size, only one seed in so many plays the scenes. */
-  public static final int SEEDS_PER_PLAY = Shortcuts.PERIOD;
-
-  private static final int LOW_SEEDS = 64;
-
-  private static final long MOST_EVENTS_OF_A_SMALL_TRIAL = 200_000;
 
   private static final long SHORTEST_SPAN_MILLIS = 10_000;
 
@@ -97,21 +89,6 @@ public record Scene(
         varied,
         null,
         List.of());
-  }
-
-  /**
-   * Whether a trial plays its contract's scenes. A runner pays for that once, so a large run on
-   * many machines leaves it to a few. A run's default seeds begin with one of those, and so do the
-   * low seeds that people choose.
-   */
-  public static boolean arePlayedBy(Spec spec, long seed) {
-    return arePlayedByEverySeed(spec)
-        || seed % SEEDS_PER_PLAY == 0
-        || (seed > 0 && seed < LOW_SEEDS);
-  }
-
-  public static boolean arePlayedByEverySeed(Spec spec) {
-    return spec.workload().events() <= MOST_EVENTS_OF_A_SMALL_TRIAL;
   }
 
   public Scene drawn(long otherSeed, @Nullable String field) {

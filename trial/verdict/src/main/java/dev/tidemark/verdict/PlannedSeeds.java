@@ -4,15 +4,22 @@ import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
- * Which seeds are sure to plan a rescale and an outage. A verdict depends on its seed alone, so a
- * short run can have both only by taking one more seed.
+ * Which seeds are sure to plan a rescale and an outage, and which play a contract's scenes. A
+ * verdict depends on its seed alone, so a run can have what its seeds lack only by taking one more.
  */
 public final class PlannedSeeds {
   /** So many seeds in a row, from a multiple of this, have both between them. */
   public static final int GROUP = 4;
 
   /** It takes shortcuts, so it costs a short run no more than its own seeds do. */
-  private static final long EXTRA = 1_000_003;
+  public static final long EXTRA = 1_000_003;
+
+  /**
+   * A run that names no seed starts at a multiple of this, so the coordinators' logs depend on it:
+   * never change it. Its odd factor is a prime, so first seeds still differ in all that other
+   * periods decide.
+   */
+  public static final int ROUND = 16 * 1_021;
 
   private PlannedSeeds() {}
 

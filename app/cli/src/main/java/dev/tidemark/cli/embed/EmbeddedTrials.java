@@ -12,6 +12,7 @@ import dev.tidemark.report.text.Style;
 import dev.tidemark.report.text.VerdictText;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SceneSeeds;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.Agreement;
 import dev.tidemark.verdict.Outcome;
@@ -104,7 +105,8 @@ public final class EmbeddedTrials implements AutoCloseable {
 
   /**
    * As {@link #requireTested()}, once those of these seeds have run that had not, and one more if
-   * they lack a rescale or an outage. If one has already gone wrong, its own test says so.
+   * they lack a rescale, an outage or the scenes. If one has already gone wrong, its own test says
+   * so.
    */
   public synchronized void requireTested(long firstSeed, int count)
       throws IOException, InterruptedException {
@@ -115,6 +117,8 @@ public final class EmbeddedTrials implements AutoCloseable {
       OptionalLong extra = PlannedSeeds.extraFor(firstSeed, count);
       if (extra.isPresent() && loaded.spec().faults().search() != FaultSpec.Search.NONE) {
         runSeed(extra.getAsLong());
+      } else if (SceneSeeds.areMissedBy(loaded.spec(), firstSeed, count)) {
+        runSeed(PlannedSeeds.EXTRA);
       }
       requireTested();
     }

@@ -27,9 +27,11 @@ import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.RunReport;
 import dev.tidemark.spec.FaultSpec;
 import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SceneSeeds;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
+import dev.tidemark.verdict.PlannedSeeds;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Slot;
@@ -79,7 +81,7 @@ public final class RunCommand implements Callable<Integer> {
   @Option(
       names = "--no-extra-seed",
       description =
-          "Takes no further seed, though under seven chosen ones may lack a rescale or an outage.")
+          "Takes no further seed, though a few chosen ones may lack a rescale, an outage or the scenes.")
   boolean noExtraSeed;
 
   @Option(
@@ -347,6 +349,9 @@ public final class RunCommand implements Callable<Integer> {
         new RunOptions(count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
             .withSets(changes.sets())
             .inBackground(background);
+    if (!noExtraSeed && firstSeed != null && SceneSeeds.areMissedBy(loaded, firstSeed, count)) {
+      return options.withExtraSeed(PlannedSeeds.EXTRA);
+    }
     return noExtraSeed || loaded.faults().search() == FaultSpec.Search.NONE
         ? options
         : options.withEveryFault();

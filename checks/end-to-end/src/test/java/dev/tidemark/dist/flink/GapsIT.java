@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
 import dev.tidemark.dist.flink.jobs.SeenJob;
-import dev.tidemark.spec.Scene;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.PlannedSeeds;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -126,11 +126,11 @@ class GapsIT {
               List.of(CALM, "contract.outputs.results.filter=count() < 900"),
               "assume.unreached-boundaries=[count() < 900]");
       case UNPLAYED_SCENE -> {
-        String[] large = {CALM, "workload.events=200001"};
-        TimeRun playing = TimeRun.ofSeed(folder, WINDOW, 100L * Scene.SEEDS_PER_PLAY, large);
-        TimeRun other = TimeRun.ofSeed(folder, WINDOW, 100L * Scene.SEEDS_PER_PLAY + 1, large);
+        long first = PlannedSeeds.ROUND * (1L << 40);
+        TimeRun playing = TimeRun.ofSeed(folder, WINDOW, first, CALM);
+        TimeRun other = TimeRun.ofSeed(folder, WINDOW, first + 1, CALM);
         check(
-            "play their scenes only at one seed in",
+            "no seed played their scenes",
             other,
             new TimeRun(List.of(other.verdicts().get(0), playing.verdicts().get(0))));
       }

@@ -12,7 +12,7 @@ import java.util.Objects;
  * Every adjustable number on which applying a command depends. They are part of the state, and only
  * a {@link Command.Configure} changes them, so replicas of different builds stay alike.
  *
- * @param seedPeriod a commit's default first seed is a multiple of it
+ * @param seedPeriod before cluster version 0.9, a commit's default first seed is a multiple of it
  * @param vouchedEpochs for how long a majority's word that it holds some chunks can be relied on
  * @param expiriesPerTick commits
  * @param failedSeeds remembered for each pipeline

@@ -11,6 +11,7 @@ import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.verdict.PlannedSeeds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -142,8 +143,9 @@ final class SubmitRule {
 
   /**
    * A hash of the content, so that it does not matter which label came first. It is lowered to a
-   * seed without shortcuts, so that the shortest run has one. A commit keeps what it had. In older
-   * logs the hash covers the first label, and before the members' first agreement is not lowered.
+   * seed that takes no shortcuts and plays the contract's scenes, so that the shortest run has one.
+   * A commit keeps what it had. In older logs the hash covers the first label, and before the
+   * members' first agreement is not lowered.
    */
   private long defaultFirstSeed(String commit, Book book) {
     List<Plan> plans = new ArrayList<>();
@@ -166,6 +168,9 @@ final class SubmitRule {
             isExact()
                 ? CommitName.unlabelledId(submission.pipeline(), content, book.harness())
                 : commit);
+    if (isExact()) {
+      return hash - hash % PlannedSeeds.ROUND;
+    }
     return agreed ? hash - hash % settings.seedPeriod() : hash;
   }
 

@@ -84,18 +84,12 @@ public record RunOptions(
   public RunOptions withEveryFault() {
     OptionalLong extra =
         firstSeed == null ? OptionalLong.empty() : PlannedSeeds.extraFor(firstSeed, trials);
-    return extra.isEmpty()
-        ? this
-        : new RunOptions(
-            trials,
-            firstSeed,
-            recheck,
-            failFast,
-            failedSeedsFirst,
-            supersedes,
-            sets,
-            background,
-            extra.getAsLong());
+    return extra.isEmpty() ? this : withExtraSeed(extra.getAsLong());
+  }
+
+  public RunOptions withExtraSeed(long seed) {
+    return new RunOptions(
+        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, sets, background, seed);
   }
 
   public static RunOptions of(int trials, @Nullable Long firstSeed, double recheck) {

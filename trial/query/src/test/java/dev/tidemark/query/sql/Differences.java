@@ -34,7 +34,7 @@ final class Differences {
   /** An engine need not compute an operand that cannot change the result. */
   private static final Pattern BAD_VALUE =
       Pattern.compile(
-          "by zero|Division undefined|Invalid time format|is no integer|NumberFormat|neither a decimal digit");
+          "by zero|Division undefined|Invalid time format|is no integer|NumberFormat|neither a decimal digit|For input string");
 
   /** Totals of doubles are rounded to one in so many. No decimal value lies halfway on it. */
   private static final double GRID = 1 << 30;
@@ -88,7 +88,8 @@ final class Differences {
         }
       } else if (batch.instances.size() > 1) {
         batch.instances.forEach(one -> split.add(new Batch(List.of(one), random)));
-      } else if (!isRuledOutOnAnOlderFlink(our, flinks) && !foldsAFloat(batch.instances.get(0), our)
+      } else if (!isRuledOutOnAnOlderFlink(our, flinks)
+          && !foldsAFloat(batch.instances.get(0), our)
           && (flinks.failure() == null || !batch.instances.get(0).isNested())) {
         found.add(
             "%s: fails with %s, and in Flink with %s"
@@ -102,7 +103,8 @@ final class Differences {
 
   /** Two forms together may make one that is refused, and that no query can then have. */
   private static boolean foldsAFloat(Instance instance, Answer our) {
-    return instance.isNested() && String.valueOf(our.failure()).contains("a FLOAT and constants alone");
+    return instance.isNested()
+        && String.valueOf(our.failure()).contains("a FLOAT and constants alone");
   }
 
   /** A query is refused what its release gets wrong, and no job has what its release rejects. */
