@@ -68,7 +68,7 @@ final class Recoveries {
   void report(Hazards hazards) {
     FaultSpec faults = world.spec.faults();
     List<FaultKind> asked =
-        faults.search() == FaultSpec.Search.NONE ? List.of() : FaultSearch.kinds(faults);
+        faults.search() == FaultSpec.Search.NONE ? List.of() : faults.searchedKinds();
     if (!restartedBetweenRecords) {
       String why = "no restart came between two records";
       hazards.untested(GapKind.NO_RESTART.of(Check.NOTHING_WRITTEN_TWICE, why));

@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -29,6 +30,15 @@ public record FaultSpec(
   /** The pinned faults, and beside them those of the targeted search. */
   public FaultSpec searched() {
     return new FaultSpec(Search.TARGETED, checkpoints, crashes, lesser, include, exclude, pinned);
+  }
+
+  /** The kinds that a search may use. */
+  public List<FaultKind> searchedKinds() {
+    return Arrays.stream(FaultKind.values())
+        .filter(kind -> !kind.isOptIn() || include.contains(kind))
+        .filter(kind -> !exclude.contains(kind))
+        .filter(kind -> (kind.restartsJob() ? crashes : lesser) > 0)
+        .toList();
   }
 
   FaultSpec withCheckpoints(int count) {

@@ -8,7 +8,6 @@ import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
 import dev.tidemark.verdict.PlannedSeeds;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -60,7 +59,7 @@ public final class FaultSearch {
 
   private FaultSearch(FaultSpec spec, Collection<Role> roles, long seed) {
     this.spec = spec;
-    this.cells = Cell.all(roles, kinds(spec));
+    this.cells = Cell.all(roles, spec.searchedKinds());
     this.draws = new Draws(seed, "search");
     this.races = new Draws(seed, "race");
   }
@@ -126,7 +125,7 @@ public final class FaultSearch {
   public static List<Fault> withOutage(
       List<Fault> plan, FaultSpec spec, long seed, long durationMillis) {
     if (spec.search() == FaultSpec.Search.NONE
-        || !kinds(spec).contains(FaultKind.CALL_REFUSED)
+        || !spec.searchedKinds().contains(FaultKind.CALL_REFUSED)
         || (Math.floorMod(seed, PlannedSeeds.GROUP) != OUTAGE_SEED
             && !PlannedSeeds.hasBoth(seed))) {
       return plan;
@@ -156,7 +155,7 @@ public final class FaultSearch {
       LongFunction<List<Fault>> plans, FaultSpec spec, long seed, long durationMillis) {
     List<Fault> faults = new ArrayList<>(plans.apply(seed));
     if (spec.search() != FaultSpec.Search.NONE
-        && kinds(spec).contains(FaultKind.RESCALE)
+        && spec.searchedKinds().contains(FaultKind.RESCALE)
         && (PlannedSeeds.hasBoth(seed) || endsFourWithNoRescale(plans, seed))) {
       faults.add(midway(FaultKind.RESCALE, new Draws(seed, "rescale"), durationMillis));
     }
@@ -186,15 +185,6 @@ public final class FaultSearch {
     return new Draws(salt, "lasts").chance(LASTING_SHARE);
   }
 
-  /** The kinds that the search may use. */
-  public static List<FaultKind> kinds(FaultSpec spec) {
-    return Arrays.stream(FaultKind.values())
-        .filter(kind -> !kind.isOptIn() || spec.include().contains(kind))
-        .filter(kind -> !spec.exclude().contains(kind))
-        .filter(kind -> (kind.restartsJob() ? spec.crashes() : spec.lesser()) > 0)
-        .toList();
-  }
-
   private void aim(long seed, List<Long> boundaryHoldsMillis) {
     addCore(seed);
     if (draws.chance(COMMIT_GAP_SHARE)) {
@@ -209,7 +199,8 @@ public final class FaultSearch {
       plan.removeIf(
           fault -> fault.kind().restartsJob() && !draws.chance(spec.crashes() / AIMED_RESTARTS));
     }
-    List<FaultKind> swarm = kinds(spec).stream().filter(kind -> draws.chance(0.5)).toList();
+    List<FaultKind> swarm =
+        spec.searchedKinds().stream().filter(kind -> draws.chance(0.5)).toList();
     addSwarm(swarm, true, draws.countAround(Math.max(0, spec.crashes() - AIMED_RESTARTS)));
     addSwarm(swarm, false, draws.countAround(Math.max(0, spec.lesser() - 1)));
     if (hasFalseStart(seed)) {
@@ -273,7 +264,7 @@ public final class FaultSearch {
    * a window's boundary. The first events after the restore then test what was saved of it.
    */
   private void moveLastToABoundary(Draws choices, List<Long> holdsMillis) {
-    boolean mayTrigger = kinds(spec).contains(FaultKind.CHECKPOINT_OVERLAP);
+    boolean mayTrigger = spec.searchedKinds().contains(FaultKind.CHECKPOINT_OVERLAP);
     if (holdsMillis.isEmpty() || !mayTrigger || !choices.chance(ON_BOUNDARY_SHARE)) {
       return;
     }

@@ -40,7 +40,7 @@ public final class Suspects {
     if (turn == FALSE_START_TURN && any(job, stage -> stage.readers().startMoves())) {
       faults.addAll(FaultSearch.extraFalseStart(asked, seed));
     }
-    if (FaultSearch.kinds(asked).contains(FaultKind.RESCALE)) {
+    if (asked.searchedKinds().contains(FaultKind.RESCALE)) {
       if (turn == SPARE_READERS_TURN
           && !spec.assume().has(Assumption.NO_SPARE_READERS)
           && any(job, stage -> stage.readers().spare() == Spare.HOLDS_TIME_BACK)) {

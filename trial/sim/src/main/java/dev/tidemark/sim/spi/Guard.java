@@ -1,6 +1,5 @@
 package dev.tidemark.sim.spi;
 
-import dev.tidemark.sim.search.FaultSearch;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.FaultSpec;
@@ -64,7 +63,7 @@ public record Guard(
   /** Whether the search deploys a job again, and a watermark that this loses can do harm. */
   public static boolean meetsDeployments(Spec spec) {
     return spec.faults().search() != FaultSpec.Search.NONE
-        && FaultSearch.kinds(spec.faults()).contains(FaultKind.NEW_JOB_ID)
+        && spec.faults().searchedKinds().contains(FaultKind.NEW_JOB_ID)
         && !spec.assume().has(Assumption.NO_TOO_LATE_AFTER_RESTORE);
   }
 

@@ -29,7 +29,7 @@ class FaultSearchTest {
   @Property(tries = 5, seed = "1")
   void anyRunOfConsecutiveSeedsAimsAtEveryCell(@ForAll int first) {
     FaultSpec spec = spec(Search.TARGETED, 2);
-    List<Cell> cells = Cell.all(ALL_ROLES, FaultSearch.kinds(spec));
+    List<Cell> cells = Cell.all(ALL_ROLES, spec.searchedKinds());
 
     Set<Cell> aimedAt = new HashSet<>();
     for (long seed = first; seed < (long) first + cells.size(); seed++) {
@@ -43,7 +43,7 @@ class FaultSearchTest {
   void theSquareOfThatManySeedsAimsAtEveryPair() {
     FaultSpec spec = spec(Search.TARGETED, 2);
     Set<Role> roles = EnumSet.of(Role.SOURCE);
-    int count = Cell.all(roles, FaultSearch.kinds(spec)).size();
+    int count = Cell.all(roles, spec.searchedKinds()).size();
 
     Set<List<Cell>> pairs = new HashSet<>();
     for (long seed = -77; seed < -77 + (long) count * count; seed++) {
