@@ -192,7 +192,7 @@ class FaultSearchTest {
 
   @Test
   void aFaultThatNoPipelineSurvivesIsNeverPlannedUnasked() {
-    assertThat(FaultSearch.kinds(spec(Search.TARGETED, 2)))
+    assertThat(spec(Search.TARGETED, 2).searchedKinds())
         .doesNotContain(FaultKind.TRANSACTION_EXPIRES);
   }
 
