@@ -243,6 +243,7 @@
             </includes>
             <environmentVariables>
               <TIDEMARK_ISOLATION>optional</TIDEMARK_ISOLATION>
+              <TIDEMARK_VERBOSE>true</TIDEMARK_VERBOSE>
             </environmentVariables>
           </configuration>
           <executions>

@@ -15,10 +15,10 @@ import org.junit.jupiter.api.io.TempDir;
 /** Does what the tutorial says, block by block, and expects each line of output that it shows. */
 class TutorialIT {
   private static final Pattern BLOCK = Pattern.compile("(?ms)^```(\\w+)\n(.*?)^```");
-  private static final Pattern SEED = Pattern.compile("replay tidemark.yaml --seed (-?\\d+)");
+  private static final Pattern SEED = Pattern.compile("explain tidemark.yaml --seed (-?\\d+)");
 
   private UserProject project;
-  private String assignments = "";
+  private String assignments = "unset TIDEMARK_VERBOSE\n";
   private String seed = "";
   private int commands;
 

@@ -35,6 +35,14 @@ public final class ReportOptions {
   private static final int MARKED_WITHIN_BYTES = 1 << 20;
   private static final Pattern INPUT = Pattern.compile("(?i)\\.(ya?ml|json|sql|jar)$");
 
+  @Option(
+      names = "--verbose",
+      defaultValue = "${env:TIDEMARK_VERBOSE:-false}",
+      fallbackValue = "true",
+      description =
+          "Also prints what was real, the coverage, each problem, and why each gap is left.")
+  public boolean verbose;
+
   @Option(names = "--html", paramLabel = "FILE", description = "Writes a report with timelines.")
   @Nullable Path html;
 

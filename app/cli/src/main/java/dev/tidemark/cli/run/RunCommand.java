@@ -209,7 +209,7 @@ public final class RunCommand implements Callable<Integer> {
     Console.OUT.print(
         json
             ? Json.MAPPER.writeValueAsString(Gate.json(gate, reports.isGiven())) + "\n"
-            : gate.text(Console.style()));
+            : gate.text(Console.style(), reports.verbose));
     return known.conclude(Gate.exitCode(gate, detach), Gate.allConcluded(gate));
   }
 

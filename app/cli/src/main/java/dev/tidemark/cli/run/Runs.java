@@ -13,9 +13,11 @@ import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.report.text.Lapses;
 import dev.tidemark.report.text.ProgressText;
 import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunReport;
+import dev.tidemark.report.text.ShortText;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
@@ -31,6 +33,7 @@ import org.jspecify.annotations.Nullable;
 /** The life of a run as a client sees it: submit, follow, print. */
 public final class Runs {
   private static final int WAIT_MILLIS = 1_000;
+  private static final int EARLIER_RUNS = 50;
 
   private Runs() {}
 
@@ -89,7 +92,20 @@ public final class Runs {
             : reports.problems(seen, client, runners);
     RunStatus run =
         seen.ended() && reports.isGiven() && !problems.isEmpty() ? withAlarms(client, seen) : seen;
-    return new RunReport(run, problems, command);
+    return new RunReport(run, problems, command, json ? null : lapses(client, run));
+  }
+
+  /** The verdict is known, so a cluster that has just gone away must not hide it. */
+  private static @Nullable Lapses lapses(ClusterClient client, RunStatus run) {
+    if (run.outcome() != RunStatus.Result.PASS) {
+      return null;
+    }
+    try {
+      return Lapses.of(run, client.runs(run.pipeline(), run.run(), EARLIER_RUNS).runs())
+          .orElse(null);
+    } catch (ApiException unavailable) {
+      return null;
+    }
   }
 
   static ObjectNode json(RunReport report, boolean withProblems) {
@@ -112,7 +128,10 @@ public final class Runs {
     }
     RunStatus run = unlessRefused(report).run();
     if (!json) {
-      Console.OUT.print(report.text(Console.style()).whole(run, report.problems()));
+      Console.OUT.print(
+          reports.verbose
+              ? report.text(Console.style()).whole(run, report.problems())
+              : new ShortText(report, Console.style()).render());
     }
     return switch (run.outcome()) {
       case PASS -> ExitCode.PASS;

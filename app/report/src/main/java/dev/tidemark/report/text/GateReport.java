@@ -63,12 +63,15 @@ public record GateReport(List<Entry> entries) {
   }
 
   /** The runs that did not pass come last, before the overview, where a log shows them. */
-  public String text(Style style) {
+  public String text(Style style, boolean verbose) {
     StringBuilder passes = new StringBuilder();
     StringBuilder others = new StringBuilder();
     for (RunReport each : runs()) {
       (each.run().outcome() == RunStatus.Result.PASS ? passes : others)
-          .append(each.text(style).brief(each.run(), each.problems()))
+          .append(
+              verbose
+                  ? each.text(style).brief(each.run(), each.problems())
+                  : new ShortText(each, style).render())
           .append('\n');
     }
     return passes.append(others).append(overview(style)).toString();

@@ -18,8 +18,8 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A run's report. It ends with what matters most, since a terminal and a CI log both show the end:
- * coverage, then one example of each problem, then the time and the outcome.
+ * A run's whole report. It ends with what matters most, since a terminal and a CI log both show the
+ * end: coverage, then one example of each problem, then the time and the outcome.
  */
 public final class RunText {
   private static final int MAX_SEEDS = 5;
@@ -123,14 +123,18 @@ public final class RunText {
         + verdicts.command("replay", command.apply("replay", seeds.get(0)));
   }
 
-  public String summary(RunStatus run, List<Problem> problems) {
+  String headline(RunStatus run) {
     String word = run.outcome().toString().toUpperCase(Locale.ROOT);
     String painted =
         run.outcome() == RunStatus.Result.RUNNING
             ? style.bold(word)
             : style.of(Outcome.valueOf(run.outcome().name()), word);
     return painted
-        + Style.inert("  " + run.pipeline() + " at " + run.commit() + ": " + counts(run) + "\n")
+        + Style.inert("  " + run.pipeline() + " at " + run.commit() + ": " + counts(run) + "\n");
+  }
+
+  public String summary(RunStatus run, List<Problem> problems) {
+    return headline(run)
         + verdicts.line("problems", ProblemText.list(problems))
         + verdicts.line("reason", run.reason())
         + verdicts.line("contract", caveat(run))
@@ -146,17 +150,22 @@ public final class RunText {
 
   /** Once a pass has said what it proved, the routine gaps need only their names. */
   private String scope(RunStatus run) {
-    ProofText proof = ProofText.of(run);
     Map<String, String> facts = ScopeText.facts(run.scope(), run.sets());
-    if (proof.proved() != null) {
+    if (ProofText.of(run).proved() != null) {
       facts.replace(ScopeText.NOT_CHECKED, ScopeText.foldedGaps(run.scope()));
     }
-    String unproved = verdicts.line("NOT PROVED", proof.unproved());
-    StringBuilder text = new StringBuilder(verdicts.line("proved", proof.proved()));
-    text.append(unproved.replace("NOT PROVED", style.of(Outcome.INCONCLUSIVE, "NOT PROVED")));
-    text.append(verdicts.line(MutantText.LABEL, MutantText.of(run)));
+    StringBuilder text = new StringBuilder(proof(run));
     facts.forEach((label, value) -> text.append(verdicts.line(label, value)));
     return text.toString();
+  }
+
+  String proof(RunStatus run) {
+    ProofText proof = ProofText.of(run);
+    return verdicts.line("proved", proof.proved())
+        + verdicts
+            .line("NOT PROVED", proof.unproved())
+            .replace("NOT PROVED", style.of(Outcome.INCONCLUSIVE, "NOT PROVED"))
+        + verdicts.line(MutantText.LABEL, MutantText.of(run));
   }
 
   /** What a reader of the outcome alone must know. */
@@ -214,21 +223,28 @@ public final class RunText {
         + (run.alarmCount() == 0 ? "no alarm" : Figures.count(run.alarmCount(), "alarm"));
   }
 
+  private static List<Long> phaseMillis(RunStatus.Timing timing) {
+    return List.of(
+        timing.uploadMillis(),
+        timing.queueMillis(),
+        timing.distributionMillis(),
+        timing.runningMillis(),
+        timing.tailMillis());
+  }
+
+  static long millis(RunStatus.Timing timing) {
+    return phaseMillis(timing).stream().mapToLong(Long::longValue).sum();
+  }
+
   public static String time(RunStatus.Timing timing) {
     List<String> names = List.of("upload", "queue", "distribution", "running", "tail");
-    List<Long> millis =
-        List.of(
-            timing.uploadMillis(),
-            timing.queueMillis(),
-            timing.distributionMillis(),
-            timing.runningMillis(),
-            timing.tailMillis());
+    List<Long> millis = phaseMillis(timing);
     List<String> phases = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       phases.add(names.get(i) + " " + Figures.duration(millis.get(i)));
     }
     Long firstFailure = timing.firstFailureMillis();
-    return Figures.duration(millis.stream().mapToLong(Long::longValue).sum())
+    return Figures.duration(millis(timing))
         + ": "
         + String.join(", ", phases)
         + (firstFailure == null ? "" : "\nfirst failure after " + Figures.duration(firstFailure));

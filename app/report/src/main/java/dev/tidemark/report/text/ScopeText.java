@@ -38,9 +38,12 @@ public final class ScopeText {
             .map(Scope.Gap::what)
             .distinct()
             .collect(Collectors.joining("; "));
-    return gaps(byRoutine.getOrDefault(false, List.of()))
-        + "\n"
-        + names.replaceAll("(.{60,}?;) ", "$1\n");
+    return gaps(byRoutine.getOrDefault(false, List.of())) + "\n" + wrapped(names);
+  }
+
+  /** Breaks a list of names after a semicolon. */
+  static String wrapped(String names) {
+    return names.replaceAll("(.{60,}?;) ", "$1\n");
   }
 
   /** Each label with its lines. One that has nothing to say is left out. */

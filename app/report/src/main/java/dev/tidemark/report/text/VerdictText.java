@@ -152,6 +152,15 @@ public final class VerdictText {
         .collect(Collectors.joining("\n"));
   }
 
+  /** JSON's name for one of the five answers is not for people. */
+  static String name(Scope.Gap gap) {
+    return Stream.of(Check.values())
+        .filter(check -> check.toString().equals(gap.what()))
+        .map(VerdictText::words)
+        .findAny()
+        .orElse(gap.what());
+  }
+
   private static String words(Check check) {
     return switch (check) {
       case TOTALS_RIGHT -> "totals right";
