@@ -122,6 +122,13 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
+      <groupId>dev.tidemark</groupId>
+      <artifactId>tidemark-flink-planner-2.4</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
       <groupId>com.example</groupId>
       <artifactId>flink-json</artifactId>
       <version>1.0</version>

@@ -39,3 +39,55 @@ It is a gap in the verdict, and `HostsBugs` turns a failure with that gap into a
 - FLINK-41066 is in the multi-way join, which no trial hosts.
 
 Only three rows have been seen on a real release or with the fix's classes: 35886, 30687 and 40809. The others rest on their commits.
+
+## A team's own jars
+
+`pipeline.flink-jars` is the cure for every row of the table, and for the bugs that it lacks. On the real jars of 1.20.1, the script with a `FILTER` fails 8 of 8 trials with 16 large payments for 6, and its twin passes 8 of 8.
+1.20.0 does not link: it lacks `StreamPartitioner.disableUnalignedCheckpoints`.
+
+| Option | |
+|---|---|
+| A folder that an operator adds to each worker | A trial would no longer follow from its spec and jars, and two workers could disagree |
+| Take Flink's jars wherever `pipeline.jars` has them | Many fat jars bundle a Flink by mistake, which their cluster ignores |
+| Replace only the jars that are given | 2.3.1's runtime with 2.3.0's join would be called 2.3.1, and the join's bug would fail a right job again |
+| **A key of its own, whose jars replace all of the host's Flink** | Chosen |
+
+The jars are the last of a release's own, so they travel, expire and count for a commit's identity as any jar does. They are loaded as a host is, and not as a job is. A runner keeps that loader, so it stays compiled.
+Only Maven's jars of 1.20.1 and 2.2.1 have run. `flink-dist` did not resolve, so no real `lib` folder has been tried.
+
+## Flink 2.4
+
+The first patch for it compiled the host against 2.4, which would have meant a third host of 85 MB. But 2.4 only adds methods to interfaces that the host implements, and a class may have a method that its interface lacks.
+So the host for 2.3 has four more, and runs on 2.4's jars as it does on 2.1's. That costs 42 MB. The shaded libraries stay 2.3's.
+
+- `getWriterConsumerParallelism` was "unknown" in that patch. Flink would then have kept a forward edge after the autoscaler scaled its receiver, and a job that counts on order would have passed. It now says whether a task has several receivers.
+- `getKeysAndKeyGroups` is left out. Only the State Processor API calls it.
+- The planner's counter of split methods became a thread's own.
+
+A build that ran every job for Flink 2 on 2.4 was compared with the usual one on 196 verdicts of 101 jobs of the corpus. Half the digests differ. Nine seeds were judged otherwise:
+
+- Three broke down with "a task left a parcel unread". In 2.4 a lookup with a full queue makes its task stop reading. The operator now always says that it is available, and waits for room inside the call, as before. 16 of 16 seeds then pass.
+- Six were seeds of planted bugs that showed otherwise, in either direction. Over 16 seeds, the two jobs that turned fail 8 and 3 times on 2.4, and 8 and 5 times on 2.3.
+
+The smoke test of the first patch had passed 132 trials and met none of this, since its job had no lookup.
+
+## Which classes choose the host
+
+A shared library's unused class for Flink 1 moved a job for 2.3 to 1.20, since every class under the job's top package counted.
+
+| Option | |
+|---|---|
+| Run `main` on 2.3, and fall back if it does not link | A function may first link in a task, and the cold start would be paid twice |
+| Classes that are named from the entry point on | A class of helpers with one unused method for Flink 1 still counts |
+| **The same, but a static method counts only if it is called** | Chosen. Flink may call any other method of a loaded class |
+
+If what `main` reaches fits both hosts, all the connectors' classes decide, since SQL and reflection find theirs with no call. Whether a job gets the Table API still goes by all its classes: that changes no row, and a job that lacks it is refused.
+
+## An upgrade between two Flinks
+
+`--upgrade-from-deployed` refused any other minor release, though 1.18 and 1.20 run on one host. The commit that moves a team to a new Flink was the one that went untested.
+The previous release now keeps its own `flink-version`. It runs on the new host, and that is listed as assumed. Its Flink's known bugs bar nothing, since the upgrade is often their cure.
+
+## The JDBC connector 4.1
+
+Its sink parses its statement with OpenLineage's native library, only to name the table in Flink's lineage graph. A class of the overlay answers that connector as the library does when its native code is absent. Any other caller is still refused, since it may need the answer.

@@ -276,6 +276,36 @@
                   <version>1.11.0</version>
                   <outputDirectory>${project.build.directory}/iceberg</outputDirectory>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-kafka</artifactId>
+                  <version>5.1.0-2.3</version>
+                  <outputDirectory>${project.build.directory}/newest</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-jdbc-core</artifactId>
+                  <version>4.1.0-2.2</version>
+                  <outputDirectory>${project.build.directory}/newest</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-connector-jdbc-postgres</artifactId>
+                  <version>4.1.0-2.2</version>
+                  <outputDirectory>${project.build.directory}/newest</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.openlineage</groupId>
+                  <artifactId>openlineage-java</artifactId>
+                  <version>1.32.0</version>
+                  <outputDirectory>${project.build.directory}/newest</outputDirectory>
+                </artifactItem>
+                <artifactItem>
+                  <groupId>io.openlineage</groupId>
+                  <artifactId>openlineage-sql-java</artifactId>
+                  <version>1.32.0</version>
+                  <outputDirectory>${project.build.directory}/newest</outputDirectory>
+                </artifactItem>
               </artifactItems>
             </configuration>
           </execution>

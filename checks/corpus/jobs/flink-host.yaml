@@ -72,6 +72,7 @@ jobs:
   window/union: {seeds: [0, 1], set: [pipeline.options.union=true, contract.inputs.events.watermarks.per-partition=true]}
   window/unaligned: {seeds: [0, 4], set: [pipeline.options.unaligned=true, faults.crashes=6]}
   window/unordered-shuffled: {seeds: [0, 1], set: [pipeline.options.before=unordered, pipeline.options.shuffled=true, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
+  window/unordered-shuffled-on-2.4: {seeds: [0, 1], set: [pipeline.flink-version=2.4, pipeline.options.before=unordered, pipeline.options.shuffled=true, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
   window/unordered: {seeds: [0, 1], set: [pipeline.options.before=unordered, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
   window/union.2: {seeds: [0, 1], set: [pipeline.options.union=true]}
   window/ordered.2: {seeds: [0, 1], set: [pipeline.options.after=ordered, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying']}

@@ -73,6 +73,10 @@
       <outputDirectory>flink/2.2</outputDirectory>
     </fileSet>
     <fileSet>
+      <directory>../engines/flink/planners/2.4/target/runtime</directory>
+      <outputDirectory>flink/2.4</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>../engines/flink/release-1.20/target/runtime</directory>
       <outputDirectory>flink/1.20</outputDirectory>
       <excludes>

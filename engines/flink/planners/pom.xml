@@ -10,18 +10,19 @@
 
   <artifactId>tidemark-flink-planners</artifactId>
   <packaging>pom</packaging>
-  <description>Flink's own jars of the earlier releases of Flink 2, which plan and run SQL under the newest one's host.</description>
+  <description>Flink's own jars of the other releases of Flink 2, which run under the host of 2.3.</description>
 
   <modules>
     <module>2.1</module>
     <module>2.2</module>
+    <module>2.4</module>
   </modules>
 
   <build>
     <pluginManagement>
       <plugins>
         <plugin>
-          <!-- One for each jar of Flink's beside the host, which this takes the place of. -->
+          <!-- Each takes the place of a jar beside the host. No trial uses Hadoop's file system or queryable state. -->
           <artifactId>maven-dependency-plugin</artifactId>
           <executions>
             <execution>
@@ -42,10 +43,8 @@
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-csv</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-datastream-api</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-file-sink-common</artifactId><version>${flink.version}</version></artifactItem>
-                  <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-hadoop-fs</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-json</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-metrics-core</artifactId><version>${flink.version}</version></artifactItem>
-                  <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-queryable-state-client-java</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-rpc-core</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-runtime</artifactId><version>${flink.version}</version></artifactItem>
                   <artifactItem><groupId>org.apache.flink</groupId><artifactId>flink-streaming-java</artifactId><version>${flink.version}</version></artifactItem>

@@ -50,14 +50,6 @@ class IcebergIT {
   }
 
   @Test
-  void soItDoesOnFlink2() {
-    try (Job job =
-        Job.open("iceberg", Job.jars(2, "2.1-1.11.0"), Job.FLINK_2, Job.UPSERT, Job.KEY)) {
-      job.assertPassesAndReplays(2);
-    }
-  }
-
-  @Test
   void anAppendWhereTheContractUpsertsLeavesDuplicates() {
     try (Job job = Job.open("iceberg", Job.UPSERT)) {
       job.assertFailsWith("duplicate");

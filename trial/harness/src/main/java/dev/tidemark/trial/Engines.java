@@ -9,9 +9,13 @@ import dev.tidemark.verdict.UnreadableJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.ServiceConfigurationError;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 
@@ -23,7 +27,7 @@ final class Engines {
           .map(name -> "dev.tidemark." + name + ".")
           .toList();
   private static final EngineProvider OWN = new ApiEngineProvider(exposing(API));
-  private static final Map<List<Path>, EngineProvider> FLINKS = new HashMap<>();
+  private static final Map<List<Object>, EngineProvider> FLINKS = new HashMap<>();
   private static final Map<Path, FlinkReleases> RELEASES = new HashMap<>();
 
   private Engines() {}
@@ -48,15 +52,15 @@ final class Engines {
     Path hosts = Path.of(System.getProperty("tidemark.home", "."), "flink");
     try {
       List<Path> host = RELEASES.computeIfAbsent(hosts, FlinkReleases::new).choose(pipeline, jars);
-      EngineProvider provider = FLINKS.get(host);
+      List<Object> key = new ArrayList<>(host);
+      // A worker may have dropped a team's jar and fetched it again, into another file.
+      for (Path jar : jars.subList(pipeline.jobJars(jars).size(), jars.size())) {
+        key.add(Files.readAttributes(jar, BasicFileAttributes.class).fileKey());
+      }
+      EngineProvider provider = FLINKS.get(key);
       if (provider == null) {
-        provider =
-            Loaders.trusted(host, exposing(SEAMS))
-                .loadClass("dev.tidemark.flink.FlinkEngineProvider")
-                .asSubclass(EngineProvider.class)
-                .getConstructor()
-                .newInstance();
-        FLINKS.put(host, provider);
+        provider = load(host, pipeline);
+        FLINKS.put(key, provider);
       }
       return provider;
     } catch (IOException | ReflectiveOperationException e) {
@@ -65,6 +69,25 @@ final class Engines {
         throw new MachineFailure("Flink could not be loaded from " + hosts, e);
       }
       throw new BadInputException("Flink could not be loaded from " + hosts + ": " + e, e);
+    }
+  }
+
+  private static EngineProvider load(List<Path> host, PipelineSpec pipeline)
+      throws ReflectiveOperationException {
+    try {
+      return Loaders.trusted(host, exposing(SEAMS))
+          .loadClass("dev.tidemark.flink.FlinkEngineProvider")
+          .asSubclass(EngineProvider.class)
+          .getConstructor()
+          .newInstance();
+    } catch (ReflectiveOperationException | LinkageError | ServiceConfigurationError e) {
+      if (pipeline.flinkJars() == null) {
+        throw e;
+      }
+      throw new BadInputException(
+          "Tidemark does not link against pipeline.flink-jars (%s). Add what is missing, or remove that line."
+              .formatted(Objects.requireNonNullElse(e.getCause(), e)),
+          e);
     }
   }
 

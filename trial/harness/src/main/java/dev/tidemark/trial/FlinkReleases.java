@@ -5,62 +5,69 @@ import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 
 /**
- * Chooses the Flink that hosts a job. There is one for each major version. Unless the spec names a
- * version, it is the one that has more of the classes which the job and its connectors name.
+ * Chooses the Flink that hosts a job. There is one host for each major version. Unless the spec
+ * names a version, it is the one that has more of the classes which the job's code can reach.
  */
 final class FlinkReleases {
   /** Newest first, which wins a tie. */
   private static final List<String> HOSTED = List.of("2.3", "1.20");
 
-  /** Their folders hold only Flink's own jars, for a job with SQL. The nearest host runs them. */
+  /** Their folders hold only Flink's own jars, which the nearest host runs for a job with SQL. */
   private static final List<String> PLANNERS = List.of("2.1", "2.2");
+
+  /** The same for every job of this release or a later one, since it may use a newer API. */
+  private static final String NEWEST = "2.4";
 
   private static final int MOST_REMEMBERED = 64;
 
   private final Path hosts;
-  private final NamedFlinkClasses classes = new NamedFlinkClasses();
 
   /** Few commits change what a job uses of Flink. */
-  private final Map<Set<String>, String> releaseByClasses = new HashMap<>();
+  private final Map<List<Object>, List<String>> releasesByClasses = new HashMap<>();
 
   /** Takes the folder that has one of jars for each release. */
   FlinkReleases(Path hosts) {
     this.hosts = hosts;
   }
 
-  /** The host's jars. */
-  List<Path> choose(PipelineSpec pipeline, List<Path> jars) throws IOException {
-    boolean usesTables =
-        pipeline.isScript() || classes.nameTableEnvironment(jars, pipeline.entryPoint());
-    String wanted = pipeline.flinkVersion();
-    if (wanted != null) {
+  /**
+   * The host's jars.
+   *
+   * @param own this release's jars, with Flink's if the job brings them
+   */
+  List<Path> choose(PipelineSpec pipeline, List<Path> own) throws IOException {
+    List<Path> jars = pipeline.jobJars(own);
+    try (NamedFlinkClasses classes = new NamedFlinkClasses(jars, pipeline.entryPoint())) {
+      boolean usesTables = pipeline.isScript() || classes.nameTableEnvironment();
+      String wanted = pipeline.flinkVersion();
+      if (wanted == null) {
+        List<String> best = fitting(classes.reached(), usesTables);
+        best = best.size() == 1 ? best : fitting(classes.ofConnectors(), usesTables);
+        return classPath(best.get(0), usesTables);
+      }
       List<Path> host = classPath(nearest(wanted), usesTables);
-      for (String minor : PLANNERS) {
-        if (usesTables && (wanted + ".").startsWith(minor + ".")) {
-          return replaced(host, jarsIn(hosts.resolve(minor)));
-        }
+      if (jars.size() < own.size()) {
+        return new TeamsFlink(wanted, own.subList(jars.size(), own.size())).under(host, usesTables);
       }
-      return host;
-    }
-    Set<String> named = classes.in(jars, pipeline.entryPoint());
-    String release = releaseByClasses.get(named);
-    if (release == null) {
-      release = fitting(named, usesTables);
-      if (releaseByClasses.size() == MOST_REMEMBERED) {
-        releaseByClasses.clear();
+      String minor = wanted.replaceFirst("^(\\d+\\.\\d+).*", "$1");
+      if (minor.matches("2\\.([4-9]|\\d\\d+)")) {
+        return replaced(host, jarsIn(hosts.resolve(NEWEST)));
       }
-      releaseByClasses.put(named, release);
+      return usesTables && PLANNERS.contains(minor)
+          ? replaced(host, jarsIn(hosts.resolve(minor)))
+          : host;
     }
-    return classPath(release, usesTables);
   }
 
   private List<Path> classPath(String release, boolean usesTables) throws IOException {
@@ -79,15 +86,20 @@ final class FlinkReleases {
     return jar.getFileName().toString().replaceFirst("-[\\d.]+jar$", "");
   }
 
-  private String fitting(Set<String> named, boolean usesTables) throws IOException {
-    String best = HOSTED.get(0);
-    int fewest = Integer.MAX_VALUE;
-    for (String release : HOSTED) {
-      int missing = missingFrom(classPath(release, usesTables), named);
-      if (missing < fewest) {
-        best = release;
-        fewest = missing;
+  /** The hosts that lack the fewest of these classes. */
+  private List<String> fitting(Set<String> named, boolean usesTables) throws IOException {
+    List<String> best = releasesByClasses.get(List.of(named, usesTables));
+    if (best == null) {
+      TreeMap<Integer, List<String>> byMissing = new TreeMap<>();
+      for (String release : HOSTED) {
+        int missing = missingFrom(classPath(release, usesTables), named);
+        byMissing.computeIfAbsent(missing, any -> new ArrayList<>()).add(release);
       }
+      best = byMissing.firstEntry().getValue();
+      if (releasesByClasses.size() == MOST_REMEMBERED) {
+        releasesByClasses.clear();
+      }
+      releasesByClasses.put(List.of(named, usesTables), best);
     }
     return best;
   }

@@ -94,13 +94,14 @@ public final class Harness implements AutoCloseable {
   public static Harness open(Spec spec, List<Path> files) {
     List<Path> jars = spec.logsOrNone().otherThanTheirs(files);
     EngineProvider engines = Engines.of(spec.pipeline(), jars);
-    List<Path> own = spec.pipeline().ownJars(jars);
+    List<Path> withFlink = spec.pipeline().ownJars(jars);
+    List<Path> own = spec.pipeline().jobJars(withFlink);
     Sandbox sandbox =
         sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines).ofUser(jars);
     Writers writers = new Writers(spec, files);
     try {
       if (spec.pipeline().previous() != null) {
-        List<Path> previous = jars.subList(own.size(), jars.size());
+        List<Path> previous = jars.subList(withFlink.size(), jars.size());
         PipelineSpec then = spec.pipeline().submittedAs(spec.pipeline().consumers().get(0));
         sandbox.addPreviousRelease(
             classPath(then, previous, engines),
@@ -139,7 +140,7 @@ public final class Harness implements AutoCloseable {
     EngineProvider engines = Engines.of(pipeline, jars);
     // There is no spec yet that could keep a stamp, and the draft's own trials will ask for that.
     Sandbox sandbox =
-        sandbox(pipeline, classPath(pipeline, jars, engines), engines)
+        sandbox(pipeline, classPath(pipeline, pipeline.jobJars(jars), engines), engines)
             .ofUser(jars)
             .hiding(Stamps.NONE);
     try {

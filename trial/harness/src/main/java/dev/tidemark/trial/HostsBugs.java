@@ -45,7 +45,7 @@ final class HostsBugs {
             bugs.stream()
                 .map(bug -> "- " + bug.subject().name() + ": " + bug.why() + ".")
                 .collect(Collectors.joining("\n")),
-            "Try the job on a cluster of your release.",
+            "Give your release's own jars as `pipeline.flink-jars`, so that trials run on them.",
             Assumption.HARMLESS_FLINK_BUGS,
             bugs.stream().map(bug -> bug.subject().name()).collect(Collectors.joining(", ")));
   }

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -22,8 +24,7 @@ class NamedFlinkClassesTest {
   void aFolderOfClassesIsReadLikeAJar() throws IOException {
     Files.writeString(Files.createDirectories(folder.resolve("a/b")).resolve("Job.class"), TABLES);
     Files.writeString(folder.resolve("Library.class"), "org/apache/flink/Other");
-    assertThat(new NamedFlinkClasses().in(List.of(folder, folder.resolve("absent")), "a.b.Job"))
-        .containsExactly(TABLES + ".class");
+    assertThat(reached(folder, folder.resolve("absent"))).containsExactly(TABLES + ".class");
   }
 
   @Test
@@ -37,7 +38,60 @@ class NamedFlinkClassesTest {
     }
     Path jar = folder.resolve("job.jar");
     Files.writeString(jar, bytes.toString(ISO_8859_1).replace("Two", "Job"), ISO_8859_1);
-    assertThat(new NamedFlinkClasses().in(List.of(jar), "a.b.Job"))
-        .containsExactly(TABLES + ".class");
+    assertThat(reached(jar)).containsExactly(TABLES + ".class");
+  }
+
+  @Test
+  void onlyWhatTheMainMethodCanReachCounts() throws IOException {
+    Path flink =
+        Files.writeString(
+            folder.resolve("Api.java"),
+            """
+            package org.apache.flink;
+            public class Api {
+              public static class Called {}
+              public static class Inherited {}
+              public static class InALambda {}
+              public static class InAFunction {}
+              public static class ByName {}
+              public static class Uncalled {}
+              public static class Unloaded {}
+            }""");
+    Path job =
+        Files.writeString(
+            folder.resolve("Job.java"),
+            """
+            package a.b;
+            import org.apache.flink.Api.*;
+            public class Job {
+              public static void main(String[] arguments) throws Exception {
+                Helpers.called();
+                Helpers.inherited();
+                Runnable later = () -> new InALambda();
+                new Function();
+                Class.forName("a.b.Named");
+              }
+            }
+            class Base { static void inherited() { new Inherited(); } }
+            class Helpers extends Base {
+              static void called() { new Called(); }
+              static void uncalled() { new Uncalled(); new Legacy(); }
+            }
+            class Function { void open() { new InAFunction(); } }
+            class Named { ByName field; }
+            class Legacy { Unloaded field; }""");
+    Path classes = folder.resolve("classes");
+    ToolProvider.getSystemJavaCompiler()
+        .run(null, null, null, "-proc:none", "-d", "" + classes, "" + flink, "" + job);
+
+    assertThat(reached(classes))
+        .map(name -> name.replaceAll(".*\\$|\\.class", ""))
+        .containsExactlyInAnyOrder("Called", "Inherited", "InALambda", "InAFunction", "ByName");
+  }
+
+  private static Set<String> reached(Path... jars) throws IOException {
+    try (NamedFlinkClasses classes = new NamedFlinkClasses(List.of(jars), "a.b.Job")) {
+      return classes.reached();
+    }
   }
 }

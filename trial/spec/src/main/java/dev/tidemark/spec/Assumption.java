@@ -161,12 +161,12 @@ public enum Assumption {
   SAME_PLAN(
       "the release of Flink that the job is deployed on plans its SQL as the host does",
       "Each minor release of Flink may give the same SQL another plan, with other state and other rows.",
-      "Deploy on a release whose planner Tidemark has: 1.20, 2.1, 2.2 or 2.3."),
+      "Deploy on a release whose planner Tidemark has: 1.20, or 2.1 to 2.4. Or give your release's own jars as `pipeline.flink-jars`."),
   HARMLESS_FLINK_BUGS(
       "bug",
       "the job never meets this bug of Flink's",
       "The release of Flink that the job is deployed on has a bug that the job can meet, and the release that runs trials has mended it.",
-      "Deploy on a release that has the fix, as docs/flink-releases.md lists them, and name it in `pipeline.flink-version`."),
+      "Deploy on a release that has the fix, as docs/flink-releases.md lists them, and name it in `pipeline.flink-version`. Or give your release's own jars as `pipeline.flink-jars`, so that trials run on them."),
   UNREACHED_BOUNDARIES(
       "comparison or rounding",
       "no input in production makes its sides equal, or gives it a tie",

@@ -46,6 +46,7 @@ final class Definition {
           optional("options", TEXTS, "Options that it adds to the pipeline's, or changes."),
           optional("arguments", new ListOf(TEXT), "Its arguments, in the place of the pipeline's."),
           optional("parallelism", PARALLELISM, "Its parallelism, if that is another."),
+          optional("flink-version", TEXT, "The Flink that it is deployed on, if that is another."),
           optional("configuration", TEXTS, "Flink's settings that it adds, or changes."),
           optional("environment", TEXTS, "Its variables, in the place of the pipeline's."),
           optional("files", TEXTS, "Its files, in the place of the pipeline's."));
@@ -86,7 +87,11 @@ final class Definition {
           optional(
               "flink-version",
               TEXT,
-              "The release that the job is deployed on, with its patch. Any 1.x runs on Flink 1.20, and any 2.x on 2.3, but SQL for 2.1 or 2.2 runs on that release. By default the jar decides."),
+              "The release that the job is deployed on, with its patch. It chooses [the Flink that runs trials](flink-releases.md). By default the jar decides."),
+          optional(
+              "flink-jars",
+              new ListOf(TEXT),
+              "[That release's own jars](flink-releases.md#your-own-flink), which then run the trials. A path may end in a glob."),
           optional("configuration", TEXTS, "Flink's settings, with their dotted names."),
           optional(
               "environment",

@@ -26,9 +26,10 @@ public record LoadedSpec(Spec spec, List<Path> jars) {
         spec.withPipeline(spec.pipeline().alone()), spec.pipeline().ownJars(jars));
   }
 
-  /** The jars of this release of this job. */
+  /** The jars of this release of this job, without Flink's own. */
   public List<Path> classPath() {
-    return spec.pipeline().ownJars(spec.logsOrNone().otherThanTheirs(jars));
+    PipelineSpec pipeline = spec.pipeline();
+    return pipeline.jobJars(pipeline.ownJars(spec.logsOrNone().otherThanTheirs(jars)));
   }
 
   /** The job of this name, which is this one or one upstream of it. */

@@ -25,6 +25,7 @@ final class PipelineReader {
         List.of(
             "arguments",
             "flink-version",
+            "flink-jars",
             "configuration",
             "files",
             "bindings",
@@ -74,7 +75,8 @@ final class PipelineReader {
             null,
             null,
             node.at("job").given() ? node.at("job").asInt() : null,
-            keep.isEmpty() ? null : keep);
+            keep.isEmpty() ? null : keep,
+            null);
     Node previous = node.at("previous");
     if (!previous.given()) {
       return pipeline;
@@ -118,7 +120,8 @@ final class PipelineReader {
                 current.tables(),
                 current.job())
             : null,
-        null);
+        null,
+        node.at("flink-version").textOrNull());
   }
 
   static void checkTopics(Node node, Contract contract) {

@@ -1,6 +1,7 @@
 package dev.tidemark.spec;
 
 import dev.tidemark.spec.sql.Script;
+import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.BuildStamps;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param options a Flink job gets each as {@code --name value}, after its arguments
  * @param stages the parallelism of stages that differ from {@code parallelism}
  * @param consumers the versions that are deployed, oldest first; never empty
- * @param flinkVersion the Flink host to run on; if null, the jar decides
+ * @param flinkVersion the Flink that it is deployed on; if null, the jar decides
  * @param configuration Flink's own settings
  * @param environment all the environment variables that the job sees
  * @param files the files that the job may read: their contents in Base64, by the name it opens
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
  * @param whyNoPrevious why there is none though a run asked for one; otherwise null
  * @param job which of the jobs that its main method submits it is, from 1; null if there is one
  * @param keep the entries of its jars that keep their build stamps; null if there are none
+ * @param flinkJars how many of its own jars, at their end, are Flink's; null if it brings none
  */
 public record PipelineSpec(
     String name,
@@ -52,7 +54,8 @@ public record PipelineSpec(
     @Nullable Release previous,
     @Nullable String whyNoPrevious,
     @Nullable Integer job,
-    @Nullable List<String> keep) {
+    @Nullable List<String> keep,
+    @Nullable Integer flinkJars) {
 
   /** The name of the consumer that runs the previous release. */
   public static final String PREVIOUS = "previous";
@@ -86,6 +89,16 @@ public record PipelineSpec(
     return all.subList(0, all.size() - (previous == null ? 0 : previous.jars));
   }
 
+  /** Of the jars of this release, those that the job's classes are loaded from. */
+  public <T> List<T> jobJars(List<T> own) {
+    return own.subList(0, own.size() - (flinkJars == null ? 0 : flinkJars));
+  }
+
+  /** The same, with so many jars of Flink's own after the job's. */
+  PipelineSpec withFlinkJars(int count) {
+    return with(current(), parallelism, consumers, previous, whyNoPrevious, count);
+  }
+
   /** The same pipeline in one version alone, at another default parallelism. */
   public PipelineSpec deployedAs(Consumer version, int tasks) {
     return with(current(), tasks, List.of(version), previous, whyNoPrevious);
@@ -100,6 +113,7 @@ public record PipelineSpec(
 
   /** The same pipeline after this release, in the place of any other. */
   public PipelineSpec after(Release release) {
+    requireOneMajorFlink(release.flinkVersion);
     List<Consumer> versions = new ArrayList<>(consumers);
     versions.removeIf(this::runsPreviousRelease);
     versions.add(0, new Consumer(PREVIOUS, Map.of()));
@@ -113,8 +127,22 @@ public record PipelineSpec(
             environment.equals(release.environment) ? null : release.environment,
             files.equals(release.files) ? null : release.files,
             wiring().equals(release.wiring) ? null : release.wiring,
-            release.terms);
+            release.terms,
+            Objects.equals(flinkVersion, release.flinkVersion) ? null : release.flinkVersion);
     return with(current(), parallelism, List.copyOf(versions), stored, null);
+  }
+
+  /** A trial runs both releases on one Flink, and a jar for Flink 1 does not run on Flink 2. */
+  private void requireOneMajorFlink(@Nullable String then) {
+    if (then != null && flinkVersion != null && !majorOf(then).equals(majorOf(flinkVersion))) {
+      throw new BadInputException(
+          "The previous release runs on Flink %s, and this one on %s. No trial moves between two major versions. Try that savepoint on a cluster, and gate this commit without an upgrade."
+              .formatted(then, flinkVersion));
+    }
+  }
+
+  private static String majorOf(String version) {
+    return version.replaceFirst("\\..*", "");
   }
 
   /** The same pipeline as if no release had come before it. */
@@ -129,6 +157,7 @@ public record PipelineSpec(
     return submittedAs(new Consumer(PREVIOUS, Map.of()))
         .current()
         .withJars(release.jars)
+        .on(release.flinkVersion == null ? flinkVersion : release.flinkVersion)
         .under(release.terms);
   }
 
@@ -193,7 +222,16 @@ public record PipelineSpec(
   private PipelineSpec rewired(Wiring other) {
     Release own =
         new Release(
-            0, entryPoint, options, arguments, configuration, environment, files, other, null);
+            0,
+            entryPoint,
+            options,
+            arguments,
+            configuration,
+            environment,
+            files,
+            other,
+            null,
+            null);
     return with(own, parallelism, consumers, previous, whyNoPrevious);
   }
 
@@ -203,7 +241,16 @@ public record PipelineSpec(
 
   private Release release(Map<String, String> given, Map<String, String> settings) {
     return new Release(
-        0, entryPoint, given, arguments, settings, environment, files, wiring(), null);
+        0,
+        entryPoint,
+        given,
+        arguments,
+        settings,
+        environment,
+        files,
+        wiring(),
+        null,
+        flinkVersion);
   }
 
   private Wiring wiring() {
@@ -220,6 +267,16 @@ public record PipelineSpec(
       List<Consumer> versions,
       @Nullable Release before,
       @Nullable String why) {
+    return with(submitted, tasks, versions, before, why, flinkJars);
+  }
+
+  private PipelineSpec with(
+      Release submitted,
+      int tasks,
+      List<Consumer> versions,
+      @Nullable Release before,
+      @Nullable String why,
+      @Nullable Integer jarsOfFlink) {
     Wiring wired = wiringOf(submitted);
     return new PipelineSpec(
         name,
@@ -242,7 +299,8 @@ public record PipelineSpec(
         before,
         why,
         wired.job,
-        keep);
+        keep,
+        jarsOfFlink);
   }
 
   /**
@@ -253,6 +311,7 @@ public record PipelineSpec(
    * @param files null if they are the pipeline's
    * @param wiring null if it is the pipeline's
    * @param terms null if it must keep the pipeline's contract
+   * @param flinkVersion the Flink that it is deployed on; null if that is the pipeline's
    */
   public record Release(
       int jars,
@@ -263,16 +322,49 @@ public record PipelineSpec(
       @Nullable Map<String, String> environment,
       @Nullable Map<String, String> files,
       @Nullable Wiring wiring,
-      @Nullable FormerTerms terms) {
+      @Nullable FormerTerms terms,
+      @Nullable String flinkVersion) {
+
+    Release on(@Nullable String flink) {
+      return new Release(
+          jars,
+          entryPoint,
+          options,
+          arguments,
+          configuration,
+          environment,
+          files,
+          wiring,
+          terms,
+          flink);
+    }
 
     Release withJars(int count) {
       return new Release(
-          count, entryPoint, options, arguments, configuration, environment, files, wiring, terms);
+          count,
+          entryPoint,
+          options,
+          arguments,
+          configuration,
+          environment,
+          files,
+          wiring,
+          terms,
+          flinkVersion);
     }
 
     public Release under(@Nullable FormerTerms its) {
       return new Release(
-          jars, entryPoint, options, arguments, configuration, environment, files, wiring, its);
+          jars,
+          entryPoint,
+          options,
+          arguments,
+          configuration,
+          environment,
+          files,
+          wiring,
+          its,
+          flinkVersion);
     }
   }
 

@@ -69,8 +69,11 @@ public final class SpecFile {
     Node pipeline = root.at("pipeline");
     List<Path> jars =
         classPath.isEmpty() ? jars(pipeline.at("jars"), spec.pipeline(), folder) : classPath;
+    List<Path> flink = flinkJars(pipeline, folder);
     LoadedSpec own =
-        new LoadedSpec(spec, Stream.concat(logs.jars().stream(), jars.stream()).toList());
+        new LoadedSpec(
+            flink.isEmpty() ? spec : spec.withPipeline(spec.pipeline().withFlinkJars(flink.size())),
+            Stream.of(logs.jars(), jars, flink).flatMap(List::stream).toList());
     PipelineSpec.Release previous = spec.pipeline().previous();
     return previous == null
         ? own
@@ -80,6 +83,17 @@ public final class SpecFile {
                 pipeline.at("previous").at("jars"),
                 spec.pipeline().submittedAs(spec.pipeline().consumers().get(0)),
                 folder));
+  }
+
+  private static List<Path> flinkJars(Node pipeline, SpecFolder folder) {
+    Node jars = pipeline.at("flink-jars");
+    if (!jars.items().isEmpty() && !pipeline.at("flink-version").given()) {
+      throw jars.error("say which release they are of, with 'flink-version'");
+    }
+    return jars.list(jar -> jar.attempt(() -> folder.jars(jar.text()))).stream()
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
   }
 
   private static List<Path> jars(Node jars, PipelineSpec release, SpecFolder folder) {

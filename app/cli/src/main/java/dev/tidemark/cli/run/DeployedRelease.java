@@ -46,7 +46,6 @@ record DeployedRelease(ClusterClient client, Path folder) {
     if (own != null && deployed.label().equals(own.text())) {
       return asBefore(current, deployed);
     }
-    requireOneFlink(deployed, pipeline);
     return isItself(deployed, current)
         ? alone(current, "this very build is the deployed one")
         : after(current, deployed);
@@ -66,23 +65,6 @@ record DeployedRelease(ClusterClient client, Path folder) {
     List<Path> jars = classPathOf(deployed);
     return Builds.submittedAlike(old, current.spec().pipeline())
         && Builds.sameJars(jars, current.classPath(), current.spec().pipeline().stamps());
-  }
-
-  /** A trial runs one Flink, and another writes other state, and plans SQL otherwise. */
-  private static void requireOneFlink(Commit deployed, PipelineSpec next) {
-    String then = SpecJson.read(deployed.spec()).pipeline().flinkVersion();
-    String now = next.flinkVersion();
-    if (then != null && now != null && !withoutPatch(then).equals(withoutPatch(now))) {
-      throw new BadInputException(
-          ("The deployed commit, %s, runs on Flink %s, and this one on %s. No trial moves between"
-                  + " two Flinks. Try that savepoint on a cluster, and gate this commit without"
-                  + " --upgrade-from-deployed.")
-              .formatted(deployed.label(), then, now));
-    }
-  }
-
-  private static String withoutPatch(String version) {
-    return version.replaceFirst("^(\\d+\\.\\d+).*", "$1");
   }
 
   private List<Path> classPathOf(Commit commit) throws IOException {

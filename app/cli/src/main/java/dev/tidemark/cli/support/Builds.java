@@ -43,6 +43,7 @@ public final class Builds {
         loaded.jars().subList(pipeline.ownJars(loaded.jars()).size(), loaded.jars().size());
     boolean itself =
         pipeline.previous() != null
+            && pipeline.previous().flinkVersion() == null
             && versions(pipeline)
                 .contains(
                     pipeline

@@ -1,11 +1,13 @@
 package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
@@ -128,6 +130,46 @@ class OtherFlinkIT {
                 .map(MatchResult::group)
                 .distinct())
         .isEqualTo(bug == null ? List.of() : List.of(bug));
+  }
+
+  @Test
+  void anUpgradeWithinAMajorVersionIsTested() {
+    String sets =
+        "pipeline.flink-version=1.20.5 pipeline.previous.jars=target/flink-json.jar pipeline.previous.flink-version=";
+
+    try (Harness harness = Examples.open("flink-json", "workload.events=2000 " + sets + "1.18")) {
+      assertThat(Examples.verdicts(harness, 3))
+          .allMatch(each -> each.outcome() == Outcome.PASS)
+          .allMatch(each -> each.assumed().toString().contains("production's 1.18 saves"))
+          .anyMatch(each -> each.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS));
+    }
+    assertThatThrownBy(() -> example(sets + "2.0")).hasMessageContaining("two major versions");
+  }
+
+  @Test
+  void sqlThatThePreviousFlinkPlannedIsInconclusive() throws IOException {
+    Verdict verdict =
+        script(
+            "2.3",
+            "INSERT INTO rows_out SELECT * FROM accounts",
+            "pipeline.previous.flink-version=2.2");
+
+    assertThat(verdict.reason()).contains("previous release is deployed on Flink 2.2", "same-plan");
+  }
+
+  @Test
+  void aTeamsOwnFlinkRunsItsTrials() {
+    String jars = "workload.events=2000 pipeline.flink-jars=../../flink/2.2/*.jar ";
+
+    try (Harness own = Examples.open("flink-risk", jars + "pipeline.flink-version=2.2.1")) {
+      Verdict verdict = own.run(1, new Progress());
+
+      assertThat(own.describe().get(0)).isEqualTo("Host: Flink 2.2.1, from pipeline.flink-jars.");
+      assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
+      assertThat(verdict.assumed()).noneMatch(line -> line.key().equals("flink-version"));
+    }
+    assertThatThrownBy(() -> Examples.open("flink-risk", jars + "pipeline.flink-version=2.2.2"))
+        .hasMessageContaining("pipeline.flink-jars has Flink 2.2.1");
   }
 
   private static Verdict example(String sets) {

@@ -27,7 +27,7 @@ class PlannersIT {
       INSERT INTO totals SELECT card, cents FROM payments""";
 
   @ParameterizedTest
-  @ValueSource(strings = {"2.1", "2.2.0"})
+  @ValueSource(strings = {"2.1", "2.2.0", "2.4"})
   void theRightJobPassesAndAWrongOneFails(String release) {
     try (Harness right = open(release, "tidemark.yaml");
         Harness wrong = open(release, "tidemark.yaml", "pipeline.options.bug=sum-distinct")) {

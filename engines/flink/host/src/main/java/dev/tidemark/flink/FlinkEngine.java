@@ -127,7 +127,7 @@ final class FlinkEngine implements Engine {
   @Override
   public void report(Hazards hazards) {
     versions().forEach(version -> version.own().report(hazards));
-    versions.own().own().release().report(spec.assume(), hazards);
+    reportReleases(hazards);
     trial.backends().report(versions(), hazards);
     if (!clusterCopiesState
         && !spec.assume().has(Assumption.HEAP_STATE_BACKEND)
@@ -170,6 +170,14 @@ final class FlinkEngine implements Engine {
                     Assumption.HARMLESS_STATICS,
                     field,
                     "The static field %s %s.".formatted(field, why)));
+  }
+
+  private void reportReleases(Hazards hazards) {
+    versions.own().own().release().report(spec.assume(), hazards);
+    PipelineSpec.Release previous = spec.pipeline().previous();
+    if (previous != null && previous.flinkVersion() != null) {
+      versions().get(0).own().release().reportAsPrevious(previous.flinkVersion(), hazards);
+    }
   }
 
   private static void reportSpareReaders(Dataflow.Stage stage, Hazards hazards) {

@@ -136,7 +136,7 @@ public final class FlinkEngineProvider implements EngineProvider {
     FlinkEngine engine = build(spec, userCode, 0);
     UnusedNames.refuse(spec, engine.versions());
     Set<String> lines = new LinkedHashSet<>();
-    lines.add(release(spec.pipeline().flinkVersion()));
+    lines.add(release(spec.pipeline()));
     lines.add(
         "Real: the job's main method and all its functions, and Flink's tasks, operator chains, partitioners, barrier alignment, watermark valve, window and join operators, operator state and sink operators.");
     lines.add(
@@ -149,11 +149,14 @@ public final class FlinkEngineProvider implements EngineProvider {
     return List.copyOf(lines);
   }
 
-  private static String release(@Nullable String wanted) {
+  private static String release(PipelineSpec pipeline) {
+    String wanted = pipeline.flinkVersion();
     String reason =
         wanted == null
             ? "chosen by the classes that the jars use. pipeline.flink-version chooses another"
-            : "the nearest to the spec's " + wanted;
+            : pipeline.flinkJars() == null
+                ? "the nearest to the spec's " + wanted
+                : "from pipeline.flink-jars";
     return "Host: Flink %s, %s.".formatted(EnvironmentInformation.getVersion(), reason);
   }
 }

@@ -108,4 +108,9 @@ public record AsyncTimers<K>(InternalTimeServiceManager<K> timers, AsyncBackend<
       throws Exception {
     timers.snapshotToRawKeyedState(out, operator);
   }
+
+  /** Flink 2.4 asks this only if it has interrupted a watermark's timers, which no trial does. */
+  public long getReachedWatermark() {
+    return Long.MIN_VALUE;
+  }
 }

@@ -13,7 +13,7 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.apache.flink.streaming.api.operators.InternalTimerService;
 import org.apache.flink.streaming.runtime.operators.asyncprocessing.AsyncKeyOrderedProcessingOperator;
 
-/** The calls that Flink 2 spells in its own way. For SQL they also run on 2.1 and 2.2. */
+/** The calls that Flink 2 spells in its own way. They also run on the jars of 2.1, 2.2 and 2.4. */
 public final class Release {
   /** Whether state can be restored into a version that turns its time to live on or off. */
   public static final boolean MIGRATES_TIME_TO_LIVE = true;

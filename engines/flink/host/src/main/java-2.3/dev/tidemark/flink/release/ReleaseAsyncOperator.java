@@ -1,7 +1,9 @@
 package dev.tidemark.flink.release;
 
 import dev.tidemark.flink.internals.AsyncSettings;
+import java.util.concurrent.CompletableFuture;
 import org.apache.flink.api.common.operators.MailboxExecutor;
+import org.apache.flink.runtime.io.AvailabilityProvider;
 import org.apache.flink.streaming.api.functions.async.AsyncFunction;
 import org.apache.flink.streaming.api.operators.StreamOperatorParameters;
 import org.apache.flink.streaming.api.operators.async.AsyncWaitOperator;
@@ -26,5 +28,13 @@ public abstract class ReleaseAsyncOperator extends AsyncWaitOperator<Object, Obj
         settings.retries(),
         time,
         mailbox);
+  }
+
+  /**
+   * From 2.4 on, a full queue would make the task leave its input unread. A step must read what it
+   * is given, so the operator waits for room when it gets the record, as it does in 2.3.
+   */
+  public CompletableFuture<?> getAvailableFuture() {
+    return AvailabilityProvider.AVAILABLE;
   }
 }

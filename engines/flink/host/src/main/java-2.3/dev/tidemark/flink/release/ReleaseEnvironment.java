@@ -12,4 +12,13 @@ public interface ReleaseEnvironment extends Environment {
 
   @Override
   default void setChannelStateWriter(ChannelStateWriter writer) {}
+
+  /**
+   * Flink asks from 2.2.2 and 2.3.1 on, to see whether a forward edge must deal its records round.
+   * That matters only to a task with several receivers.
+   */
+  default int getWriterConsumerParallelism(int index) {
+    return getWriter(index).getNumberOfSubpartitions()
+        * getTaskInfo().getNumberOfParallelSubtasks();
+  }
 }

@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import org.apache.flink.runtime.checkpoint.channel.InputChannelInfo;
 import org.apache.flink.runtime.io.network.partition.ResultPartitionType;
 import org.apache.flink.runtime.io.network.partition.consumer.IndexedInputGate;
+import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
 
 /** What only Flink 2.3 asks of an input gate. */
 public abstract class ReleaseGate extends IndexedInputGate {
@@ -32,4 +33,9 @@ public abstract class ReleaseGate extends IndexedInputGate {
 
   @Override
   public void setCheckpointingDuringRecoveryEnabled(boolean enabled) {}
+
+  /** Flink asks for this from 2.4 on. */
+  public InputChannel getChannel(InputChannelInfo channel) {
+    return getChannel(channel.getInputChannelIdx());
+  }
 }

@@ -54,6 +54,21 @@ public final class OtherRelease {
         .toList();
   }
 
+  /** The previous release runs on the host too, whatever it is deployed on. Its bugs are past. */
+  public void reportAsPrevious(String then, Hazards hazards) {
+    if (!host.equals(then)) {
+      hazards.trusted(
+          "previous.flink-version",
+          "production's %s saves and restores state as Flink %s does".formatted(then, host));
+    }
+    if (hasSql && isAnotherMinor(then)) {
+      hazards.notModelled(
+          Assumption.SAME_PLAN,
+          "The previous release is deployed on Flink %s, and Flink %s planned its SQL."
+              .formatted(then, host));
+    }
+  }
+
   public void report(Assume assume, Hazards hazards) {
     if (!host.equals(deployed)) {
       hazards.trusted(

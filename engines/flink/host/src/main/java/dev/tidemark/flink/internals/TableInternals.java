@@ -79,7 +79,11 @@ public final class TableInternals {
         .forEach((type, counter) -> Reflection.<AtomicInteger>get(load(type), counter).set(0));
     Object generator = get(load("planner.codegen.CodeGenUtils$"), "MODULE$");
     Reflection.<AtomicLong>get(generator, "nameCounter").set(0);
-    Reflection.<AtomicLong>get(load("codesplit.CodeSplitUtil"), "COUNTER").set(0);
+    // Flink 2.4 resets this one itself, and keeps it by thread.
+    Object splits = get(load("codesplit.CodeSplitUtil"), "COUNTER");
+    if (splits instanceof AtomicLong shared) {
+      shared.set(0);
+    }
     compileFor(userCode);
     Map<?, Class<?>> kept =
         get(get(load("runtime.generated.CompileUtils"), "COMPILED_CLASS_CACHE"), "localCache");

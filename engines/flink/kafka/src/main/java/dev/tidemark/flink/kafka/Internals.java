@@ -24,7 +24,7 @@ final class Internals {
         .orElseThrow(
             () ->
                 new EngineFailure(
-                    "%s has no %s. Use a version of flink-connector-kafka from 3.0 to 5.0."
+                    "%s has no %s. Use a version of flink-connector-kafka from 3.0 to 5.1."
                         .formatted(owner.getClass().getName(), name)));
   }
 

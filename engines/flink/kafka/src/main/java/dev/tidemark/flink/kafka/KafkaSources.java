@@ -47,7 +47,7 @@ final class KafkaSources {
 
   static EngineFailure unsupportedVersion(ReflectiveOperationException e) {
     return new EngineFailure(
-        "The job's Kafka connector is not of a version from 3.0 to 5.0: " + e, e);
+        "The job's Kafka connector is not of a version from 3.0 to 5.1: " + e, e);
   }
 
   static boolean hasStoppingOffsets(Object source) {
