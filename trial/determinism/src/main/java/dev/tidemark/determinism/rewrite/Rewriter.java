@@ -52,6 +52,10 @@ public final class Rewriter {
   public static Result pipeline(byte[] compiled, Plans plans) {
     byte[] classFile = HikariHandOff.queued(NewerClasses.loadable(compiled));
     ClassReader reader = new ClassReader(classFile);
+    if (reader.getClassName().endsWith(RegistryCacheHits.CLASS)) {
+      classFile = RegistryCacheHits.notedOnce(reader);
+      reader = new ClassReader(classFile);
+    }
     if (Plans.isLogging(reader.getClassName().replace('/', '.'))) {
       return new Result(trusted(classFile, plans), NONE, false);
     }
