@@ -41,13 +41,19 @@ final class ArchiveReader {
     }
   }
 
-  void readPane(SlotArray saved) throws IOException {
+  /**
+   * @param whole whether all of its keys are this task's
+   */
+  void readPane(SlotArray saved, boolean whole) throws IOException {
     nextChunkIfDue();
     boolean hasEntries = in.readBoolean();
     Object namespace =
         Sessions.areIn(saved)
             ? Sessions.NAMESPACE
             : layout.namespaces(in.readShort()).deserialize(in);
+    if (whole && !hasEntries && fitsAsItIs(saved) && slots.adopt(namespace, saved)) {
+      return;
+    }
     int[] newSlots = new int[saved.used];
     Pane[] newPanes = new Pane[saved.used];
     for (int slot = 0; slot < saved.used; slot++) {
@@ -74,6 +80,10 @@ final class ArchiveReader {
     }
   }
 
+  private boolean fitsAsItIs(SlotArray saved) {
+    return !tables.isEmpty() && saved.holdOnlyNumbers(tables.get(0).numberKind());
+  }
+
   /** Makes the slot's key the current one, or skips the slot if it is another task's. */
   private boolean readKey(SlotArray saved, int slot, boolean hasEntry) throws IOException {
     int rest = 0;
@@ -92,7 +102,7 @@ final class ArchiveReader {
       in.skipBytesToRead(rest);
       return false;
     }
-    slots.setKey(inWords ? (Object) saved.keyBits(slot) : layout.keys().deserialize(in));
+    slots.setKey(inWords ? saved.key(slot) : layout.keys().deserialize(in));
     return true;
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.storage;
 
+import dev.tidemark.flink.lineage.CellSerializer;
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.util.StateMigrationException;
@@ -16,6 +17,12 @@ record Column(String name, Format namespaceFormat, Format valueFormat) {
 
   TypeSerializer<Object> values() {
     return valueFormat.serializer();
+  }
+
+  int numberKind() {
+    return (Object) values() instanceof CellSerializer<?> cells
+        ? NumberKind.writtenBy(cells.values())
+        : NumberKind.NONE;
   }
 
   static int placeOf(String name, List<Column> columns) {

@@ -21,6 +21,10 @@ final class KeyIndex {
     return slots <= MOST_SLOTS_WITHOUT ? NONE : new int[Integer.highestOneBit(slots - 1) << 2];
   }
 
+  static boolean hasRoomFor(int[] index, int slots) {
+    return index.length >= 2 * slots;
+  }
+
   /** Takes a key as a slot holds it. */
   static int find(int[] index, SlotArray slots, long bits, @Nullable Object key, long start) {
     if (index.length == 0) {

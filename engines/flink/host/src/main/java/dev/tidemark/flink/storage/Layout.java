@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.core.memory.DataInputView;
 import org.apache.flink.core.memory.DataOutputView;
 
@@ -20,6 +21,17 @@ record Layout(Format keyFormat, int keyGroups, List<Column> tables, List<Column>
   TypeSerializer<Object> namespaces(int column) {
     return (column < tables.size() ? tables.get(column) : services.get(column - tables.size()))
         .namespaces();
+  }
+
+  /**
+   * Whether these slots would come back from bytes just as they are, as the millions of ids in a
+   * deduplication would. They then hold no object of the job's.
+   */
+  boolean isPlain(SlotArray slots) {
+    return ((Object) keys() instanceof StringSerializer
+            || NumberKind.writtenBy(keys()) == NumberKind.LONG)
+        && !tables.isEmpty()
+        && slots.holdOnlyNumbers(tables.get(0).numberKind());
   }
 
   void write(DataOutputView out) throws IOException {

@@ -80,6 +80,30 @@ final class Pane extends SlotArray {
     return share();
   }
 
+  /**
+   * Takes over saved slots that {@link #holdOnlyNumbers hold only numbers}, in a new pane. It ends
+   * up as if they had been added one by one.
+   */
+  void adopt(SlotArray saved) {
+    int capacity = capacity();
+    while (capacity < saved.used) {
+      capacity = grown(capacity);
+    }
+    width = saved.width;
+    places = saved.places;
+    refsPerSlot = saved.refsPerSlot;
+    used = saved.used;
+    slotsInUse = used;
+    words = new long[capacity * width];
+    System.arraycopy(saved.words, 0, words, 0, used * width);
+    refs = refsPerSlot == 0 ? NO_REFS : new Object[capacity * refsPerSlot];
+    for (int slot = 0; slot < used && refsPerSlot > 0; slot++) {
+      refs[slot * refsPerSlot] = saved.refs[slot * refsPerSlot];
+    }
+    texts = saved.texts;
+    makeIndex();
+  }
+
   private void beforeChange(int slot) {
     if (slot < sharedSlots) {
       resize(Math.min(capacity(), used + used / 16 + 1));
@@ -146,10 +170,23 @@ final class Pane extends SlotArray {
     return place == KeyTexts.UNFIT ? key : texts;
   }
 
+  private static int grown(int capacity) {
+    return capacity < 256
+        ? capacity * 4
+        : capacity < 4_096 ? capacity * 2 : capacity + capacity / 2;
+  }
+
   private void makeRoom() {
     if (used <= KeyIndex.MOST_SLOTS_WITHOUT || slotsInUse >= used - used / 4) {
-      resize(used < 256 ? used * 4 : used < 4_096 ? used * 2 : used + used / 2);
+      resize(grown(used));
     }
+    if (slotsInUse < used || !KeyIndex.hasRoomFor(index, capacity())) {
+      makeIndex();
+    }
+  }
+
+  /** Frees the empty slots, and enters the others. */
+  private void makeIndex() {
     index = KeyIndex.withRoomFor(capacity());
     for (int slot = used - 1; slot >= 0; slot--) {
       if (flags(slot) != 0 || !hasIndex()) {

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One operator's slots at a barrier. Most are never restored, so their objects become bytes only
- * when one is. Their words stay as they are.
+ * when one is. Their words stay as they are, and so do the keys of a {@link Layout#isPlain plain}
+ * pane.
  *
  * <pre>
  * bytes  layout, then for each pane: header, then an entry for each slot in use
@@ -29,13 +30,15 @@ final class SlotArchive {
 
   private final List<SlotArray> words = new ArrayList<>();
   private final List<byte[]> chunks = new ArrayList<>();
+  private final KeyGroupRange written;
   private final Layout layout;
   private @Nullable List<Slots.Saved> unwritten;
 
   /** A serializer's failure is kept for the task that restores. */
   private @Nullable Exception failure;
 
-  SlotArchive(List<Slots.Saved> panes, Layout layout) {
+  SlotArchive(List<Slots.Saved> panes, KeyGroupRange written, Layout layout) {
+    this.written = written;
     this.unwritten = panes;
     this.layout = layout;
   }
@@ -65,14 +68,16 @@ final class SlotArchive {
     if (column < 0) {
       return;
     }
-    words.add(slots.withoutObjects());
+    boolean plain = layout.isPlain(slots);
+    boolean hasEntries = slots.refsPerSlot > 0 && !plain;
+    words.add(plain ? slots : slots.withoutObjects());
     cutIfFull(out);
-    out.writeBoolean(slots.refsPerSlot > 0);
+    out.writeBoolean(hasEntries);
     if (!Sessions.areIn(slots)) {
       out.writeShort(column);
       layout.namespaces(column).serialize(namespace, out);
     }
-    for (int slot = 0; slots.refsPerSlot > 0 && slot < slots.used; slot++) {
+    for (int slot = 0; hasEntries && slot < slots.used; slot++) {
       if (slots.flags(slot) != 0) {
         cutIfFull(out);
         int lengthAt = out.length();
@@ -131,7 +136,7 @@ final class SlotArchive {
     }
     ArchiveReader reader = new ArchiveReader(chunks, range, storage, userCode);
     for (SlotArray pane : words) {
-      reader.readPane(pane);
+      reader.readPane(pane, range.equals(written));
     }
   }
 }

@@ -111,6 +111,15 @@ class SlotArray {
     return numbers;
   }
 
+  /** Whether every slot has a plain number of this kind, and neither a cell nor a timer. */
+  final boolean holdOnlyNumbers(int kind) {
+    int unlike = 0;
+    for (int slot = 0; slot < used; slot++) {
+      unlike |= (flags(slot) & ~(NumberKind.MARKED << KIND_SHIFT)) ^ kind << KIND_SHIFT;
+    }
+    return kind != NumberKind.NONE && unlike == 0 && !Sessions.areIn(this);
+  }
+
   /** Zero if the slot is empty. */
   final int flags(int slot) {
     return (int) words[slot * width + FLAGS];

@@ -194,7 +194,7 @@ public final class SlotStorage<K> implements Storage<K> {
     packLastNumber();
     Layout layout =
         new Layout(Format.of(keys), keyGroups, List.copyOf(tables), List.copyOf(services));
-    SlotArchive archive = new SlotArchive(slots.asTheyAre(), layout);
+    SlotArchive archive = new SlotArchive(slots.asTheyAre(), range, layout);
     snapshots.barrierPassed();
     return DoneFuture.of(SnapshotResult.of(new SlotSnapshot(range, archive)));
   }

@@ -3,10 +3,8 @@ package dev.tidemark.flink.storage;
 import static dev.tidemark.flink.storage.KeyIndex.ABSENT;
 
 import dev.tidemark.flink.lineage.Cell;
-import dev.tidemark.flink.lineage.CellSerializer;
 import dev.tidemark.flink.lineage.SpentMark;
 import java.util.Map;
-import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.jspecify.annotations.Nullable;
 
 /** One table's column of the slots. */
@@ -29,11 +27,12 @@ final class SlotTable<N, V> implements Table<N, V> {
     this.slots = slots;
     this.snapshots = snapshots;
     this.place = place;
-    TypeSerializer<?> cells = column.values();
-    numberKind =
-        place == 0 && cells instanceof CellSerializer<?> format
-            ? NumberKind.writtenBy(format.values())
-            : NumberKind.NONE;
+    numberKind = place == 0 ? column.numberKind() : NumberKind.NONE;
+  }
+
+  /** The kind of the values that it keeps in the words of its slots. */
+  int numberKind() {
+    return numberKind;
   }
 
   @Override

@@ -224,6 +224,17 @@ final class Slots {
     return slot;
   }
 
+  /** Makes saved slots the pane of a namespace, and returns false if that has one already. */
+  boolean adopt(Object namespace, SlotArray saved) {
+    if (isSession(namespace) || panes.get(namespace) != null) {
+      return false;
+    }
+    panes.add(namespace).adopt(saved);
+    pane = noPane;
+    slot = NOT_LOOKED_UP;
+    return true;
+  }
+
   /** Drops a pane if it is empty. */
   void release(Pane used) {
     if (used.isEmpty() && !used.isDropped()) {

@@ -16,6 +16,7 @@ import org.apache.flink.api.common.typeutils.base.StringSerializer;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
 import org.apache.flink.runtime.state.ttl.TtlValue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -62,6 +63,51 @@ class PackedSlotsTest {
       each.getKey().restoreInto(restored, getClass().getClassLoader());
       assertThat(contents(restored).equals(each.getValue())).as("a snapshot").isTrue();
     }
+  }
+
+  @Test
+  void idsThatAreRestoredAsTheyLieGrowApartFromTheirSnapshot_andCanBeDivided() throws Exception {
+    SlotStorage<String> storage = empty();
+    Map<Where, Kept> model = new HashMap<>();
+    addIds(storage, 0, Pane.MANY_KEYS + 500, model);
+    SlotSnapshot first = snapshotOf(storage);
+
+    Map<Where, Kept> ofTheHeir = new HashMap<>(model);
+    SlotStorage<String> heir = restored(first, KeyGroupRange.of(0, 7));
+    addIds(heir, Pane.MANY_KEYS, Pane.MANY_KEYS + 2_000, ofTheHeir);
+    addIds(storage, -2_000, 0, new HashMap<>());
+
+    assertThat(contents(restored(first, KeyGroupRange.of(0, 7))).equals(model)).isTrue();
+    SlotSnapshot second = snapshotOf(heir);
+    Map<Where, Kept> lower = contents(restored(second, KeyGroupRange.of(0, 2)));
+    Map<Where, Kept> both = contents(restored(second, KeyGroupRange.of(3, 7)));
+    assertThat(lower.size() + both.size()).isEqualTo(ofTheHeir.size());
+    both.putAll(lower);
+    assertThat(both.equals(ofTheHeir)).isTrue();
+  }
+
+  private static void addIds(SlotStorage<String> storage, int from, int to, Map<Where, Kept> model)
+      throws Exception {
+    Table<Integer, TtlValue<Boolean>> table = table(storage);
+    for (int id = from; id < to; id++) {
+      Cell<TtlValue<Boolean>> cell = new Cell<>(new TtlValue<>(true, (long) id + to));
+      SpentMark.putOn(cell, id, to);
+      model.put(new Where(keyOf(id), 0), kept(cell));
+      storage.setKey(keyOf(id));
+      table.put(0, cell);
+    }
+  }
+
+  private static SlotSnapshot snapshotOf(SlotStorage<String> storage) throws Exception {
+    return (SlotSnapshot) storage.snapshot(0, 0, null, null).get().getJobManagerOwnedSnapshot();
+  }
+
+  private SlotStorage<String> restored(SlotSnapshot snapshot, KeyGroupRange range)
+      throws Exception {
+    SlotStorage<String> storage = new SlotStorage<>(StringSerializer.INSTANCE, range, 8);
+    ((SlotSnapshot) snapshot.getIntersection(range))
+        .restoreInto(storage, getClass().getClassLoader());
+    return storage;
   }
 
   private static String keyOf(int id) {
