@@ -5,16 +5,11 @@ import static dev.tidemark.flink.internals.Reflection.get;
 
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
-import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.math.BigDecimal;
-import java.time.Instant;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.jspecify.annotations.Nullable;
 
@@ -24,10 +19,7 @@ import org.jspecify.annotations.Nullable;
  * says that Avro would give an equal one. Avro itself copies every other, and the first record.
  */
 final class AvroCopier implements Copier {
-  private static final String AVRO = "org.apache.avro.";
-
-  /** Far from where microseconds overflow. */
-  private static final long MOST_SECONDS = 1_000_000_000_000L;
+  static final String AVRO = "org.apache.avro.";
 
   private final TypeSerializer<Object> flinks;
   private @Nullable Copier records;
@@ -68,22 +60,19 @@ final class AvroCopier implements Copier {
     }
     Object schema = get(flinks, "runtimeSchema");
     List<Object> fields = call(schema, "getFields");
-    List<Copier> values = fields.stream().map(field -> ofValues(call(field, "schema"))).toList();
+    Object avro = get(flinks, "avroData");
+    List<AvroField> values =
+        fields.stream().map(field -> AvroField.of(avro, call(field, "schema"))).toList();
     if (generic) {
-      return ofGeneric(type, schema, values.toArray(Copier[]::new));
+      return ofGeneric(type, schema, values.toArray(AvroField[]::new));
     }
     Map<Field, Copier> parts = new LinkedHashMap<>();
     List<Object> names = fields.stream().map(field -> call(field, "name")).toList();
     for (Field field : type.getDeclaredFields()) {
       if (names.contains(field.getName()) && !Modifier.isStatic(field.getModifiers())) {
-        Copier copier = values.get(names.indexOf(field.getName()));
-        boolean shared =
-            isAlwaysShared(
-                field,
-                get(copy, field.getName()),
-                call(fields.get(names.indexOf(field.getName())), "schema"));
-        parts.put(
-            field, shared ? Copiers.SHARED : value -> checked(field, value, copier.copy(value)));
+        int place = names.indexOf(field.getName());
+        boolean shared = isAlwaysShared(field, get(copy, field.getName()), values.get(place));
+        parts.put(field, shared ? Copiers.SHARED : values.get(place).inA(field.getType()));
       }
     }
     return parts.size() < fields.size()
@@ -91,20 +80,14 @@ final class AvroCopier implements Copier {
         : Copiers.byConstructor(type, flinks, made -> PojoCopier.of(flinks, made, parts));
   }
 
-  @SuppressWarnings("ReferenceEquality")
-  private static @Nullable Object checked(
-      Field field, @Nullable Object value, @Nullable Object copy) {
-    return copy == value ? value : field.getType().cast(copy);
-  }
-
   /** If one string or symbol is shared then all are, and none need be fetched to see its class. */
-  private boolean isAlwaysShared(Field field, @Nullable Object sample, Object schema) {
+  private static boolean isAlwaysShared(Field field, @Nullable Object sample, AvroField values) {
     Class<?> type = field.getType();
     Object any = type == String.class ? "" : type.isEnum() ? sample : null;
-    return any != null && unchangedBy(get(flinks, "avroData"), schema).test(any);
+    return any != null && values.shares(any);
   }
 
-  private Copier ofGeneric(Class<?> type, Object schema, Copier[] copiers) {
+  private Copier ofGeneric(Class<?> type, Object schema, AvroField[] copiers) {
     Constructor<?> constructor =
         Arrays.stream(type.getConstructors())
             .filter(each -> each.getParameterCount() == 1)
@@ -124,72 +107,5 @@ final class AvroCopier implements Copier {
       }
       return to;
     };
-  }
-
-  private Copier ofValues(Object schema) {
-    Object avro = get(flinks, "avroData");
-    Predicate<Object> unchanged = unchangedBy(avro, schema);
-    Method deepCopy = Reflection.method(avro.getClass(), "deepCopy", 2);
-    return value ->
-        value == null || unchanged.test(value)
-            ? value
-            : Reflection.invoke(deepCopy, avro, schema, value);
-  }
-
-  private static Predicate<Object> unchangedBy(Object avro, Object schema) {
-    Object logical = call(schema, "getLogicalType");
-    if (logical != null) {
-      return unchangedByConversion(avro, logical);
-    }
-    return switch (kindOf(schema)) {
-      case "STRING" -> value -> value instanceof String;
-      case "LONG" -> value -> value instanceof Long;
-      case "INT" -> value -> value instanceof Integer;
-      case "DOUBLE" -> value -> value instanceof Double;
-      case "FLOAT" -> value -> value instanceof Float;
-      case "BOOLEAN" -> value -> value instanceof Boolean;
-      case "ENUM" -> {
-        List<String> symbols = call(schema, "getEnumSymbols");
-        Object made = call(avro, "createEnum", symbols.get(0), schema);
-        yield value -> made instanceof Enum<?> && value.getClass() == made.getClass();
-      }
-      case "UNION" -> {
-        List<Object> branches = new ArrayList<>(Reflection.<List<Object>>call(schema, "getTypes"));
-        branches.removeIf(branch -> kindOf(branch).equals("NULL"));
-        yield branches.size() == 1 ? unchangedBy(avro, branches.get(0)) : value -> false;
-      }
-      default -> value -> false;
-    };
-  }
-
-  private static Predicate<Object> unchangedByConversion(Object avro, Object logical) {
-    String name = call(logical, "getName");
-    if (name.equals("decimal") && converts(avro, BigDecimal.class, logical)) {
-      int scale = call(logical, "getScale");
-      int digits = call(logical, "getPrecision");
-      return value ->
-          value instanceof BigDecimal number
-              && number.scale() == scale
-              && number.precision() <= digits;
-    }
-    if (name.matches("timestamp-(millis|micros)") && converts(avro, Instant.class, logical)) {
-      int nanos = name.endsWith("millis") ? 1_000_000 : 1_000;
-      return value ->
-          value instanceof Instant time
-              && time.getNano() % nanos == 0
-              && Math.abs(time.getEpochSecond()) < MOST_SECONDS;
-    }
-    boolean raw = name.startsWith("timestamp-") && !converts(avro, Long.class, logical);
-    return value -> raw && value instanceof Long;
-  }
-
-  /** Whether a conversion of Avro's own is registered. */
-  private static boolean converts(Object avro, Class<?> type, Object logical) {
-    Object conversion = call(avro, "getConversionByClass", type, logical);
-    return conversion != null && conversion.getClass().getName().contains(AVRO);
-  }
-
-  private static String kindOf(Object schema) {
-    return Reflection.<Enum<?>>call(schema, "getType").name();
   }
 }

@@ -22,6 +22,8 @@ public final class Copiers {
   /** Flink's serializer hands such a value back too, but its cast reads the object. */
   static final Copier SHARED = value -> value;
 
+  private static final Object[] NO_ARGUMENTS = {};
+
   private Copiers() {}
 
   /** Does what the serializer's {@code copy} does. */
@@ -84,6 +86,10 @@ public final class Copiers {
       }
       return to;
     };
+  }
+
+  static Object newInstance(Constructor<?> constructor) {
+    return newInstance(constructor, NO_ARGUMENTS);
   }
 
   static Object newInstance(Constructor<?> constructor, Object... arguments) {

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.internals;
 
+import java.lang.reflect.Field;
 import java.util.function.BiFunction;
 import java.util.function.LongSupplier;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -32,6 +33,7 @@ public final class KeyedInternals {
   /** For an open window operator: the last time of the window that its trigger was asked about. */
   public static LongSupplier firingWindowOf(AbstractStreamOperator<?> operator) {
     Object context = Reflection.get(operator, "triggerContext");
-    return () -> Reflection.<Window>get(context, "window").maxTimestamp();
+    Field window = Reflection.field(context.getClass(), "window");
+    return () -> Reflection.<Window>read(window, context).maxTimestamp();
   }
 }

@@ -19,6 +19,14 @@ final class Reflection {
         }
       };
 
+  private static final ClassValue<Map<String, Method>> METHODS =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Method> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
   private Reflection() {}
 
   static <T> T get(Object owner, String name) {
@@ -39,6 +47,12 @@ final class Reflection {
   }
 
   static Method method(Class<?> type, String name, int arguments) {
+    return METHODS
+        .get(type)
+        .computeIfAbsent(name + "/" + arguments, unused -> find(type, name, arguments));
+  }
+
+  private static Method find(Class<?> type, String name, int arguments) {
     for (Method method : type.getMethods()) {
       if (method.getName().equals(name) && method.getParameterCount() == arguments) {
         method.setAccessible(true);

@@ -5,7 +5,6 @@ import dev.tidemark.flink.doubt.TracedOperator;
 import dev.tidemark.flink.retrace.Likeness;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.flink.metrics.Counter;
 import org.apache.flink.metrics.SimpleCounter;
@@ -314,21 +313,28 @@ final class RecordTracer extends Tracer {
       ties = candidates.size();
     }
     if (ties > 1 && register.probe != null) {
-      long timestamp = candidates.get(first).mark.timestamp;
-      List<Integer> tied =
-          IntStream.range(0, candidates.size())
-              .filter(i -> candidates.get(i).mark.timestamp == timestamp)
-              .boxed()
-              .toList();
-      int closest = Likeness.closest(tied.stream().map(i -> candidates.get(i).value).toList(), row);
+      int closest = closestOfItsTime(candidates, candidates.get(first).mark.timestamp, row);
       if (closest >= 0) {
-        return tied.get(closest);
+        return closest;
       }
     }
     if (ties > 1) {
       register.doubts().tie(operator);
     }
     return first;
+  }
+
+  private static int closestOfItsTime(List<Held> candidates, long timestamp, @Nullable Object row) {
+    int[] places = new int[candidates.size()];
+    List<@Nullable Object> tied = new ArrayList<>(places.length);
+    for (int i = 0; i < places.length; i++) {
+      if (candidates.get(i).mark.timestamp == timestamp) {
+        places[tied.size()] = i;
+        tied.add(candidates.get(i).value);
+      }
+    }
+    int closest = Likeness.closest(tied, row);
+    return closest < 0 ? closest : places[closest];
   }
 
   @SuppressWarnings("ReferenceEquality")

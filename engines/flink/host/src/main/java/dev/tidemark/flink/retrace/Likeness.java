@@ -28,13 +28,14 @@ public final class Likeness {
 
   private static int closest(
       List<? extends @Nullable Object> records, @Nullable Object row, int lead) {
-    RecordValues made = RecordValues.of(row, 0);
+    ValueHashes hashes = new ValueHashes();
+    RecordValues made = hashes.of(row, 0);
     int closest = -1;
     long most = Integer.MIN_VALUE;
     long second = Integer.MIN_VALUE;
     long whole = 0;
     for (int place = 0; place < records.size(); place++) {
-      RecordValues values = RecordValues.of(records.get(place), 0);
+      RecordValues values = hashes.of(records.get(place), 0);
       long shared = made.sharedWith(values);
       if (shared > most) {
         closest = place;

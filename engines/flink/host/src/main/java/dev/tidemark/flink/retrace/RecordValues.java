@@ -1,6 +1,5 @@
 package dev.tidemark.flink.retrace;
 
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,21 +12,18 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("ArrayRecordComponent") // Two are never compared as records.
 record RecordValues(long whole, long[] sorted, long[] times) {
   static RecordValues of(@Nullable Object record, long timestamp) {
-    ValueHashes hashes = new ValueHashes(record, timestamp);
-    long[] all = hashes.all();
-    long whole = 0;
-    for (long each : all) {
-      whole = whole * ValueHashes.FACTOR + each;
-    }
-    Arrays.sort(all);
-    return new RecordValues(whole, all, hashes.times);
+    return new ValueHashes().of(record, timestamp);
   }
 
   /** How many of this record's values the other has too. */
   long sharedWith(RecordValues other) {
     long shared = 0;
+    int at = 0;
     for (long each : sorted) {
-      shared += Arrays.binarySearch(other.sorted, each) >= 0 ? 1 : 0;
+      while (at < other.sorted.length && other.sorted[at] < each) {
+        at++;
+      }
+      shared += at < other.sorted.length && other.sorted[at] == each ? 1 : 0;
     }
     return shared;
   }

@@ -18,16 +18,17 @@ import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Walks one record, and hashes the text of each plain value in it. */
+/** Walks one record after another, and hashes the text of each plain value in it. */
 final class ValueHashes {
-  static final long FACTOR = 0x9E3779B97F4A7C15L;
+  private static final long FACTOR = 0x9E3779B97F4A7C15L;
 
   private static final int MAX_DEPTH = 6;
   private static final int SHORTEST_TIME = 10;
+  private static final int LONGEST_NUMBER = 19;
+  private static final long[] NO_TIMES = {};
+  private static final String EPOCHS_TEXT = Instant.EPOCH.toString();
 
-  /** Seconds or less since 1970, or an ISO date with a time. */
-  private static final Pattern TIME =
-      Pattern.compile("\\d{10,19}|\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d.*");
+  private static final Pattern ISO_TIME = Pattern.compile("\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d.*");
 
   /** A value within a record that is still text, such as JSON or CSV. */
   private static final Pattern TOKEN = Pattern.compile("[^\\s\",;|{}\\[\\]:=][^\\s\",;|{}\\[\\]]*");
@@ -53,24 +54,35 @@ final class ValueHashes {
         }
       };
 
-  private long[] all = new long[16];
+  private long[] all = new long[32];
   private int count;
-  long[] times = {};
+  private long[] times = NO_TIMES;
 
   /** The fields whose first value is yet to come. */
   private final long[] prefixes = new long[MAX_DEPTH];
 
   private int waiting;
 
-  ValueHashes(@Nullable Object record, long timestamp) {
+  /** Records that are compared mostly have one time, whose text is dear to make. */
+  private Instant lastInstant = Instant.EPOCH;
+
+  private String lastInstantsText = EPOCHS_TEXT;
+
+  RecordValues of(@Nullable Object record, long timestamp) {
+    count = 0;
+    waiting = 0;
+    times = NO_TIMES;
     collect(record, MAX_DEPTH);
     if (times.length == 0) {
       add(Long.toString(timestamp), true);
     }
-  }
-
-  long[] all() {
-    return Arrays.copyOf(all, count);
+    long whole = 0;
+    for (int at = 0; at < count; at++) {
+      whole = whole * FACTOR + all[at];
+    }
+    long[] sorted = Arrays.copyOf(all, count);
+    Arrays.sort(sorted);
+    return new RecordValues(whole, sorted, times);
   }
 
   /** Avro's records point to their schema, and many classes keep a hash or size once asked. */
@@ -85,12 +97,16 @@ final class ValueHashes {
   private void collect(@Nullable Object value, int depth) {
     if (value == null || depth == 0) {
       add("", false);
+    } else if (value instanceof String text) {
+      addWithItsParts(text);
     } else if (value instanceof byte[] bytes) {
       addWithItsParts(new String(bytes, StandardCharsets.ISO_8859_1));
     } else if (value instanceof Number || value instanceof Enum<?> || value instanceof Boolean) {
       add(value.toString());
-    } else if (value instanceof Instant) {
-      add(value.toString(), true);
+    } else if (value instanceof Instant time) {
+      lastInstantsText = time.equals(lastInstant) ? lastInstantsText : time.toString();
+      lastInstant = time;
+      add(lastInstantsText, true);
     } else if (value instanceof CharSequence) {
       addWithItsParts(value.toString());
     } else if (value instanceof Date date) {
@@ -117,7 +133,7 @@ final class ValueHashes {
   private void addWithItsParts(String text) {
     add(text);
     for (int at = 0; at < text.length(); at++) {
-      if (text.charAt(at) <= ' ' || "\",;|{}[]".indexOf(text.charAt(at)) >= 0) {
+      if (separates(text.charAt(at))) {
         List<String> parts = TOKEN.matcher(text).results().map(MatchResult::group).toList();
         if (parts.size() > 1) {
           parts.forEach(this::add);
@@ -127,12 +143,26 @@ final class ValueHashes {
     }
   }
 
+  private static boolean separates(char next) {
+    return switch (next) {
+      case '"', ',', ';', '|', '{', '}', '[', ']' -> true;
+      default -> next <= ' ';
+    };
+  }
+
   private void add(String text) {
-    add(
-        text,
-        text.length() >= SHORTEST_TIME
-            && Character.isDigit(text.charAt(0))
-            && TIME.matcher(text).matches());
+    add(text, text.length() >= SHORTEST_TIME && looksLikeATime(text));
+  }
+
+  /** Seconds or less since 1970, or an ISO date with a time. */
+  private static boolean looksLikeATime(String text) {
+    int digits = 0;
+    while (digits < text.length() && text.charAt(digits) >= '0' && text.charAt(digits) <= '9') {
+      digits++;
+    }
+    return digits == text.length()
+        ? digits <= LONGEST_NUMBER
+        : digits > 0 && text.charAt(digits) == '-' && ISO_TIME.matcher(text).matches();
   }
 
   private void add(String text, boolean isTime) {

@@ -34,6 +34,9 @@ final class OwnTimers {
 
   private static final String HOST = "dev.tidemark.flink.";
 
+  /** It fetches just enough frames at once: the host's own, Flink's, and those of the job. */
+  private static final StackWalker WALKER = StackWalker.getInstance(Set.of(), 12);
+
   private record Timer(int keyHash, long time) {}
 
   private final Map<String, TimerLine> lines = new TreeMap<>();
@@ -131,16 +134,15 @@ final class OwnTimers {
 
   /** The calls in the job's own code that lead here, or nothing if Flink's code sets the timer. */
   private static String place() {
-    return StackWalker.getInstance()
-        .walk(
-            frames ->
-                frames
-                    .dropWhile(frame -> frame.getClassName().startsWith(HOST))
-                    .limit(MOST_FRAMES)
-                    .dropWhile(OwnTimers::isHosts)
-                    .takeWhile(frame -> !isHosts(frame))
-                    .map(OwnTimers::inWords)
-                    .collect(Collectors.joining(" < ")));
+    return WALKER.walk(
+        frames ->
+            frames
+                .dropWhile(frame -> frame.getClassName().startsWith(HOST))
+                .limit(MOST_FRAMES)
+                .dropWhile(OwnTimers::isHosts)
+                .takeWhile(frame -> !isHosts(frame))
+                .map(OwnTimers::inWords)
+                .collect(Collectors.joining(" < ")));
   }
 
   private static boolean isHosts(StackWalker.StackFrame frame) {
