@@ -108,7 +108,8 @@ final class DemoCommand implements Callable<Integer> {
     String pipeline = loaded.spec().pipeline().name();
     RunStatus run =
         Runs.follow(
-            client, Runs.submit(client, pipeline, new Label(label, null), subject, null, options));
+            client,
+            Runs.submit(client, pipeline, new Label(label, null), subject, null, options, false));
     new History(subject).save(client, run.run());
     // The cluster will be gone, so the command that is shown replays from the spec.
     BinaryOperator<String> command =

@@ -107,6 +107,8 @@ class CiExamplesIT {
       Job mended = job(service, "third", "fix/a", "none").expect(0);
       assertThat(job(service, "third", "fix/a", "none").expect(0).accepted())
           .isEqualTo(mended.accepted());
+      assertThat(job(service, "-nightly", "third", "main", "none").expect(0).accepted())
+          .isNotEqualTo(mended.accepted());
     } finally {
       worker.process().destroy();
       worker.await();
@@ -114,6 +116,11 @@ class CiExamplesIT {
   }
 
   private static Job job(String service, String revision, String branch, String bug)
+      throws Exception {
+    return job(service, "", revision, branch, bug);
+  }
+
+  private static Job job(String service, String kind, String revision, String branch, String bug)
       throws Exception {
     Path checkout = checkOut(service, bug);
     Path client = tidemark.folder.resolve("c/client.yaml");
@@ -131,7 +138,7 @@ class CiExamplesIT {
                 "CI_COMMIT_SHA=" + revision,
                 "CI_COMMIT_REF_NAME=" + branch,
                 "CI_COMMIT_REF_SLUG=" + branch.toLowerCase(Locale.ROOT).replaceAll("\\W", "-")));
-    words.addAll(List.of("sh", "-ec", String.join("\n", commandsOf(service))));
+    words.addAll(List.of("sh", "-ec", String.join("\n", commandsOf(service + kind))));
     String cd = ShellWords.join(List.of("cd", checkout.toString()));
     return new Job(
         service, checkout, tidemark.startPasted(cd + " && exec " + ShellWords.join(words)));
@@ -140,8 +147,8 @@ class CiExamplesIT {
   private static List<String> commandsOf(String service) throws IOException {
     String text = Files.readString(Tidemark.HOME.resolve("deploy/ci/" + service + ".yaml"));
     JsonNode file = Json.MAPPER.valueToTree(new Yaml().load(text));
-    List<String> commands = new ArrayList<>(file.at("/jobs/gate/steps").findValuesAsText("run"));
-    file.at("/tidemark/script").forEach(line -> commands.add(line.asText()));
+    List<String> commands = new ArrayList<>(file.path("jobs").findValuesAsText("run"));
+    file.findPath("script").forEach(line -> commands.add(line.asText()));
     return commands;
   }
 

@@ -125,7 +125,8 @@ public final class Executions {
         false,
         slot.lastWasShared(),
         true,
-        Runtime.version().feature());
+        Runtime.version().feature(),
+        slot.lastReads());
   }
 
   /** A refusal ends the run, so one runner's word is not enough. */

@@ -22,6 +22,7 @@ final class Reporter {
   private final HeldTrials held;
 
   private final EventLoop loop;
+  private final SavedReads savedReads = new SavedReads();
   private long lastMillis;
 
   Reporter(LeaderCalls leader, HeldTrials held, EventLoop loop) {
@@ -79,9 +80,14 @@ final class Reporter {
 
   private CompletableFuture<Boolean> send(
       Report report, Supplier<CompletableFuture<Boolean>> ifRefused) {
+    Report shortened = savedReads.shorten(report);
     return leader
-        .report(report)
-        .thenApply(receipt -> true)
+        .report(shortened)
+        .thenApply(
+            receipt -> {
+              savedReads.note(shortened, receipt);
+              return true;
+            })
         .exceptionallyCompose(
             failure ->
                 LoopLog.unwrapped(failure) instanceof ApiException refusal

@@ -1,11 +1,13 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Divergence;
 import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A slot whose trials run in real runner JVMs. */
 record RunnerSlot(Slot slot) implements TrialSlot {
@@ -33,6 +35,11 @@ record RunnerSlot(Slot slot) implements TrialSlot {
   @Override
   public int lastProcess() {
     return slot.lastProcess();
+  }
+
+  @Override
+  public @Nullable Reads lastReads() {
+    return slot.lastReads();
   }
 
   @Override

@@ -1,9 +1,11 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What running leased trials needs of a {@code Slot}, whose methods say more. */
 public interface TrialSlot {
@@ -17,6 +19,10 @@ public interface TrialSlot {
   int process();
 
   int lastProcess();
+
+  default @Nullable Reads lastReads() {
+    return null;
+  }
 
   long steps();
 

@@ -48,10 +48,30 @@ final class Engines {
     }
   }
 
-  private static synchronized EngineProvider flink(PipelineSpec pipeline, List<Path> jars) {
-    Path hosts = Path.of(System.getProperty("tidemark.home", "."), "flink");
+  /** The jars of the host that {@link #of} would load for a Flink job with these own jars. */
+  static synchronized List<Path> flinkFor(PipelineSpec pipeline, List<Path> jars) {
     try {
-      List<Path> host = RELEASES.computeIfAbsent(hosts, FlinkReleases::new).choose(pipeline, jars);
+      return RELEASES.computeIfAbsent(hosts(), FlinkReleases::new).choose(pipeline, jars);
+    } catch (IOException e) {
+      throw notLoaded(e);
+    }
+  }
+
+  private static Path hosts() {
+    return Path.of(System.getProperty("tidemark.home", "."), "flink");
+  }
+
+  private static RuntimeException notLoaded(Exception cause) {
+    // With no such folder, it is the caller who has named no release.
+    if (Files.isDirectory(hosts())) {
+      throw new MachineFailure("Flink could not be loaded from " + hosts(), cause);
+    }
+    return new BadInputException("Flink could not be loaded from " + hosts() + ": " + cause, cause);
+  }
+
+  private static synchronized EngineProvider flink(PipelineSpec pipeline, List<Path> jars) {
+    try {
+      List<Path> host = flinkFor(pipeline, jars);
       List<Object> key = new ArrayList<>(host);
       // A worker may have dropped a team's jar and fetched it again, into another file.
       for (Path jar : jars.subList(pipeline.jobJars(jars).size(), jars.size())) {
@@ -64,11 +84,7 @@ final class Engines {
       }
       return provider;
     } catch (IOException | ReflectiveOperationException e) {
-      // With no such folder, it is the caller who has named no release.
-      if (Files.isDirectory(hosts)) {
-        throw new MachineFailure("Flink could not be loaded from " + hosts, e);
-      }
-      throw new BadInputException("Flink could not be loaded from " + hosts + ": " + e, e);
+      throw notLoaded(e);
     }
   }
 

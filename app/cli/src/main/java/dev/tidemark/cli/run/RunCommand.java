@@ -129,6 +129,12 @@ public final class RunCommand implements Callable<Integer> {
   boolean failedFirst;
 
   @Option(
+      names = "--no-reuse",
+      description =
+          "With --cluster: runs the trials on these jars, though those of an earlier commit read nothing that differs.")
+  boolean noReuse;
+
+  @Option(
       names = "--upgrade-from-deployed",
       description =
           "With --cluster: takes the pipeline's deployed commit as the previous release of a"
@@ -325,7 +331,8 @@ public final class RunCommand implements Callable<Integer> {
           changes.labelOf(label),
           subject,
           build,
-          options(loaded.spec()));
+          options(loaded.spec()),
+          cluster.isGiven() && !noReuse);
     } catch (ApiException refusal) {
       throw upgrades && refusal.code() == ApiError.Code.CONFLICT
           ? new BadInputException(

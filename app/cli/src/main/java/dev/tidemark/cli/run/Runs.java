@@ -18,12 +18,13 @@ import dev.tidemark.report.text.ProgressText;
 import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.ShortText;
+import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Json;
+import dev.tidemark.worker.runner.ReadsSoFar;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.TimeUnit;
@@ -43,15 +44,26 @@ public final class Runs {
       @Nullable Label label,
       Subject subject,
       Submission.@Nullable Build build,
-      RunOptions options) {
+      RunOptions options,
+      boolean reuses) {
     client.requireUpgraded();
     String id = UUID.randomUUID().toString();
     return client.submit(
         new Submission(
                 pipeline, null, Harness.version(), subject.specJson(), List.of(), options, 0, id)
             .withLabel(label)
-            .withBuild(build),
-        subject.jars().stream().map(Path::of).toList());
+            .withBuild(build)
+            .withHosts(reuses ? hostsOf(subject) : null),
+        subject.paths());
+  }
+
+  /** If no Flink can be chosen here, the run reuses nothing, and the workers say what is wrong. */
+  private static @Nullable String hostsOf(Subject subject) {
+    try {
+      return ReadsSoFar.hostsOf(SpecJson.read(subject.specJson()), subject.paths());
+    } catch (BadInputException unchosen) {
+      return null;
+    }
   }
 
   /** Shows progress until the run ends. The coordinator holds each call until there is news. */

@@ -214,7 +214,9 @@ public final class RunText {
   public static @Nullable String shared(RunStatus run) {
     return run.sharedWith() == null
         ? null
-        : "the seeds and verdicts of " + run.sharedWith() + ", which has the same content";
+        : "the seeds and verdicts of "
+            + run.sharedWith()
+            + ", whose trials read nothing that differs here";
   }
 
   public static String rechecks(RunStatus run) {

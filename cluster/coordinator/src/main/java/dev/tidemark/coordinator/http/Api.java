@@ -337,14 +337,19 @@ public record Api(
   private RunStatus accept(Submission submission, Exchange call) {
     Command.Submit admitted = intake.admit(submission);
     try {
-      return Threads.await(runs.submit(admitted, call.caller()));
+      return submit(admitted, call);
     } catch (ApiException refusal) {
       if (refusal.code() != ApiError.Code.CONFLICT) {
         throw refusal;
       }
       // A rival took the label meanwhile. These jars may be a rebuild of its own.
-      return Threads.await(runs.submit(intake.admit(submission), call.caller()));
+      return submit(intake.admit(submission), call);
     }
+  }
+
+  private RunStatus submit(Command.Submit admitted, Exchange call) {
+    return Threads.await(
+        runs.submit(admitted, earlier -> intake.changes(earlier, admitted), call.caller()));
   }
 
   private Object missing(Exchange call) {

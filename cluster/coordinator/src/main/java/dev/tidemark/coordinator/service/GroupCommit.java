@@ -15,6 +15,7 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -76,6 +77,13 @@ final class GroupCommit {
                         Stream.ofNullable(result.difference())))
             .distinct()
             .mapToLong(String::length)
+            .sum();
+    bytes +=
+        report.results().stream()
+            .map(Report.Result::reads)
+            .filter(Objects::nonNull)
+            .distinct()
+            .mapToLong(reads -> EXECUTION_BYTES + reads.asked().size() * 16L / 3)
             .sum();
     List<Ruling> rulings = scheduler.reported(report);
     Waiting added =

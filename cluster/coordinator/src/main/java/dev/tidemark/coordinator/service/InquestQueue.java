@@ -58,7 +58,7 @@ public final class InquestQueue implements Effects.Listener {
   }
 
   void note(Run run) {
-    run.samples().forEach(seeds -> note(run.plan().commit(), run.plan().harness(), seeds));
+    run.samples().forEach(seeds -> note(run.source().commit(), run.plan().harness(), seeds));
   }
 
   synchronized void note(String commit, String harness, List<Long> seeds) {

@@ -100,7 +100,7 @@ public final class InquestService {
     List<TrialId> samples =
         run.samples().stream()
             .flatMap(List::stream)
-            .map(seed -> new TrialId(status.commitId(), seed))
+            .map(seed -> new TrialId(run.source().commit(), seed))
             .toList();
     if (status.ended()) {
       queue.note(run);

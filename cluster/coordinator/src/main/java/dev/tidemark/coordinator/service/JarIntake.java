@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.artifact.Replicator;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.PipelinePast;
 import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.protocol.jar.JarChanges;
 import dev.tidemark.protocol.jar.JarComparison;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
@@ -16,21 +17,28 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** The part of a submission that reads and copies jars, and so blocks. */
 public final class JarIntake {
+  private static final Logger LOG = LoggerFactory.getLogger(JarIntake.class);
+
   private final Proposer proposer;
   private final Queries queries;
   private final Replicator replicator;
   private final LocalChunks chunks;
   private final VersionService versions;
+  private final JarChanges changes;
   private final JarIndexes indexes = new JarIndexes();
 
   public JarIntake(
@@ -44,6 +52,7 @@ public final class JarIntake {
     this.replicator = replicator;
     this.chunks = chunks;
     this.versions = versions;
+    changes = new JarChanges(chunks::readSomewhere);
   }
 
   /** Refuses what needs no look at the jars' bytes. */
@@ -60,7 +69,7 @@ public final class JarIntake {
     // No run of a newer harness exists before the upgrade, and so none of its verdicts.
     versions.require(
         Collections.max(List.of(ClusterVersion.PREVIOUS, ClusterVersion.of(given.harness()))));
-    if (given.size() != null) {
+    if (given.size() != null || given.hosts() != null) {
       // An older replica would drop it.
       versions.require(ClusterVersion.V0_9);
     }
@@ -91,6 +100,16 @@ public final class JarIntake {
                 past.checked(jar, given.harness())
                     .orElseGet(() -> indexes.checked(jar, given.harness(), chunks::readPinned)))
         .toList();
+  }
+
+  /** Empty if that cannot be told, as when the earlier commit expires meanwhile. */
+  public Optional<Questions> changes(Commit earlier, Command.Submit admitted) {
+    try {
+      return changes.between(earlier.jars(), admitted.submission().jars());
+    } catch (IOException | UncheckedIOException | ApiException | BadInputException e) {
+      LOG.warn("Commit {} lends no verdicts, since its jars cannot be compared", earlier.id(), e);
+      return Optional.empty();
+    }
   }
 
   public CommitIndex index(String commit) {

@@ -8,16 +8,20 @@ import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
+import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
+import dev.tidemark.protocol.reuse.Questions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching and cancelling runs, and marking their commits as deployed. */
@@ -46,8 +50,24 @@ public final class RunService {
 
   /** Takes what {@link JarIntake} has admitted. */
   public CompletableFuture<RunStatus> submit(Command.Submit admitted, Caller caller) {
-    Command share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
-    return change(as(caller, admitted.submission().pipeline(), share));
+    return submit(admitted, commit -> Optional.empty(), caller);
+  }
+
+  /**
+   * The same, for a run that may reuse verdicts. It blocks while jars are compared.
+   *
+   * @param changes tells how a commit's jars differ from the submission's, if it can
+   */
+  public CompletableFuture<RunStatus> submit(
+      Command.Submit admitted, Function<Commit, Optional<Questions>> changes, Caller caller) {
+    Submission submission = admitted.submission();
+    var share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
+    String hosts = submission.hosts();
+    Command command =
+        hosts == null
+            ? share
+            : new Command.Reuse(share, queries.lendersFor(submission, hosts, changes));
+    return change(as(caller, submission.pipeline(), command));
   }
 
   public CompletableFuture<RunStatus> cancel(String run, Caller caller) {

@@ -5,12 +5,14 @@ import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Contests;
 import dev.tidemark.coordinator.state.Findings;
+import dev.tidemark.coordinator.state.Readings;
 import dev.tidemark.coordinator.state.VerdictCodec;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.reuse.Reads;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -32,6 +34,7 @@ public final class SaveEntry {
   private final Set<String> commits = new HashSet<>();
   private final List<Findings.Note> notes = new ArrayList<>();
   private final List<Contests.Note> olderNotes = new ArrayList<>();
+  private final Map<List<Object>, Readings.Note> reads = new LinkedHashMap<>();
 
   /**
    * @param version the cluster's, which says what the entry may hold
@@ -70,6 +73,7 @@ public final class SaveEntry {
       coverage.set(cells.computeIfAbsent(cell, unseen -> cells.size()));
     }
     commits.add(result.commit());
+    noteReads(result);
     executions.add(
         new Command.Execution(
             result.commit(),
@@ -101,6 +105,23 @@ public final class SaveEntry {
       } else {
         olderNotes.add(new Contests.Note(trialOf(result), null));
       }
+    }
+  }
+
+  /**
+   * For the execution that is about to be added. Where a machine cut it short, they say nothing.
+   */
+  private void noteReads(Report.Result result) {
+    Reads read = result.reads();
+    if (read != null
+        && result.verdict().ending().repeatable()
+        && version.isAtLeast(ClusterVersion.V0_9)) {
+      reads
+          .computeIfAbsent(
+              List.of(result.commit(), read),
+              any -> new Readings.Note(result.commit(), read, new ArrayList<>()))
+          .executions()
+          .add(executions.size());
     }
   }
 
@@ -138,8 +159,8 @@ public final class SaveEntry {
             List.copyOf(loaded.values()),
             milestones,
             nowMillis);
-    if (!notes.isEmpty()) {
-      return new Command.Testify(save, notes);
+    if (!notes.isEmpty() || !reads.isEmpty()) {
+      return new Command.Testify(save, notes, List.copyOf(reads.values()));
     }
     return olderNotes.isEmpty() ? save : new Command.Contest(save, olderNotes);
   }

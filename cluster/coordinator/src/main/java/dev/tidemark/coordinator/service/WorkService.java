@@ -16,6 +16,7 @@ import dev.tidemark.protocol.message.SourceRequest;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.Workers;
+import dev.tidemark.protocol.reuse.Reads;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;
@@ -91,7 +92,10 @@ public final class WorkService {
     List<Optional<Receipt.Fate>> leftOut = new ArrayList<>();
     for (Report.Result result : whole.results()) {
       if (whole.worker().harness().equals(harnessOf(result.commit()))) {
-        results.add(result);
+        // A whole fleet sends the same few sets at once, and the log needs each only once.
+        Reads reads = result.reads();
+        results.add(
+            reads == null ? result : result.withReads(queries.shortened(result.commit(), reads)));
         leftOut.add(Optional.empty());
       } else {
         leftOut.add(Optional.of(Receipt.Fate.UNWANTED));

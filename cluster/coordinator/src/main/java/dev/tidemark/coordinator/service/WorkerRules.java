@@ -7,6 +7,8 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.reuse.Questions;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
@@ -93,7 +95,20 @@ final class WorkerRules {
         result.locating(),
         result.sharedRunner(),
         result.provisional(),
-        jdk);
+        jdk,
+        usable(result.reads()));
+  }
+
+  /** A verdict is worth saving without its reads. */
+  private static @Nullable Reads usable(@Nullable Reads reads) {
+    boolean whole =
+        reads != null
+            && reads.asked() != null
+            && reads.asked().size() <= Questions.MOST
+            && reads.hosts() != null
+            && reads.hosts().length() <= Limits.NAME_CHARACTERS
+            && (reads.basis() == null || reads.basis().length() <= Limits.NAME_CHARACTERS);
+    return whole ? reads : null;
   }
 
   private static Verdict check(Verdict verdict) {

@@ -93,8 +93,8 @@ final class Builds {
         .filter(
             other ->
                 Findings.areUndecided(rows, other)
-                    || Sharing.runsOf(rows, other)
-                        .anyMatch(run -> run.hasFailure() || run.tally.alarms.trials > 0));
+                    || Sharing.runsOf(rows, other).anyMatch(Run::isSpoilt)
+                    || Lenders.spoiltRuns(rows, other).findAny().isPresent());
   }
 
   /** Whether the other commit tested an upgrade that this one does not. */

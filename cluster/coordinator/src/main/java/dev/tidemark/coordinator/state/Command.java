@@ -1,5 +1,6 @@
 package dev.tidemark.coordinator.state;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.protocol.message.ApiError;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Seal.class, name = "agree-2"),
   @JsonSubTypes.Type(value = Command.Accept.class, name = "submit-2"),
   @JsonSubTypes.Type(value = Command.Share.class, name = "submit-3"),
+  @JsonSubTypes.Type(value = Command.Reuse.class, name = "submit-4"),
   @JsonSubTypes.Type(value = Command.Count.class, name = "count-1"),
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
   @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
@@ -79,6 +81,14 @@ public sealed interface Command {
   /** An {@link Accept} whose label, if it is new, shares a commit that has the same content. */
   record Share(Accept accept) implements Command {}
 
+  /** A {@link Share} that may take the verdicts of other jars. See {@link ReuseRule}. */
+  record Reuse(Share share, List<Likeness> offers) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.V0_9;
+    }
+  }
+
   /** Has a run count the next slice of the verdicts that were saved before it. */
   record Count(long run, int sliceBytes, long nowMillis) implements Command {}
 
@@ -103,8 +113,21 @@ public sealed interface Command {
     }
   }
 
-  /** A {@link Save} that also notes the executions of seeds whose failures wait for a witness. */
-  record Testify(Save save, List<Findings.Note> notes) implements Command {
+  /**
+   * A {@link Save} that also notes the executions of seeds whose failures wait for a witness, and
+   * what its executions have read.
+   */
+  record Testify(Save save, List<Findings.Note> notes, List<Readings.Note> reads)
+      implements Command {
+    @JsonCreator
+    public Testify {
+      reads = reads == null ? List.of() : reads;
+    }
+
+    public Testify(Save save, List<Findings.Note> notes) {
+      this(save, notes, List.of());
+    }
+
     @Override
     public ClusterVersion needs() {
       return ClusterVersion.V0_9;

@@ -8,11 +8,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
- * Finds the failures and alarms that any run of a commit's content, or of its {@link Builds}, has
- * counted. Other seeds cannot make such a commit right, so none of its runs passes. An instance
- * serves one answer, and reads each commit's runs once.
+ * Finds the failures and alarms that any run of a commit's content, or of its {@link Builds} or
+ * {@link Lenders}, has counted. Other seeds cannot make such a commit right, so none of its runs
+ * passes. An instance serves one answer, and reads each commit's runs once.
  */
 final class KnownFailures {
   /** A run that has failed, and words for one of its failed trials. */
@@ -43,8 +44,8 @@ final class KnownFailures {
     this.rows = rows;
   }
 
-  Known of(Plan plan, Book book) {
-    Known known = byCommit.computeIfAbsent(plan.commit(), any -> find(plan, book));
+  Known of(Plan plan) {
+    Known known = byCommit.computeIfAbsent(plan.commit(), any -> find(plan));
     return new Known(
         known.failures,
         known.alarms,
@@ -60,17 +61,24 @@ final class KnownFailures {
   }
 
   /** The commit's own runs come first, and then those of the others that tried its content. */
-  private Known find(Plan plan, Book book) {
+  private Known find(Plan plan) {
+    Book book = Book.find(rows, plan.commit());
+    if (book == null) {
+      return Known.NOTHING;
+    }
     Set<String> ofContent = new LinkedHashSet<>(List.of(plan.commit()));
     ofContent.addAll(Sharing.commitsOf(rows, plan.pipeline(), book.harness(), book.content()));
     Known known =
         new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (String commit : ofContent) {
-      Sharing.runsOf(rows, commit).forEach(run -> add(run, known));
+      Sharing.runsOf(rows, commit).forEach(run -> add(run, "the same commit", known));
+      Lenders.spoiltRuns(rows, commit)
+          .forEach(run -> add(run, "a commit that is the same in all that its trials read", known));
     }
     for (String commit : Builds.othersOf(rows, plan.commit())) {
       if (!ofContent.contains(commit)) {
-        Sharing.runsOf(rows, commit).forEach(run -> addOfBuild(run, plan, known));
+        Stream.concat(Sharing.runsOf(rows, commit), Lenders.spoiltRuns(rows, commit))
+            .forEach(run -> addOfBuild(run, plan, known));
       }
       if (!Builds.isAfterAnotherRelease(rows, commit, plan.commit())) {
         Findings.runWithOpenSeed(rows, commit).ifPresent(known.unconfirmed::add);
@@ -102,15 +110,14 @@ final class KnownFailures {
     }
   }
 
-  private static void add(Run run, Known known) {
+  private static void add(Run run, String whose, Known known) {
     String id = run.plan.id();
     run.failedSeed()
         .ifPresent(
             seed ->
                 known.failures.add(
                     new Failure(
-                        new Obstacles.FailedRun(id, false),
-                        "seed " + seed + " of the same commit")));
+                        new Obstacles.FailedRun(id, false), "seed " + seed + " of " + whose)));
     addAlarm(run, known);
   }
 

@@ -58,6 +58,7 @@ public final class Ledger implements ReplicatedState {
       Command.Reply reply;
       try {
         reply = execute(command, change, effects);
+        WaitingRuns.review(change, effects);
       } catch (ApiException refusal) {
         change = new Change(database);
         effects = Effects.none();
@@ -87,13 +88,13 @@ public final class Ledger implements ReplicatedState {
   private static Command.Reply execute(Command command, Change change, Effects effects)
       throws IOException {
     if (command instanceof Command.Save save) {
-      return new Command.Reply(null, save(save, change, effects), null);
+      return save(save, List.of(), change, effects);
     }
     if (command instanceof Command.Testify testify) {
       Findings findings = new Findings(change);
       testify.notes().forEach(findings::take);
       findings.recount();
-      Command.Reply reply = execute(testify.save(), change, effects);
+      Command.Reply reply = save(testify.save(), testify.reads(), change, effects);
       findings.finish(effects, testify.save().nowMillis());
       effects.notes().addAll(testify.notes());
       return reply;
@@ -129,6 +130,9 @@ public final class Ledger implements ReplicatedState {
     }
     if (command instanceof Command.Share share) {
       return Command.Reply.ofRun(new SubmitRule(change, effects, share).apply(true));
+    }
+    if (command instanceof Command.Reuse reuse) {
+      return Command.Reply.ofRun(new SubmitRule(change, effects, reuse).apply(true));
     }
     if (command instanceof Command.Count count) {
       Run run = Run.load(change, count.run());
@@ -212,7 +216,8 @@ public final class Ledger implements ReplicatedState {
     return Command.Reply.ofRun(null);
   }
 
-  private static List<Receipt.Fate> save(Command.Save save, Change change, Effects effects) {
+  private static Command.Reply save(
+      Command.Save save, List<Readings.Note> reads, Change change, Effects effects) {
     Map<String, Optional<VerdictRule>> rules = new LinkedHashMap<>();
     Function<String, Optional<VerdictRule>> open =
         commit ->
@@ -230,7 +235,8 @@ public final class Ledger implements ReplicatedState {
               .orElse(Receipt.Fate.UNWANTED));
     }
     rules.values().forEach(rule -> rule.ifPresent(present -> present.finish(effects)));
-    return fates;
+    Readings.take(change, save, reads, fates);
+    return new Command.Reply(null, fates, null);
   }
 
   @Override

@@ -68,6 +68,7 @@ public final class PipelinePast {
   /** The mean trial of the last run that computed all of its own. */
   public OptionalDouble trialMillis() {
     return newestFirst.stream()
+        .map(run -> Objects.requireNonNullElse(Run.load(rows, run.source().number()), run))
         .filter(run -> run.everySeedPassed() && run.reused == 0 && run.trialMillis > 0)
         .mapToDouble(run -> (double) run.trialMillis / run.saved())
         .findFirst();

@@ -19,6 +19,8 @@ import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.VerdictPage;
+import dev.tidemark.protocol.reuse.Questions;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -83,6 +85,17 @@ public final class Queries {
     return new PipelinePast(rows, commits, pipeline);
   }
 
+  /** See {@link LenderSearch}. */
+  public List<Likeness> lendersFor(
+      Submission submission, String hosts, Function<Commit, Optional<Questions>> changes) {
+    return new LenderSearch(rows, commits, submission).offers(hosts, changes);
+  }
+
+  /** The same reads in fewer bytes, if the commit has this very set. */
+  public Reads shortened(String commit, Reads reads) {
+    return Readings.shortened(rows, commit, reads);
+  }
+
   public ClusterVersion version() {
     return Versions.load(rows);
   }
@@ -138,7 +151,8 @@ public final class Queries {
   /** Read after the rows that refer to its cells, so that it has them all. */
   private Book book(Run run) {
     return present(
-        rows.get(Key.book(run.plan.commit()), Book.class), "Run " + run.plan.id() + " has expired");
+        rows.get(Key.book(run.source().commit()), Book.class),
+        "Run " + run.plan.id() + " has expired");
   }
 
   public Commit commit(String id) {
@@ -168,7 +182,7 @@ public final class Queries {
     }
     Saved saved =
         present(
-            Saved.load(rows, run.plan.commitNumber(), seed),
+            Saved.load(rows, run.source().commitNumber(), seed),
             "Seed " + seed + " has no saved verdict yet");
     return view(saved, book(run));
   }
@@ -187,13 +201,13 @@ public final class Queries {
         .seeds()
         .scanRows(
             rows,
-            run.plan.commitNumber(),
+            run.source().commitNumber(),
             fromIndex,
             (seed, row) -> {
               Saved saved = Saved.decode(seed, row);
               byte[] reruns =
                   saved.has(Saved.HAS_RERUNS)
-                      ? rows.get(Key.then(Key.rerunsOf(run.plan.commitNumber()), seed))
+                      ? rows.get(Key.then(Key.rerunsOf(run.source().commitNumber()), seed))
                       : null;
               page.add(saved);
               failures.addAndGet(saved.verdict().outcome() == Outcome.PASS ? 0 : 1);
@@ -240,7 +254,7 @@ public final class Queries {
         Key.then(table, below - 1),
         (key, value) -> {
           Run run = Run.load(rows, Key.lastNumber(key));
-          Book book = run == null ? null : rows.get(Key.book(run.plan.commit()), Book.class);
+          Book book = run == null ? null : rows.get(Key.book(run.source().commit()), Book.class);
           if (run != null && book != null) {
             page.add(new RunView(rows, run, book, failures).summary());
           }
@@ -292,6 +306,7 @@ public final class Queries {
     return Optional.ofNullable(Run.load(rows, number));
   }
 
+  /** Without those that wait for another run, which are no work yet. */
   public List<Run> activeRuns() {
     List<Run> active = new ArrayList<>();
     rows.scan(
@@ -299,7 +314,7 @@ public final class Queries {
         Key.activeRuns(),
         (key, value) -> {
           Optional.ofNullable(Run.load(rows, Key.lastNumber(key)))
-              .filter(Run::isActive)
+              .filter(run -> run.isActive() && !run.isWaiting())
               .ifPresent(active::add);
           return true;
         });

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * Drops a commit's runs, verdicts, spec and hold on its chunks in one step, and keeps its labels,
  * so that they can never be run again. Age is time under a leader by monotonic clocks, so a wall
  * clock that jumps expires nothing. A submit under any of its labels renews a commit, and so does
- * each tick while it runs. A deployed one stays.
+ * each tick while it runs. A deployed one stays, and so do the {@link Lenders} of one that is kept.
  */
 final class RetentionRule {
 
@@ -105,10 +105,16 @@ final class RetentionRule {
     change.putJson(Key.book(id), book.usedAt(ageMillis));
   }
 
+  /** Gives a commit that may have been spared its place in the order of expiry again. */
+  static void requeue(Change change, String id, Book book) {
+    change.put(Key.expiry(book.usedAtAgeMillis(), book.number()), id.getBytes(UTF_8));
+  }
+
   private static void expire(Change change, String id, Book book) {
     Commit commit = requireNonNull(change.get(Key.commit(id), Commit.class));
     Set<String> deployed = Deployments.commitsOf(change, commit.pipeline());
     if (deployed.contains(id)
+        || Lenders.isNeeded(change, book)
         || othersOfContent(change, id, book).stream().anyMatch(deployed::contains)) {
       return;
     }
@@ -124,6 +130,7 @@ final class RetentionRule {
     change.deleteRange(Key.accountsOf(book.number()), Key.accountsOf(book.number() + 1));
     change.deleteRange(Key.submissionsOf(book.number()), Key.submissionsOf(book.number() + 1));
     Findings.forget(change, book.number());
+    ReuseRule.forget(change, book);
     change.delete(Key.commit(id));
     change.delete(Key.book(id));
   }

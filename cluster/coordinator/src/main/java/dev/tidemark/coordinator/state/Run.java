@@ -53,6 +53,12 @@ public final class Run {
    */
   @Nullable Long echoOf;
 
+  /** For an echo that has been loaded, that run's plan. It may be of one of the {@link Lenders}. */
+  private transient @Nullable Plan echoed;
+
+  /** While it is among the {@link WaitingRuns}, the number of the run that it waits for. */
+  @Nullable Long awaits;
+
   /** The index of the first seed that may have a verdict which it has not counted, if any may. */
   @Nullable Integer uncountedFrom;
 
@@ -130,6 +136,39 @@ public final class Run {
   @JsonIgnore
   boolean isActive() {
     return running() || isCounting();
+  }
+
+  @JsonIgnore
+  boolean isWaiting() {
+    return awaits != null;
+  }
+
+  /** Whether the verdicts that are saved for its commit are this run's. */
+  boolean countsItsCommit() {
+    return echoOf == null && awaits == null;
+  }
+
+  /** Whether its answer is, or may come to be, that of another commit's run. */
+  boolean borrows() {
+    return isWaiting() || !source().commit().equals(plan.commit());
+  }
+
+  /** The plan of the run whose commit holds this one's verdicts. */
+  public Plan source() {
+    return Objects.requireNonNullElse(echoed, plan);
+  }
+
+  void becomeEchoOf(Change change, Run origin, long nowMillis) {
+    sharedWith = origin.plan.label();
+    echoOf = origin.plan.number();
+    uncountedFrom = null;
+    endedAtMillis = nowMillis;
+    change.putJson(Key.run(plan.number()), this);
+    change.delete(Key.activeRun(plan.number()));
+  }
+
+  boolean hasCountedNothing() {
+    return uncountedFrom != null && uncountedFrom == 0;
   }
 
   boolean hasCounted(long seed) {
@@ -226,13 +265,17 @@ public final class Run {
   void end(RunStatus.State how, @Nullable String why, long nowMillis) {
     if (running()) {
       state = how;
+      awaits = null;
       reason = why;
       endedAtMillis = nowMillis;
     }
   }
 
-  /** Ends the run if it is due to end, and writes it. */
+  /** Ends the run if it is due to end, and writes it. An echo has nothing of its own to write. */
   void store(Change change, long nowMillis) {
+    if (echoOf != null) {
+      return;
+    }
     if (hasFailure() && firstFailureAtMillis == 0) {
       firstFailureAtMillis = nowMillis;
     }
@@ -277,6 +320,16 @@ public final class Run {
 
   boolean hasFailure() {
     return tally.failed > 0 || tally.failedReruns.trials > 0;
+  }
+
+  @JsonIgnore
+  boolean isSpoilt() {
+    return hasFailure() || tally.alarms.trials > 0;
+  }
+
+  /** The first few of each kind. */
+  Stream<Long> failedSeeds() {
+    return tally.failures.values().stream().flatMap(group -> group.seeds.stream());
   }
 
   /** For each group of failures, the seeds whose causes are looked for. */
@@ -335,12 +388,15 @@ public final class Run {
   private Run echo(Run origin) {
     tally = origin.tally;
     conclusion = origin.conclusion;
-    revision = origin.revision;
+    echoed = origin.plan;
+    failedWithoutPrevious = origin.failedWithoutPrevious;
+    // One that has waited has shown revisions of its own.
+    revision += origin.revision;
     rechecksDue = origin.rechecksDue;
     rechecksDone = origin.rechecksDone;
     unverified = origin.unverified;
     reused = origin.saved();
-    end(origin.state, origin.reason, plan.acceptedAtMillis());
+    end(origin.state, origin.reason, Math.max(endedAtMillis, plan.acceptedAtMillis()));
     return this;
   }
 

@@ -38,6 +38,9 @@ final class RunView {
 
   private final GateRule gate;
 
+  /**
+   * @param book that of the run's {@link Run#source}
+   */
   RunView(Rows rows, Run run, Book book, KnownFailures failures) {
     this.rows = rows;
     this.run = run;
@@ -56,7 +59,7 @@ final class RunView {
             run,
             run.conclusion != null ? run.conclusion : Conclusion.of(scope, coverage.keySet()),
             coverage.keySet(),
-            answers ? failures.of(plan, book) : KnownFailures.Known.NOTHING,
+            answers ? failures.of(plan) : KnownFailures.Known.NOTHING,
             unconfirmed());
   }
 
@@ -65,7 +68,9 @@ final class RunView {
   }
 
   private List<Confirmation> unconfirmed() {
-    return Findings.of(rows, plan.commitNumber(), seed -> true, UNCONFIRMED_SHOWN).values().stream()
+    return Findings.of(rows, run.source().commitNumber(), seed -> true, UNCONFIRMED_SHOWN)
+        .values()
+        .stream()
         .map(words -> new Confirmation(words, TrustRule.load(rows).witnesses(), Set.of()))
         .toList();
   }
@@ -119,7 +124,7 @@ final class RunView {
         run.state,
         gate.outcome(),
         gate.reason(),
-        standing != null && standing.blocked() ? standing.waitsFor() : null,
+        standing != null && standing.blocked() ? standing.waitsFor() : awaited(),
         plan.seeds().first(),
         text(plan.seeds().extras()),
         plan.seeds().size(),
@@ -149,6 +154,14 @@ final class RunView {
         gate.outcome() == RunStatus.Result.FAIL ? gate.obstacles() : null);
   }
 
+  private @Nullable String awaited() {
+    Run ahead = run.awaits == null ? null : Run.load(rows, run.awaits);
+    return ahead == null
+        ? null
+        : "Run %s of %s has read nothing so far that differs here, so its verdicts will be reused"
+            .formatted(ahead.plan.id(), ahead.plan.label());
+  }
+
   private List<RunStatus.FailureGroup> groups(Map<FindingKind, Tally.Group> byKind) {
     List<RunStatus.FailureGroup> groups = new ArrayList<>();
     byKind.forEach(
@@ -167,7 +180,7 @@ final class RunView {
     // A list outlives the verdicts of a run that is just expiring.
     return tally.reasons.values().stream()
         .findFirst()
-        .map(group -> Saved.load(rows, plan.commitNumber(), group.seeds.get(0)))
+        .map(group -> Saved.load(rows, run.source().commitNumber(), group.seeds.get(0)))
         .map(saved -> saved.verdict().reason())
         .orElse(null);
   }
@@ -195,7 +208,7 @@ final class RunView {
 
   private RunStatus.Alarm alarm(long seed) {
     List<Reruns.Rerun> all = new ArrayList<>(List.of(new Reruns.Rerun(verdict(seed), null, null)));
-    all.addAll(Reruns.load(rows, plan.commitNumber(), seed).all());
+    all.addAll(Reruns.load(rows, run.source().commitNumber(), seed).all());
     all.removeIf(rerun -> rerun.verdict().outcome() == Outcome.INCONCLUSIVE);
     if (all.stream()
         .map(Reruns.Rerun::verdict)
@@ -224,7 +237,7 @@ final class RunView {
   }
 
   private Verdict verdict(long seed) {
-    Saved saved = Saved.load(rows, plan.commitNumber(), seed);
+    Saved saved = Saved.load(rows, run.source().commitNumber(), seed);
     if (saved == null) {
       throw new ApiException(ApiError.Code.NOT_FOUND, "Run " + plan.id() + " has expired");
     }

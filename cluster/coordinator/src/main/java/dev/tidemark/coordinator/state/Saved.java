@@ -55,6 +55,14 @@ public record Saved(
     return new Saved(verdict, coverage, worker, process, marks & ~mark, jdk);
   }
 
+  Saved withCoverage(BitSet cells) {
+    return new Saved(verdict, cells, worker, process, marks, jdk);
+  }
+
+  static int workerOf(byte[] row) {
+    return ByteBuffer.wrap(row).getInt(1);
+  }
+
   static boolean hasAlarm(byte[] row) {
     return (row[0] & ALARM) != 0;
   }

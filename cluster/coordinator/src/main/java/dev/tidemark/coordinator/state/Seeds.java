@@ -27,6 +27,13 @@ public record Seeds(long first, int count, List<Long> extras) {
     return offset >= 0 && offset < count ? extras.size() + (int) offset : extras.indexOf(seed);
   }
 
+  /** Whether this has all of the other's seeds, whose range must begin where this one does. */
+  boolean includes(Seeds other) {
+    return first == other.first
+        && count >= other.count
+        && other.extras.stream().allMatch(seed -> indexOf(seed) >= 0);
+  }
+
   /** Visits the saved verdicts from an index on, in order, until the visitor returns false. */
   void scan(Rows rows, long commitNumber, int fromIndex, Predicate<Saved> visitor) {
     scanRows(rows, commitNumber, fromIndex, (seed, row) -> visitor.test(Saved.decode(seed, row)));

@@ -39,6 +39,11 @@ final class SubmitRule {
 
   private final boolean shares;
 
+  /** Null unless the run may take the verdicts of other jars. */
+  private @Nullable List<Likeness> offers;
+
+  private @Nullable ReuseRule reuse;
+
   SubmitRule(Change change, Effects effects, Command.Submit command) {
     this(change, effects, command, null, false);
   }
@@ -49,6 +54,11 @@ final class SubmitRule {
 
   SubmitRule(Change change, Effects effects, Command.Share share) {
     this(change, effects, share.accept().submit(), share.accept(), true);
+  }
+
+  SubmitRule(Change change, Effects effects, Command.Reuse command) {
+    this(change, effects, command.share());
+    offers = command.offers();
   }
 
   private SubmitRule(
@@ -89,6 +99,9 @@ final class SubmitRule {
     }
     Revisions.of(change, submission.pipeline()).note(change, submission);
     Plan plan = findOrBegin(mayRebind).plan;
+    if (reuse != null) {
+      reuse.finish();
+    }
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());
     }
@@ -117,6 +130,7 @@ final class SubmitRule {
     // A commit stays on its harness, so its failures say nothing of the build under a newer one.
     Builds.join(change, commit, isExact() ? book.harness() : submission.harness(), submission);
     Rebuilds.requireUnread(change, submission, label, commit);
+    reuse = offers == null ? null : new ReuseRule(change, effects, book, offers);
     Long chosen = submission.options().firstSeed();
     long firstSeed = chosen != null ? chosen : defaultFirstSeed(commit, book);
     List<Run> own = Sharing.runsOf(change, book, label);
@@ -144,8 +158,8 @@ final class SubmitRule {
   /**
    * A hash of the content, so that it does not matter which label came first. It is lowered to a
    * seed that takes no shortcuts and plays the contract's scenes, so that the shortest run has one.
-   * A commit keeps what it had. In older logs the hash covers the first label, and before the
-   * members' first agreement is not lowered.
+   * A commit keeps what it had, or takes that of a lender. In older logs the hash covers the first
+   * label, and before the members' first agreement is not lowered.
    */
   private long defaultFirstSeed(String commit, Book book) {
     List<Plan> plans = new ArrayList<>();
@@ -161,6 +175,10 @@ final class SubmitRule {
       if (earlier.options().firstSeed() == null) {
         return earlier.seeds().first();
       }
+    }
+    Long lent = reuse == null ? null : reuse.firstSeed(submission.options()).orElse(null);
+    if (lent != null) {
+      return lent;
     }
     boolean agreed = Versions.hasAgreed(change, "agree-1");
     long hash =
@@ -225,8 +243,8 @@ final class SubmitRule {
         submission.harness(),
         counters.ageMillis(),
         new ArrayList<>(),
-        List.of(),
-        List.of());
+        new ArrayList<>(),
+        new ArrayList<>());
   }
 
   /** Whether an earlier run does all that this submission asks. */
@@ -235,7 +253,9 @@ final class SubmitRule {
     RunOptions had = run.plan.options();
     boolean stands =
         switch (run.state) {
-          case COMPLETE -> !Findings.areUndecided(change, run.plan.commit());
+          case COMPLETE ->
+              !Findings.areUndecided(change, run.plan.commit())
+                  && !Findings.areUndecided(change, run.source().commit());
           case RUNNING, FAILED_FAST -> asked.failFast() || !had.failFast();
           case CANCELLED, ABANDONED, REFUSED -> false;
         };
@@ -244,6 +264,7 @@ final class SubmitRule {
         accept == null || !run.running() || Objects.equals(had.supersedes(), asked.supersedes());
     boolean soonEnough = !run.running() || !had.background() || asked.background();
     return stands
+        && (reuse != null || !run.borrows())
         && sharable
         && soonEnough
         && run.plan.seeds().first() == firstSeed
@@ -261,7 +282,10 @@ final class SubmitRule {
         Stream.of(
                 Stream.ofNullable(options.extraSeed()),
                 history.failedSeeds().stream().filter(seed -> options.failedSeedsFirst()),
-                Findings.undecidedSeeds(change, book).limit(settings.failedSeeds()))
+                Stream.concat(
+                        Findings.undecidedSeeds(change, book),
+                        reuse == null ? Stream.<Long>empty() : reuse.undecidedSeeds())
+                    .limit(settings.failedSeeds()))
             .flatMap(seeds -> seeds)
             .filter(seed -> range.indexOf(seed) < 0)
             .distinct()
@@ -285,8 +309,8 @@ final class SubmitRule {
     if (origin == null) {
       start(run, book);
     } else {
-      run.sharedWith = origin.plan.label();
-      run.echoOf = origin.plan.number();
+      run.sharedWith = origin.source().label();
+      run.echoOf = origin.source().number();
       Sharing.storeEcho(change, run);
     }
     change.put(Key.then(Key.runsOf(submission.pipeline()), number), new byte[0]);
@@ -318,11 +342,21 @@ final class SubmitRule {
       throw refusal(
           ApiError.Code.CONFLICT, "has " + settings.runsPerCommit() + " runs, which is the limit");
     }
-    if (!book.runs().isEmpty()) {
-      String first = requireNonNull(Run.load(change, book.runs().get(0))).plan.label();
-      run.sharedWith = first.equals(label) ? null : first;
+    book.runs().stream()
+        .map(number -> requireNonNull(Run.load(change, number)))
+        .filter(Run::countsItsCommit)
+        .limit(1)
+        .map(first -> first.plan.label())
+        .filter(first -> !first.equals(label))
+        .forEach(first -> run.sharedWith = first);
+    Findings.inherit(change, run);
+    book.runs().add(run.plan.number());
+    if (reuse != null && reuse.answers(run, command.nowMillis())) {
+      return;
     }
-    run.countSlice(change, accept == null ? Long.MAX_VALUE : accept.sliceBytes(), saved -> {});
+    if (!run.isCounting()) {
+      run.countSlice(change, accept == null ? Long.MAX_VALUE : accept.sliceBytes(), saved -> {});
+    }
     if (run.remaining() > 0 && !book.harness().equals(submission.harness())) {
       run.reason =
           "The commit began on harness version %s and stays on it. To use %s, give it a new label with --commit."
@@ -333,11 +367,9 @@ final class SubmitRule {
       Sharing.offer(change, submission.pipeline(), book.harness(), content, run.plan.commit());
     }
     Rebuilds.note(submission, run);
-    Findings.inherit(change, run);
     change.put(Key.activeRun(run.plan.number()), new byte[0]);
     run.store(change, command.nowMillis());
     effects.runs().add(run);
-    book.runs().add(run.plan.number());
   }
 
   private void cancelSuperseded(Plan newer) {

@@ -49,6 +49,7 @@ final class VerdictRule {
     settings = Settings.load(change);
     cellInBook = new int[command.cells().size()];
     book.runs().forEach(number -> runs.add(requireNonNull(Run.load(change, number))));
+    runs.removeIf(run -> !run.countsItsCommit());
   }
 
   Receipt.Fate save(Command.Execution execution) {
@@ -176,12 +177,9 @@ final class VerdictRule {
     BitSet inBook = new BitSet();
     for (int cell = given.nextSetBit(0); cell >= 0; cell = given.nextSetBit(cell + 1)) {
       if (cellInBook[cell] == 0) {
-        String name = command.cells().get(cell);
-        if (!book.cells().contains(name) && book.cells().size() < settings.cells()) {
-          book.cells().add(name);
-          bookChanged = true;
-        }
-        cellInBook[cell] = book.cells().indexOf(name) + 1;
+        int had = book.cells().size();
+        cellInBook[cell] = book.indexOf(command.cells().get(cell), settings) + 1;
+        bookChanged |= book.cells().size() > had;
       }
       if (cellInBook[cell] > 0) {
         inBook.set(cellInBook[cell] - 1);

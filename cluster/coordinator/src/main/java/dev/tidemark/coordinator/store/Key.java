@@ -228,6 +228,40 @@ public final class Key {
     return then(new byte[] {'x'}, commitNumber);
   }
 
+  /** Under it lies all that lets a commit lend or borrow verdicts. */
+  public static byte[] reuseOf(long commitNumber) {
+    return then(new byte[] {'g'}, commitNumber);
+  }
+
+  /** To what the commit's saved trials have read. */
+  public static byte[] readsOf(long commitNumber) {
+    return thenText(reuseOf(commitNumber), "r");
+  }
+
+  /** A set of questions that is part of those reads. */
+  public static byte[] basisOf(long commitNumber, String digest) {
+    return thenText(reuseOf(commitNumber), "s" + digest);
+  }
+
+  /** To those reads as they were at the run's first failure or alarm. */
+  public static byte[] readsAtFailure(long commitNumber, long run) {
+    return then(thenText(reuseOf(commitNumber), "f"), run);
+  }
+
+  public static byte[] lendersOf(long commitNumber) {
+    return thenText(reuseOf(commitNumber), "l");
+  }
+
+  /** To the number of commits that have this one among their lenders. */
+  public static byte[] borrowersOf(long commitNumber) {
+    return thenText(reuseOf(commitNumber), "b");
+  }
+
+  /** To the runs of other commits that wait for this run. */
+  public static byte[] waitingFor(long commitNumber, long run) {
+    return then(thenText(reuseOf(commitNumber), "w"), run);
+  }
+
   public static byte[] submissions() {
     return new byte[] {'q'};
   }

@@ -106,6 +106,12 @@ public final class LedgerFixture implements AutoCloseable {
     return status(apply(new Command.Submit(submission, queries.counters().epoch(), 1_000)).run());
   }
 
+  int rowsUnder(byte[] prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    database.scan(prefix, prefix, (key, value) -> keys.add(key));
+    return keys.size();
+  }
+
   public RunStatus status(String run) {
     return queries.status(run, any -> Optional.empty());
   }

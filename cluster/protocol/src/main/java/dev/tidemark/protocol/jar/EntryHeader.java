@@ -50,7 +50,8 @@ record EntryHeader(String name, int method, long crc, long packedBytes, long unp
     long crc = Integer.toUnsignedLong(in.readInt());
     long packedBytes = Integer.toUnsignedLong(in.readInt());
     long unpackedBytes = Integer.toUnsignedLong(in.readInt());
-    String name = new String(in.readNBytes(in.readUnsignedShort()), UTF_8);
-    return new EntryHeader(name, method, crc, packedBytes, unpackedBytes);
+    byte[] name = new byte[in.readUnsignedShort()];
+    in.readFully(name);
+    return new EntryHeader(new String(name, UTF_8), method, crc, packedBytes, unpackedBytes);
   }
 }

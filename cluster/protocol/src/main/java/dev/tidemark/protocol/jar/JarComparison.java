@@ -5,13 +5,17 @@ import dev.tidemark.verdict.BadInputException;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.ByteBuffer;
 import java.security.MessageDigest;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -25,6 +29,7 @@ import java.util.zip.ZipException;
 /** Finds how two jars differ, other than in how they were packed. */
 public final class JarComparison {
   private static final int NAMED = 3;
+  private static final int MOST_CONTENT_BYTES = 8 << 20;
 
   private final Function<String, byte[]> chunks;
 
@@ -32,27 +37,53 @@ public final class JarComparison {
     this.chunks = chunks;
   }
 
+  /** What has become of an entry. */
+  enum Change {
+    NEW("is new"),
+    DIFFERS("differs"),
+    GONE("is gone");
+
+    private final String words;
+
+    Change(String words) {
+      this.words = words;
+    }
+  }
+
   /** Empty if they hold the same. Otherwise it names the first few entries that differ. */
   public Optional<String> difference(Jar first, Jar second) throws IOException {
+    List<String> all = new ArrayList<>();
+    changes(first, second).forEach((name, change) -> all.add(name + " " + change.words));
+    return all.isEmpty() ? Optional.empty() : Optional.of(firstFew(all));
+  }
+
+  /** By name. A name that the second jar has more or less often is new or gone. */
+  SortedMap<String, Change> changes(Jar first, Jar second) throws IOException {
     // Nearly all entries are packed alike, and need no unpacking.
     Set<String> suspects =
         differing(digests(first, name -> true, false), digests(second, name -> true, false));
     Map<String, String> was = digests(first, suspects::contains, true);
     Map<String, String> now = digests(second, suspects::contains, true);
-    Set<String> names = differing(was, now);
-    if (names.isEmpty()) {
-      return Optional.empty();
+    SortedMap<String, Change> changes = new TreeMap<>();
+    for (String name : differing(was, now)) {
+      int added = now.getOrDefault(name, "").length() - was.getOrDefault(name, "").length();
+      changes.put(name, added == 0 ? Change.DIFFERS : added > 0 ? Change.NEW : Change.GONE);
     }
-    return Optional.of(
-        firstFew(
-            names.stream()
-                .map(
-                    name ->
-                        name
-                            + (!was.containsKey(name)
-                                ? " is new"
-                                : now.containsKey(name) ? " differs" : " is gone"))
-                .toList()));
+    return changes;
+  }
+
+  /** What each entry of this name holds. It is for small ones, and leaves a large one out. */
+  List<byte[]> contents(Jar jar, String name) throws IOException {
+    List<byte[]> found = new ArrayList<>();
+    JarEntries.forEach(
+        jar,
+        chunks,
+        (header, packed) -> {
+          if (header.name().equals(name) && header.unpackedBytes() <= MOST_CONTENT_BYTES) {
+            found.add(UnstampedEntries.unpack(header, ByteBuffer.wrap(packed.readAllBytes())));
+          }
+        });
+    return found;
   }
 
   static String firstFew(List<String> all) {

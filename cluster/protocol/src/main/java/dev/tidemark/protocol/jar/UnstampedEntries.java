@@ -36,7 +36,7 @@ final class UnstampedEntries {
     return new SplitJar.Entry(stored, entry.offset(), stored.encode(), plain);
   }
 
-  private static byte[] unpack(EntryHeader header, ByteBuffer packed) throws IOException {
+  static byte[] unpack(EntryHeader header, ByteBuffer packed) throws IOException {
     byte[] bytes = new byte[packed.remaining()];
     packed.get(bytes);
     if (header.method() == ZipEntry.STORED) {

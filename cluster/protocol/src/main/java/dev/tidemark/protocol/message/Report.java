@@ -1,5 +1,7 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,7 @@ public record Report(
    * @param sharedRunner the runner had run another trial
    * @param provisional the worker can run the seed again, so a finding waits for a second witness
    * @param jdk the runner's feature release, such as 17
+   * @param reads what the runner had read of the jars by then; null if that is not known
    */
   public record Result(
       String commit,
@@ -30,7 +33,48 @@ public record Report(
       boolean locating,
       boolean sharedRunner,
       boolean provisional,
-      @Nullable Integer jdk) {
+      @Nullable Integer jdk,
+      @Nullable Reads reads) {
+    @JsonCreator
+    public Result {}
+
+    public Result(
+        String commit,
+        Verdict verdict,
+        int process,
+        long wallMillis,
+        @Nullable String difference,
+        boolean locating,
+        boolean sharedRunner,
+        boolean provisional,
+        @Nullable Integer jdk) {
+      this(
+          commit,
+          verdict,
+          process,
+          wallMillis,
+          difference,
+          locating,
+          sharedRunner,
+          provisional,
+          jdk,
+          null);
+    }
+
+    public Result withReads(@Nullable Reads other) {
+      return new Result(
+          commit,
+          verdict,
+          process,
+          wallMillis,
+          difference,
+          locating,
+          sharedRunner,
+          provisional,
+          jdk,
+          other);
+    }
+
     /** A worker's last word on an execution, in a runner that has run nothing else. */
     public Result(
         String commit, Verdict verdict, int process, long wallMillis, @Nullable String difference) {
@@ -60,7 +104,8 @@ public record Report(
           stillLocating,
           sharedRunner,
           provisional,
-          jdk);
+          jdk,
+          reads);
     }
   }
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param revision rises with every saved change; a long poll waits for it to pass a given value
  * @param commit the commit's label
  * @param commitId equal for labels that share their verdicts
- * @param sharedWith another label with the same content, whose seeds and verdicts this one shares
+ * @param sharedWith another label whose seeds and verdicts this one shares, since its trials read
+ *     nothing that differs here
  * @param outcome {@code running} until the run ends
  * @param reason why it stopped early or did not pass though no trial failed; for a refused
  *     pipeline, the runners' message

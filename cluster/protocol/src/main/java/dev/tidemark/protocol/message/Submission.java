@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
+import dev.tidemark.protocol.reuse.Reads;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param build null if its failures are to count only for its very content
  * @param restamped only in logs of 0.8: by entry, a stamp in which a rebuild differed from the
  *     build whose jars took its place
+ * @param hosts the {@link Reads#hosts} that its runners will report; null if the run is to reuse no
+ *     verdict of other jars
  */
 public record Submission(
     String pipeline,
@@ -29,7 +32,8 @@ public record Submission(
     long uploadMillis,
     @Nullable String id,
     @Nullable Build build,
-    @Nullable Map<String, String> restamped) {
+    @Nullable Map<String, String> restamped,
+    @Nullable String hosts) {
 
   /**
    * The job under test, apart from its numbers of events and keys and the release that it follows.
@@ -74,7 +78,7 @@ public record Submission(
       RunOptions options,
       long uploadMillis,
       @Nullable String id) {
-    this(pipeline, label, null, harness, spec, jars, options, uploadMillis, id, null, null);
+    this(pipeline, label, null, harness, spec, jars, options, uploadMillis, id, null, null, null);
   }
 
   public Submission(
@@ -107,12 +111,23 @@ public record Submission(
             ? null
             : new Build(build.specSha256, build.jars, build.previousSha256, build.revision, null);
     return new Submission(
-        pipeline, label, size, harness, spec, jars, options, uploadMillis, id, own, null);
+        pipeline, label, size, harness, spec, jars, options, uploadMillis, id, own, null, hosts);
   }
 
   public Submission withJars(List<Jar> uploaded, long tookMillis) {
     return new Submission(
-        pipeline, label, size, harness, spec, uploaded, options, tookMillis, id, build, restamped);
+        pipeline,
+        label,
+        size,
+        harness,
+        spec,
+        uploaded,
+        options,
+        tookMillis,
+        id,
+        build,
+        restamped,
+        hosts);
   }
 
   public Submission withLabel(@Nullable Label name) {
@@ -127,16 +142,55 @@ public record Submission(
         uploadMillis,
         id,
         build,
-        restamped);
+        restamped,
+        hosts);
   }
 
   public Submission withBuild(@Nullable Build other) {
     return new Submission(
-        pipeline, label, size, harness, spec, jars, options, uploadMillis, id, other, restamped);
+        pipeline,
+        label,
+        size,
+        harness,
+        spec,
+        jars,
+        options,
+        uploadMillis,
+        id,
+        other,
+        restamped,
+        hosts);
+  }
+
+  public Submission withHosts(@Nullable String other) {
+    return new Submission(
+        pipeline,
+        label,
+        size,
+        harness,
+        spec,
+        jars,
+        options,
+        uploadMillis,
+        id,
+        build,
+        restamped,
+        other);
   }
 
   public Submission withOptions(RunOptions other) {
     return new Submission(
-        pipeline, label, size, harness, spec, jars, other, uploadMillis, id, build, restamped);
+        pipeline,
+        label,
+        size,
+        harness,
+        spec,
+        jars,
+        other,
+        uploadMillis,
+        id,
+        build,
+        restamped,
+        hosts);
   }
 }

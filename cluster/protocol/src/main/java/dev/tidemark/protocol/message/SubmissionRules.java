@@ -43,6 +43,9 @@ public final class SubmissionRules {
       checkDigest(Objects.requireNonNullElse(build.previousSha256(), build.specSha256()));
       require(build.jars() >= 0, "The number of the build's own jars is negative");
     }
+    if (submission.hosts() != null) {
+      checkDigest(submission.hosts());
+    }
     RunOptions options = submission.options();
     require(options != null, "The run's options are missing");
     require(options.trials() >= 1, "A run needs at least 1 trial, not " + options.trials());

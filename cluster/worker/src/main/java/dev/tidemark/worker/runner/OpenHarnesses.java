@@ -1,11 +1,13 @@
 package dev.tidemark.worker.runner;
 
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
-import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The few commits that a runner ran last, with their classes loaded and compiled. Older ones are
@@ -17,6 +19,7 @@ final class OpenHarnesses {
 
   private final Map<Subject, Harness> byLastUse = new LinkedHashMap<>(8, 0.75f, true);
 
+  private final Map<Subject, ReadsSoFar> reads = new HashMap<>();
   private boolean hasGarbage;
 
   /**
@@ -30,6 +33,14 @@ final class OpenHarnesses {
     }
   }
 
+  /** Of a subject that is open. */
+  @Nullable Reads readsOf(Subject subject) {
+    return reads
+        .computeIfAbsent(
+            subject, any -> new ReadsSoFar(SpecJson.read(subject.specJson()), subject.paths()))
+        .now();
+  }
+
   Harness get(Subject subject) {
     Harness harness = byLastUse.get(subject);
     if (harness != null) {
@@ -39,11 +50,10 @@ final class OpenHarnesses {
       Iterator<Harness> oldest = byLastUse.values().iterator();
       oldest.next().close();
       oldest.remove();
+      reads.keySet().retainAll(byLastUse.keySet());
       hasGarbage = true;
     }
-    harness =
-        Harness.open(
-            SpecJson.read(subject.specJson()), subject.jars().stream().map(Path::of).toList());
+    harness = Harness.open(SpecJson.read(subject.specJson()), subject.paths());
     byLastUse.put(subject, harness);
     return harness;
   }

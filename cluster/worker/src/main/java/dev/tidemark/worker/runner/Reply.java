@@ -3,6 +3,7 @@ package dev.tidemark.worker.runner;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.explain.evidence.Inspection;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.verdict.Verdict;
@@ -59,7 +60,8 @@ public sealed interface Reply {
   /** The machine lacked a sound disk, room or a descriptor, which is no fault of the trial. */
   record DiskFailed(String message) implements Reply {}
 
-  record Judged(Verdict verdict) implements Reply {}
+  /** The reads are null unless the request was to run a trial, and they are known in full. */
+  record Judged(Verdict verdict, @Nullable Reads reads) implements Reply {}
 
   record Inspected(Inspection answer) implements Reply {}
 

@@ -10,6 +10,7 @@ import dev.tidemark.trial.MachineFailure;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Verdict;
 import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -109,11 +110,13 @@ public final class RunnerMain {
         return new Reply.Surveyed(harnesses.get(survey.subject()).hazards(survey.seed(), progress));
       }
       if (request instanceof Request.Run run) {
-        return new Reply.Judged(harnesses.get(run.subject()).run(run.seed(), progress));
+        Verdict verdict = harnesses.get(run.subject()).run(run.seed(), progress);
+        return new Reply.Judged(verdict, harnesses.readsOf(run.subject()));
       }
       if (request instanceof Request.Keep keep) {
         Harness harness = harnesses.get(keep.subject());
-        return new Reply.Judged(harness.record(keep.seed(), Path.of(keep.folder()), progress));
+        return new Reply.Judged(
+            harness.record(keep.seed(), Path.of(keep.folder()), progress), null);
       }
       if (request instanceof Request.Inspect inspect) {
         Harness harness = harnesses.get(inspect.subject());

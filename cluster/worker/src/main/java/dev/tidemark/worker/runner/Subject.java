@@ -12,6 +12,10 @@ public record Subject(String specJson, List<String> jars) {
     return of(SpecJson.write(loaded.spec()), loaded.jars());
   }
 
+  public List<Path> paths() {
+    return jars.stream().map(Path::of).toList();
+  }
+
   public static Subject of(String specJson, List<Path> jars) {
     return new Subject(specJson, jars.stream().map(j -> j.toAbsolutePath().toString()).toList());
   }

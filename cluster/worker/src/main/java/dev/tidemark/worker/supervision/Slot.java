@@ -2,6 +2,7 @@ package dev.tidemark.worker.supervision;
 
 import dev.tidemark.explain.evidence.Inspection;
 import dev.tidemark.explain.evidence.Lab;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.verdict.BadInputException;
@@ -59,6 +60,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   private boolean lastWasLean;
   private volatile int process = ThreadLocalRandom.current().nextInt();
   private int lastProcess;
+  private @Nullable Reads lastReads;
 
   public Slot(Launcher launcher) {
     this(launcher, JarFiller.NONE);
@@ -142,6 +144,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     if (reply instanceof Reply.Cancelled) {
       throw new InterruptedIOException("the trial was cancelled");
     }
+    lastReads = reply instanceof Reply.Judged judged ? judged.reads() : null;
     return verdict(seed, reply);
   }
 
@@ -191,6 +194,11 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** The name of the runner that gave the last answer, which may have ended since. */
   public int lastProcess() {
     return lastProcess;
+  }
+
+  /** What the last {@link #run}'s runner had read of the jars, if that is known. */
+  public @Nullable Reads lastReads() {
+    return lastReads;
   }
 
   /** Whether the runner that gave the last answer had run anything before. */

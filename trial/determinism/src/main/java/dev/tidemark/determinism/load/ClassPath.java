@@ -22,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Jars and class folders, in order. A multi-release jar reads as on Java 17, whatever the JDK.
  *
- * <p>Whatever a runner wants to know of a user's jar, it asks here. {@code JarReadersIT} holds all
- * other code to that.
+ * <p>Whatever a runner wants to know of a user's jar, it asks here, and {@link JarQuestions} notes
+ * it. {@code JarReadersIT} holds all other code to that.
  */
 public final class ClassPath implements AutoCloseable {
   /** The fingerprint of a file that is not there. */
@@ -86,6 +86,7 @@ public final class ClassPath implements AutoCloseable {
 
   public ClassPath(List<Path> paths) {
     for (Path path : paths) {
+      JarQuestions.opened(path.toAbsolutePath().normalize());
       try {
         roots.add(
             new Root(
@@ -190,6 +191,7 @@ public final class ClassPath implements AutoCloseable {
 
   /** The names of the jars' entries that are files of this name, in any folder. */
   public List<String> entriesCalled(String fileName) {
+    JarQuestions.search(fileName);
     return roots.stream()
         .flatMap(ClassPath::entriesOf)
         .filter(name -> name.endsWith("/" + fileName))
@@ -198,6 +200,7 @@ public final class ClassPath implements AutoCloseable {
 
   /** The names of all of a jar's entries, in order. */
   static List<String> list(Root root) {
+    JarQuestions.listing();
     return entriesOf(root).toList();
   }
 
@@ -206,6 +209,7 @@ public final class ClassPath implements AutoCloseable {
   }
 
   static @Nullable Item find(Root root, String name) {
+    JarQuestions.entry(name);
     if (root.jar() != null) {
       JarEntry entry = root.jar().getJarEntry(name);
       return entry == null ? null : new Item(root, name, entry);

@@ -1,10 +1,12 @@
 package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.rewrite.KnownLibraries;
+import dev.tidemark.determinism.runtime.Control;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Attributes;
+import java.util.jar.JarFile;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +57,9 @@ final class CommitLayer extends Layer {
     Manifest manifest =
         name.isEmpty() || getDefinedPackage(name) != null ? null : classFile.manifest();
     if (manifest != null) {
+      if (!Control.isPatched()) {
+        packageIsRead();
+      }
       Attributes own =
           Objects.requireNonNullElseGet(
               manifest.getAttributes(name.replace('.', '/') + "/"), Attributes::new);
@@ -70,6 +75,12 @@ final class CommitLayer extends Layer {
           all.getValue(Attributes.Name.IMPLEMENTATION_VENDOR),
           null);
     }
+  }
+
+  /** Most jobs never ask, so a commit that changes only its version runs the same trials. */
+  @Override
+  public void packageIsRead() {
+    JarQuestions.entry(JarFile.MANIFEST_NAME);
   }
 
   @Override

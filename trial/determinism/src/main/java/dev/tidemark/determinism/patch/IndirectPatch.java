@@ -24,6 +24,18 @@ final class IndirectPatch {
   private IndirectPatch() {}
 
   static void apply(JdkClasses jdk) {
+    jdk.sites("java/lang/Package", "[^<]", Code.uses("versionInfo"))
+        .forEach(
+            at ->
+                at.before(
+                    Code.of(
+                        Code.self(),
+                        new MethodInsnNode(
+                            Opcodes.INVOKEVIRTUAL,
+                            "java/lang/NamedPackage",
+                            "module",
+                            "()Ljava/lang/Module;"),
+                        Code.call(Definitions.class, "packageIsRead"))));
     reflection(jdk);
     loaders(jdk);
     String definer = LOOKUP + "$ClassDefiner";

@@ -65,6 +65,13 @@ public final class Definitions {
     return owner == null ? classFile : owner.rewriteGenerated(classFile, false);
   }
 
+  /** Called before a package of this module tells its title, version or vendor. */
+  public static void packageIsRead(Module module) {
+    if (module.getClassLoader() instanceof PipelineLoader loader) {
+      loader.packageIsRead();
+    }
+  }
+
   /** Whether the members of this class may differ from those that it was compiled with. */
   public static boolean isRewritten(Class<?> type) {
     return type.getClassLoader() instanceof PipelineLoader loader && loader.hasChangedMembers(type);

@@ -31,4 +31,7 @@ public interface PipelineLoader extends ResettingLoader {
 
   /** The default {@code serialVersionUID} that the class has outside a sandbox. */
   long serialVersionAsCompiled(Class<?> type);
+
+  /** Called when any code asks one of this loader's packages for what a manifest gave it. */
+  default void packageIsRead() {}
 }

@@ -1,0 +1,117 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
+import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Receipt;
+import dev.tidemark.protocol.reuse.Questions;
+import dev.tidemark.protocol.reuse.Reads;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What each commit's saved trials have read of its jars. It grows in the command that saves a
+ * verdict, so it always covers them all. One verdict whose reads are not known, or that another
+ * machine might not repeat, ends that for good, and the commit then lends no verdict.
+ */
+public final class Readings {
+  /**
+   * What some executions of one command had read.
+   *
+   * @param executions their places in the command
+   */
+  public record Note(String commit, Reads reads, List<Integer> executions) {}
+
+  /** The reads are null once they are not known. A commit with no verdict has no row. */
+  private record Row(@Nullable Reads reads) {}
+
+  private Readings() {}
+
+  static void take(Change change, Command.Save save, List<Note> notes, List<Receipt.Fate> fates) {
+    if (!Versions.load(change).isAtLeast(ClusterVersion.V0_9)) {
+      return;
+    }
+    Set<Integer> covered = new HashSet<>();
+    for (Note note : notes) {
+      Book book = change.get(Key.book(note.commit), Book.class);
+      if (book != null && take(change, book.number(), note.reads)) {
+        covered.addAll(note.executions);
+      }
+    }
+    Set<String> unknown = new TreeSet<>();
+    for (int i = 0; i < fates.size(); i++) {
+      if (fates.get(i) == Receipt.Fate.SAVED && !covered.contains(i)) {
+        unknown.add(save.executions().get(i).commit());
+      }
+    }
+    for (String commit : unknown) {
+      change.putJson(Key.readsOf(Book.of(change, commit).number()), new Row(null));
+    }
+  }
+
+  /** Returns false if the reads rest on a basis that was never saved here. */
+  private static boolean take(Change change, long commitNumber, Reads reads) {
+    String basis = reads.basis();
+    if (basis == null) {
+      change.put(Key.basisOf(commitNumber, reads.asked().digest()), new byte[0]);
+    } else if (change.get(Key.basisOf(commitNumber, basis)) == null) {
+      return false;
+    }
+    add(change, commitNumber, reads);
+    return true;
+  }
+
+  static void add(Change change, long commitNumber, Reads reads) {
+    Row row = change.get(Key.readsOf(commitNumber), Row.class);
+    Reads had = row == null ? new Reads(reads.hosts(), Questions.NONE) : row.reads;
+    if (had != null) {
+      Reads all = new Reads(had.hosts(), had.asked().and(reads.asked()));
+      boolean known = had.hosts().equals(reads.hosts()) && all.asked().size() <= Questions.MOST;
+      if (row == null || !known || !all.equals(had)) {
+        change.putJson(Key.readsOf(commitNumber), new Row(known ? all : null));
+      }
+    }
+  }
+
+  /** Empty if the commit has no verdict yet, or its reads are not known. */
+  static Optional<Reads> of(Rows rows, long commitNumber) {
+    return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class)).map(Row::reads);
+  }
+
+  static boolean haveBegun(Rows rows, long commitNumber) {
+    return rows.get(Key.readsOf(commitNumber)) != null;
+  }
+
+  /**
+   * Keeps the reads as they are at a run's first failure or alarm. Later trials may read more, and
+   * must not take that failure away from a commit that has been shown it.
+   */
+  static void keepIfSpoilt(Change change, Run run) {
+    byte[] key = Key.readsAtFailure(run.plan.commitNumber(), run.plan.number());
+    if (run.echoOf == null && run.isSpoilt() && change.get(key) == null) {
+      of(change, run.plan.commitNumber()).ifPresent(reads -> change.putJson(key, reads));
+    }
+  }
+
+  static Optional<Reads> atFailure(Rows rows, Plan run) {
+    return Optional.ofNullable(
+        rows.get(Key.readsAtFailure(run.commitNumber(), run.number()), Reads.class));
+  }
+
+  /** The same reads in fewer bytes, if the commit has this very set. */
+  static Reads shortened(Rows rows, String commit, Reads reads) {
+    Book book = reads.basis() == null ? rows.get(Key.book(commit), Book.class) : null;
+    if (book == null) {
+      return reads;
+    }
+    String digest = reads.asked().digest();
+    return rows.get(Key.basisOf(book.number(), digest)) == null
+        ? reads
+        : reads.beyond(reads.asked(), digest);
+  }
+}

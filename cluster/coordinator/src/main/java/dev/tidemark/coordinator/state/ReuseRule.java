@@ -1,0 +1,194 @@
+package dev.tidemark.coordinator.state;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.tidemark.coordinator.store.Change;
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Gives a commit's run the verdicts of earlier commits whose trials read nothing that differs. The
+ * first of these that applies is done:
+ *
+ * <ol>
+ *   <li>A lender's run is complete and has just these seeds. The run becomes its echo.
+ *   <li>A lender's run is still going and has these seeds. The run waits, unseen by the scheduler,
+ *       until that run ends or reads something that differs. Then this list applies again.
+ *   <li>The run gets a {@link VerdictCopy} of what a lender has, and executes the rest.
+ * </ol>
+ *
+ * <p>Only a complete run is echoed, since a verdict that is saved later may have read more. An
+ * instance serves one commit in one command.
+ */
+final class ReuseRule {
+  private final Change change;
+  private final Effects effects;
+  private final Book book;
+  private final List<Likeness> all;
+  private final List<Likeness> holding;
+  private final Set<Integer> distrusted;
+
+  /**
+   * @param offered beside the commit's {@link Lenders}
+   */
+  ReuseRule(Change change, Effects effects, Book book, List<Likeness> offered) {
+    this.change = change;
+    this.effects = effects;
+    this.book = book;
+    distrusted =
+        TrustRule.load(change).distrusted().stream()
+            .map(String::hashCode)
+            .collect(Collectors.toSet());
+    all = new ArrayList<>(Lenders.of(change, book.number()));
+    for (Likeness offer : offered) {
+      Book lender = Book.find(change, offer.lender());
+      if (lender != null
+          && lender.number() < book.number()
+          && all.stream().noneMatch(had -> had.lender().equals(offer.lender()))) {
+        all.add(withoutDistrustedFailures(offer));
+      }
+    }
+    holding = all.stream().filter(each -> each.holds(change)).toList();
+  }
+
+  /** A sick machine's failure stays with its build, but must not spread to every later one. */
+  private Likeness withoutDistrustedFailures(Likeness offer) {
+    List<Long> disregarded =
+        offer
+            .runs(change)
+            .filter(run -> run.tally.failed > 0)
+            .filter(run -> run.failedSeeds().allMatch(seed -> isDistrusted(run.plan, seed)))
+            .map(run -> run.plan.number())
+            .toList();
+    return new Likeness(offer.lender(), offer.hosts(), offer.changed(), disregarded);
+  }
+
+  private boolean isDistrusted(Plan run, long seed) {
+    return distrusted.contains(
+        requireNonNull(Saved.load(change, run.commitNumber(), seed)).worker());
+  }
+
+  /** The lenders' runs, with those first that have failed, and then those that have saved most. */
+  private Stream<Run> runs() {
+    return holding.stream()
+        .flatMap(each -> each.runs(change))
+        .sorted(
+            Comparator.comparing((Run run) -> !run.isSpoilt())
+                .thenComparingInt(run -> -run.saved()));
+  }
+
+  /** For a submit that chooses no seeds. */
+  Optional<Long> firstSeed(RunOptions asked) {
+    return runs()
+        .filter(run -> run.plan.options().firstSeed() == null)
+        .min(Comparator.comparing(run -> !(mayEndWell(run) && hasAsManyTrials(run, asked))))
+        .map(run -> run.plan.seeds().first());
+  }
+
+  private static boolean mayEndWell(Run run) {
+    return run.running() || run.state == RunStatus.State.COMPLETE || run.isSpoilt();
+  }
+
+  private static boolean hasAsManyTrials(Run run, RunOptions asked) {
+    return run.plan.seeds().count() >= asked.trials();
+  }
+
+  /** The run decides these itself, or a new commit would be a way around an unconfirmed failure. */
+  Stream<Long> undecidedSeeds() {
+    return holding.stream()
+        .flatMap(each -> Findings.undecidedSeeds(change, Book.of(change, each.lender())));
+  }
+
+  /** Makes the run an echo or has it wait, and says so, or else copies what it can. */
+  boolean answers(Run run, long nowMillis) {
+    Run origin = runs().filter(each -> canBeEchoed(each, run.plan)).findFirst().orElse(null);
+    if (origin != null) {
+      run.becomeEchoOf(change, origin, nowMillis);
+      return true;
+    }
+    Run ahead = runs().filter(each -> isWorthWaitingFor(each, run.plan)).findFirst().orElse(null);
+    if (ahead != null) {
+      WaitingRuns.add(change, run, ahead, nowMillis);
+      return true;
+    }
+    runs()
+        .filter(each -> each.saved() > 0 && overlap(each.plan.seeds(), run.plan.seeds()))
+        .findFirst()
+        .ifPresent(
+            lender ->
+                new VerdictCopy(change, effects, book, lender, distrusted).to(run, nowMillis));
+    return false;
+  }
+
+  private boolean canBeEchoed(Run origin, Plan plan) {
+    return origin.state == RunStatus.State.COMPLETE
+        && origin.unverified.isEmpty()
+        && origin.plan.seeds().includes(plan.seeds())
+        && origin.plan.seeds().size() == plan.seeds().size()
+        && origin.plan.options().recheck() >= plan.options().recheck()
+        && !Findings.areUndecided(change, origin.plan.commit())
+        && !restsOnADistrustedMachine(origin.plan);
+  }
+
+  private boolean restsOnADistrustedMachine(Plan run) {
+    List<Long> found = new ArrayList<>();
+    if (!distrusted.isEmpty()) {
+      run.seeds()
+          .scanRows(
+              change,
+              run.commitNumber(),
+              0,
+              (seed, row) -> !(distrusted.contains(Saved.workerOf(row)) && found.add(seed)));
+    }
+    return !found.isEmpty();
+  }
+
+  static boolean isWorthWaitingFor(Run ahead, Plan plan) {
+    RunOptions had = ahead.plan.options();
+    RunOptions asked = plan.options();
+    Seeds range = new Seeds(plan.seeds().first(), plan.seeds().count(), List.of());
+    return ahead.running()
+        && ahead.plan.seeds().includes(range)
+        && had.trials() == asked.trials()
+        && (asked.background() || !had.background())
+        && !(asked.failFast() && !had.failFast() && ahead.hasFailure());
+  }
+
+  private static boolean overlap(Seeds one, Seeds other) {
+    return one.indexOf(other.first()) >= 0 || other.indexOf(one.first()) >= 0;
+  }
+
+  /** Keeps the lenders that the commit needs. Its book must list its runs by now. */
+  void finish() {
+    Set<String> used =
+        book.runs().stream()
+            .map(number -> requireNonNull(Run.load(change, number)))
+            .map(run -> run.awaits == null ? run : Run.load(change, run.awaits))
+            .filter(Objects::nonNull)
+            .map(run -> run.source().commit())
+            .collect(Collectors.toSet());
+    Lenders.set(
+        change,
+        book.number(),
+        all.stream()
+            .filter(
+                each ->
+                    used.contains(each.lender()) || each.spoiltRuns(change).findAny().isPresent())
+            .toList());
+  }
+
+  /** Drops all that an expiring commit has to do with reuse. */
+  static void forget(Change change, Book book) {
+    Lenders.set(change, book.number(), List.of());
+    change.deleteRange(Key.reuseOf(book.number()), Key.reuseOf(book.number() + 1));
+  }
+}

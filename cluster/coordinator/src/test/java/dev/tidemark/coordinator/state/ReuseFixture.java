@@ -1,0 +1,154 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.schedule.Ruling;
+import dev.tidemark.coordinator.service.SaveEntry;
+import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.reuse.Questions;
+import dev.tidemark.protocol.reuse.Reads;
+import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Verdict;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline whose jar is three characters, one for each entry. Every trial reads the first, one
+ * seed in five reads the second, and none reads the third. A trial fails if it reads an X.
+ */
+final class ReuseFixture implements AutoCloseable {
+  static final String HOSTS = Stubs.digest("hosts", 0);
+  static final long RETENTION = 100;
+
+  final LedgerFixture state;
+  private final Map<String, String> jarByDigest = new HashMap<>();
+
+  ReuseFixture(Path folder) throws IOException {
+    state = new LedgerFixture(folder);
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+  }
+
+  static int entriesReadBy(long seed) {
+    return Math.floorMod(seed, 5) == 4 ? 2 : 1;
+  }
+
+  static Verdict trial(String jar, long seed) {
+    String read = jar.substring(0, entriesReadBy(seed));
+    Verdict verdict =
+        read.contains("X") ? Stubs.fail(seed, FindingKind.DUPLICATE) : Stubs.pass(seed, read);
+    return verdict.withCoverage(List.of("cell-" + Math.floorMod(seed, 3), "read-" + read));
+  }
+
+  static Reads readsOf(long seed) {
+    return new Reads(HOSTS, entries(IntStream.range(0, entriesReadBy(seed))));
+  }
+
+  private static Questions entries(IntStream places) {
+    return Questions.of(places.mapToObj(place -> "entry-" + place).toList());
+  }
+
+  /** The jar is its own label. */
+  RunStatus submit(String jar, RunOptions options) {
+    return submit(jar, jar, options, HOSTS);
+  }
+
+  RunStatus submit(String label, String jar, RunOptions options, @Nullable String hosts) {
+    Submission submission = LedgerFixture.submission(label, jar, options).withHosts(hosts);
+    jarByDigest.put(submission.jars().get(0).contentSha256(), jar);
+    if (hosts == null) {
+      return state.share(submission);
+    }
+    List<Likeness> offers =
+        state.queries.lendersFor(
+            submission,
+            hosts,
+            earlier -> {
+              String was = jarOf(earlier.id());
+              return Optional.of(
+                  entries(IntStream.range(0, 3).filter(i -> was.charAt(i) != jar.charAt(i))));
+            });
+    var submit = new Command.Submit(submission, state.queries.counters().epoch(), 1_000);
+    var share = new Command.Share(new Command.Accept(submit, Command.SLICE_BYTES));
+    return state.status(state.apply(new Command.Reuse(share, offers)).run());
+  }
+
+  String jarOf(String commit) {
+    return jarByDigest.get(state.queries.commit(commit).jars().get(0).contentSha256());
+  }
+
+  /** Saves the seed's verdict from one machine, and rechecks it on another. */
+  void execute(String commit, long seed) {
+    save(commit, trial(jarOf(commit), seed), readsOf(seed), "one");
+    save(commit, trial(jarOf(commit), seed), readsOf(seed), "two");
+  }
+
+  void save(String commit, Verdict verdict, @Nullable Reads reads, String machine) {
+    var result = new Report.Result(commit, verdict, machine.hashCode(), 5, null).withReads(reads);
+    var worker = new WorkerInfo(machine, "any", 1, 512, 10, 1, machine);
+    SaveEntry entry = new SaveEntry(ClusterVersion.CURRENT);
+    entry.add(
+        new Report(worker, List.of(result), List.of(), List.of()),
+        List.of(VerdictCodec.encode(verdict)),
+        List.of(new Ruling.Save(true, false, false)));
+    state.apply(entry.command(List.of(), 2_000));
+  }
+
+  /** As the leader would, and returns the runs that then have trials to lease. */
+  List<Run> count() {
+    for (Run run : state.queries.activeRuns()) {
+      state.apply(new Command.Count(run.plan.number(), Command.SLICE_BYTES, 2_000));
+    }
+    return state.queries.activeRuns().stream().filter(run -> !run.isCounting()).toList();
+  }
+
+  /** Those that have no verdict, or else those that await a recheck. */
+  List<Long> seedsLeft(Run run) {
+    Seeds seeds = run.plan.seeds();
+    List<Long> left =
+        new ArrayList<>(IntStream.range(0, seeds.size()).mapToObj(seeds::at).toList());
+    state.queries.forEachCounted(
+        run,
+        (seed, saved) -> {
+          if (saved == null || !run.awaitsRecheck(saved)) {
+            left.remove(seed);
+          }
+        });
+    return left;
+  }
+
+  /** Returns how many seeds had to be executed until no run was left. */
+  int work() {
+    int executed = 0;
+    while (!state.queries.activeRuns().isEmpty()) {
+      for (Run run : count().stream().limit(1).toList()) {
+        execute(run.plan.commit(), seedsLeft(run).get(0));
+        executed++;
+      }
+    }
+    return executed;
+  }
+
+  RunStatus now(RunStatus run) {
+    return state.status(run.run());
+  }
+
+  void age(long millis) {
+    state.apply(new Command.Tick(millis, RETENTION));
+  }
+
+  @Override
+  public void close() {
+    state.close();
+  }
+}

@@ -1,0 +1,106 @@
+package dev.tidemark.protocol.jar;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import dev.tidemark.protocol.message.Jar;
+import dev.tidemark.protocol.reuse.Questions;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.jar.Attributes;
+import java.util.jar.JarFile;
+import java.util.jar.Manifest;
+import java.util.regex.Pattern;
+
+/**
+ * Finds the {@link Questions} that two commits' jars may answer differently. It compares entries by
+ * their SHA-256, and follows the rules by which a {@link JarFile} finds one.
+ */
+public final class JarChanges {
+  private static final Pattern VERSIONED = Pattern.compile("^META-INF/versions/[^/]+/");
+
+  private final ChunkBlocks blocks;
+  private final JarComparison comparison;
+
+  public JarChanges(Function<String, byte[]> chunks) {
+    blocks = new ChunkBlocks(chunks);
+    comparison = new JarComparison(chunks);
+  }
+
+  /** Empty if any answer may differ. */
+  public Optional<Questions> between(List<Jar> first, List<Jar> second) throws IOException {
+    if (first.size() != second.size()) {
+      return Optional.empty();
+    }
+    Set<String> changed = new HashSet<>();
+    for (int place = 0; place < first.size(); place++) {
+      Jar was = first.get(place);
+      Jar now = second.get(place);
+      if (!was.contentSha256().equals(now.contentSha256())) {
+        changed.add(Questions.whole(place));
+        for (ChunkBlocks.Stretch stretch : blocks.differing(was, now)) {
+          if (!add(stretch, changed)) {
+            return Optional.empty();
+          }
+        }
+      }
+    }
+    return Optional.of(Questions.of(changed)).filter(all -> all.size() <= Questions.MOST);
+  }
+
+  /** Returns false if the change bears on how other entries are found. */
+  private boolean add(ChunkBlocks.Stretch stretch, Set<String> changed) throws IOException {
+    for (Map.Entry<String, JarComparison.Change> each :
+        comparison.changes(stretch.first(), stretch.second()).entrySet()) {
+      String name = each.getKey();
+      // The JDK refuses a jar with a name that is not UTF-8, which was read here as this character.
+      if (name.contains("\uFFFD")
+          || (name.equalsIgnoreCase(JarFile.MANIFEST_NAME) && !areOpenedAlike(stretch, name))) {
+        return false;
+      }
+      // An entry is also found without its version's folder, and a folder without its slash.
+      for (String found : List.of(name, VERSIONED.matcher(name).replaceFirst(""))) {
+        changed.add(found);
+        changed.add(found.replaceFirst("/$", ""));
+      }
+      if (each.getValue() != JarComparison.Change.DIFFERS) {
+        changed.add(Questions.LISTING);
+        changed.add(Questions.search(name.substring(name.lastIndexOf('/') + 1)));
+      }
+    }
+    return true;
+  }
+
+  /** Whoever opens a jar parses its manifest, to learn whether it has a folder for each Java. */
+  private boolean areOpenedAlike(ChunkBlocks.Stretch stretch, String manifest) throws IOException {
+    Optional<String> was = releasesIn(comparison.contents(stretch.first(), manifest));
+    return manifest.equals(JarFile.MANIFEST_NAME)
+        && was.isPresent()
+        && was.equals(releasesIn(comparison.contents(stretch.second(), manifest)));
+  }
+
+  /** Empty unless there is just one manifest, and it can be parsed. */
+  private static Optional<String> releasesIn(List<byte[]> manifests) {
+    if (manifests.size() != 1) {
+      return Optional.empty();
+    }
+    try {
+      Attributes main =
+          new Manifest(new ByteArrayInputStream(manifests.get(0))).getMainAttributes();
+      // The JDK first searches the text for the line.
+      String text = new String(manifests.get(0), ISO_8859_1).toLowerCase(Locale.ROOT);
+      return Optional.of(
+          Objects.toString(main.getValue(Attributes.Name.MULTI_RELEASE))
+              + text.contains("multi-release: true"));
+    } catch (IOException | IllegalArgumentException malformed) {
+      return Optional.empty();
+    }
+  }
+}

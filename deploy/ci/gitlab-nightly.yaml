@@ -1,0 +1,12 @@
+# Include beside gitlab.yaml, and add a nightly pipeline schedule. A commit that reuses verdicts
+# brings no new seeds, so this tries new ones.
+tidemark-nightly:
+  extends: tidemark
+  rules:
+    - if: $CI_PIPELINE_SOURCE == "schedule"
+  script:
+    - ./mvnw --batch-mode package
+    - >
+      tidemark run tidemark.yaml --cluster "$TIDEMARK_CLIENT"
+      --commit "$CI_COMMIT_SHA" --seed "$(date +%s)000000" --background
+      --html tidemark.html --junit tidemark.xml
