@@ -8,6 +8,7 @@ import dev.tidemark.oracle.compare.Timetable;
 import dev.tidemark.oracle.rows.RowTexts;
 import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.TrueEvents;
+import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
@@ -80,6 +81,10 @@ final class Comparisons implements Comparison.Runs {
       if (own.plan().ties() != null) {
         return first.seen;
       }
+      if (first.rows != null && own.plan().equals(Rehearsal.PLAN)) {
+        executor.ownQueries.rehearse(
+            executor.commit, runs.spec, first.rows, runs::trueEvents, runs.texts);
+      }
       boolean lacksRules =
           verdict.ending() == Ending.Kind.UNDECIDED
               && !own.spec().contract().withoutWatermarks().isEmpty();
@@ -114,6 +119,11 @@ final class Comparisons implements Comparison.Runs {
   private Comparison.Result judge(Observed rows) {
     Comparison.Result queried = byQueries(rows);
     if (!queried.findings().isEmpty() || spec.contract().queriesAll()) {
+      return queried;
+    }
+    // Only executions show what a change of the machine's clocks does.
+    if (executor.clockChange(own.plan(), plainMachine()).isEmpty()
+        && executor.ownQueries.clear(spec, rows, this::trueEvents, texts)) {
       return queried;
     }
     long pace = nextPace();
@@ -177,12 +187,19 @@ final class Comparisons implements Comparison.Runs {
     if (spec.contract().queried().isEmpty()) {
       return new Comparison.Result(List.of(), null);
     }
-    TrueEvents events = trueEvents((workload, id) -> false);
+    TrueEvents events = trueEvents(spec.contract());
     executor.commit.queries().observe(events, conditions);
-    return executor.commit.queries().judge(spec, rows, events, this::trueEvents, texts);
+    return executor
+        .commit
+        .queries()
+        .judge(spec, rows, events, omitted -> trueEvents(spec.contract(), omitted), texts);
   }
 
-  private TrueEvents trueEvents(BiPredicate<Workload, Long> omitted) {
+  private TrueEvents trueEvents(Contract contract) {
+    return trueEvents(contract, (workload, id) -> false);
+  }
+
+  private TrueEvents trueEvents(Contract contract, BiPredicate<Workload, Long> omitted) {
     return executor
         .commit
         .sandbox()
@@ -192,11 +209,7 @@ final class Comparisons implements Comparison.Runs {
             userCode -> {
               Workload input = own.input().apply(userCode).workload();
               return new TrueEvents(
-                  spec.contract(),
-                  input,
-                  executor.progress::step,
-                  id -> omitted.test(input, id),
-                  scratch);
+                  contract, input, executor.progress::step, id -> omitted.test(input, id), scratch);
             });
   }
 

@@ -29,10 +29,21 @@ final class Executor implements Trial.Executions {
   final long seed;
   final Progress progress;
   final Map<String, Long> lookBackMillis;
+  final OwnQueries ownQueries;
   private final Map<WorkloadSpec, Optional<List<Long>>> distinctEvents = new HashMap<>();
   private int count;
 
   Executor(Commit commit, long seed, Progress progress, Map<String, Long> lookBackMillis) {
+    this(commit, seed, progress, lookBackMillis, OwnQueries.NONE);
+  }
+
+  Executor(
+      Commit commit,
+      long seed,
+      Progress progress,
+      Map<String, Long> lookBackMillis,
+      OwnQueries ownQueries) {
+    this.ownQueries = ownQueries;
     this.commit = commit;
     this.seed = seed;
     this.progress = progress;

@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.determinism.Refusal;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.Surroundings;
+import dev.tidemark.determinism.hooks.ParsedSql;
 import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.determinism.stack.DepthWatch;
 import dev.tidemark.sim.Simulation;
@@ -55,6 +56,7 @@ public final class Harness implements AutoCloseable {
   private final Timelines timelines = new Timelines();
   private TrustedSinks trusted = new TrustedSinks(List.of());
   private LookBacks lookBacks = LookBacks.NONE;
+  private OwnQueries ownQueries = OwnQueries.NONE;
   private @Nullable Rehearsal rehearsal;
   private @Nullable GeneratedTwin twin;
 
@@ -196,9 +198,13 @@ public final class Harness implements AutoCloseable {
           // The ids in workload.only are another seed's, and this one need not have them.
           commit.scenarios().only(List.of()).create(0, userCode);
           commit.scenarios().requireRepeatableEvents(userCode);
-          try (Engine engine = engines.create(spec, userCode, 0, Instructions.NONE)) {
-            lookBacks = LookBacks.of(engine.startingTimes());
-          }
+          Runnable building =
+              () -> {
+                try (Engine engine = engines.create(spec, userCode, 0, Instructions.NONE)) {
+                  lookBacks = LookBacks.of(engine.startingTimes());
+                }
+              };
+          ownQueries = OwnQueries.of(spec, ParsedSql.during(building));
           // A main method need not be fit to run twice in one process.
           sandbox.restarted(1);
           List<String> lines = new ArrayList<>(engines.describe(spec, userCode));
@@ -289,7 +295,8 @@ public final class Harness implements AutoCloseable {
   }
 
   Executor executor(Commit reading, long seed, Progress progress) {
-    return new Executor(reading, seed, progress, lookBacks.millis(commit, seed, progress));
+    return new Executor(
+        reading, seed, progress, lookBacks.millis(commit, seed, progress), ownQueries);
   }
 
   /**

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.LongPredicate;
@@ -62,6 +63,45 @@ final class Queries {
 
   private Queries(Release release) {
     this.release = release;
+  }
+
+  /** Those of another contract of the same job. They can call none of its functions. */
+  Queries of(Contract other) {
+    Queries its = new Queries(release);
+    other
+        .queried()
+        .forEach(name -> its.byOutput.put(name, new Query(other, name, JobCode.NONE, release)));
+    return its;
+  }
+
+  /**
+   * By output. It is empty if a query fails on these events.
+   *
+   * @param completion is given each row with the name of its output, and may add to it
+   */
+  Optional<Map<String, RowTable>> rowsOn(
+      TrueEvents events,
+      Spec spec,
+      RowTexts texts,
+      BiConsumer<Map<String, Object>, String> completion) {
+    Map<String, RowTable> rows = new LinkedHashMap<>();
+    try {
+      for (String name : byOutput.keySet()) {
+        RowTable table = new RowTable(spec, name, texts);
+        queryOf(name)
+            .run(
+                events,
+                spec.pipeline().hasTable(name),
+                row -> {
+                  completion.accept(row, name);
+                  table.add(row, table.size(), null);
+                });
+        rows.put(name, table);
+      }
+      return Optional.of(rows);
+    } catch (SQLException failed) {
+      return Optional.empty();
+    }
   }
 
   /** The same queries, on the inputs of a scene. */

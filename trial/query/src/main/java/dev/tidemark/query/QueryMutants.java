@@ -3,7 +3,7 @@ package dev.tidemark.query;
 import dev.tidemark.query.mutants.MutatedQuery;
 import dev.tidemark.query.sql.Program;
 import dev.tidemark.spec.Contract;
-import dev.tidemark.spec.Latitude;
+import dev.tidemark.spec.Latitudes;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.workload.SceneEvents;
 import dev.tidemark.workload.aim.Constants;
@@ -42,7 +42,7 @@ public final class QueryMutants implements Mutants {
     this.spec = spec;
     // A planner drops what a query does with nulls in a column that it takes to have none.
     Contract widest =
-        Latitude.withNullsIn(
+        Latitudes.withNullsIn(
             Variation.neverNull(spec.contract(), Constants.in(spec.contract())), spec.contract());
     queries.forEach((output, query) -> this.queries.put(output, query.over(widest.inputs())));
     this.onStep = onStep;

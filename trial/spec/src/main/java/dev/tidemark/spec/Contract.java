@@ -301,6 +301,25 @@ public record Contract(
           life);
     }
 
+    /** The same records, of which each is taken for its key's whole row. */
+    public Input asUpserts() {
+      return new Input(
+          watermarks,
+          versions,
+          unreadable,
+          key,
+          keyParts,
+          time,
+          timestamp,
+          fields,
+          filter,
+          envelope,
+          deduplicateBy,
+          maxAheadMillis,
+          Changelog.UPSERT,
+          life);
+    }
+
     /** Whether each of its keys is that of one life. */
     public boolean hasAKeyForEachLife() {
       return life != null && life.ownsKey();
@@ -571,6 +590,26 @@ public record Contract(
           order,
           maxDelayMillis,
           spelling,
+          summed,
+          writes);
+    }
+
+    public Output withQuery(String sql, RowSpelling written) {
+      return new Output(
+          holds,
+          guarantee,
+          wire,
+          fields,
+          let,
+          tolerance,
+          key,
+          filter,
+          recordKey,
+          headers,
+          sql,
+          order,
+          maxDelayMillis,
+          written,
           summed,
           writes);
     }

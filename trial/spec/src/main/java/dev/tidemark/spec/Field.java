@@ -2,6 +2,7 @@ package dev.tidemark.spec;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.spec.expression.Type;
+import dev.tidemark.spec.sql.Latitude;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.util.List;

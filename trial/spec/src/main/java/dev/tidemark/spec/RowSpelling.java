@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import java.util.Locale;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,11 @@ public record RowSpelling(
     ISO,
     ISO_UTC,
     MILLIS,
-    SECONDS
+    SECONDS;
+
+    /** By its word in a spec. */
+    public static Time called(String word) {
+      return valueOf(word.toUpperCase(Locale.ROOT).replace('-', '_'));
+    }
   }
 }

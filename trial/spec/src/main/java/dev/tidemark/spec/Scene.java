@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.tidemark.spec.WorkloadSpec.Feed;
+import dev.tidemark.spec.sql.Latitude;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.util.Arrays;
@@ -102,8 +103,8 @@ public record Scene(
   /** The contract whose fields have the values that this scene gives them. */
   public Contract appliedTo(Contract contract) {
     Contract opened =
-        freed == null ? contract : Latitude.changed(contract, List.of(freed), Latitude::opened);
-    return Latitude.withNullsIn(nulled, opened);
+        freed == null ? contract : Latitudes.changed(contract, List.of(freed), Latitudes::opened);
+    return Latitudes.withNullsIn(nulled, opened);
   }
 
   /** The spec whose every trial plays this scene to the job's newest version. */

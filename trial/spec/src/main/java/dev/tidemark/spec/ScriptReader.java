@@ -2,6 +2,7 @@ package dev.tidemark.spec;
 
 import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.spec.sql.ImpliedSpec;
+import dev.tidemark.spec.sql.Latitude;
 import dev.tidemark.spec.sql.Script;
 import dev.tidemark.spec.yaml.Draft;
 import dev.tidemark.spec.yaml.Node;

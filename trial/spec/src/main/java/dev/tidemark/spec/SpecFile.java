@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import dev.tidemark.spec.sql.Latitude;
 import dev.tidemark.spec.text.Mistake;
 import dev.tidemark.spec.yaml.Conformer;
 import dev.tidemark.spec.yaml.Includes;
@@ -213,7 +214,7 @@ public final class SpecFile {
         Spec.VERSION,
         pipeline,
         workload,
-        Latitude.addedTo(contract, document.latitudes),
+        Latitudes.addedTo(contract, document.latitudes),
         faults(root.at("faults"), contract),
         AssumeReader.read(root.at("assume"), contract, document.marks),
         new RunSpec(run.at("trials").asInt(), run.at("recheck").asDouble()),

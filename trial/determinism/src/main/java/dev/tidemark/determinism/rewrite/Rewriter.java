@@ -31,6 +31,9 @@ public final class Rewriter {
     if (Control.isPatched() && EngineLibraries.has(name) && plans.isCollection(name)) {
       classFile = CollectionHashVisitor.rewrite(new ClassReader(classFile));
     }
+    if (name.equals(SqlParserVisitor.CLASS)) {
+      classFile = SqlParserVisitor.rewrite(new ClassReader(classFile));
+    }
     ClassReader reader = new ClassReader(classFile);
     if (Control.isPatched() && reader.getClassName().equals(KeyGroupsVisitor.CLASS)) {
       return KeyGroupsVisitor.rewrite(reader);

@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.compare;
 
 import dev.tidemark.oracle.findings.Findings;
+import dev.tidemark.oracle.rows.Difference;
 import dev.tidemark.oracle.rows.RowFindings;
 import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.spec.Contract;
@@ -8,6 +9,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Finding;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,6 +89,30 @@ public final class Comparison {
     this.faulty = faulty;
     this.baseline = baseline;
     this.runs = runs;
+  }
+
+  /**
+   * Whether {@link #judge} would have nothing to say if the baseline ended with these rows.
+   *
+   * @param right for each checked output
+   */
+  public static boolean wouldFindNothing(Spec spec, Observed faulty, Map<String, RowTable> right) {
+    Findings findings = new Findings(faulty::endMillis, first -> {});
+    findings.addAll(faulty.own);
+    RowFindings report = new RowFindings(spec, faulty.workload, findings, "the job's SQL");
+    List<String> names = List.copyOf(spec.contract().outputs().keySet());
+    for (var output : right.entrySet()) {
+      int place = names.indexOf(output.getKey());
+      RowTable rows = faulty.rows.of(place);
+      if (output.getValue().missingKeyField() != null
+          || new Difference(output.getValue(), rows).breaksGuarantee()) {
+        return false;
+      }
+      // A baseline has at least these rows, so it could find no more to be too many.
+      report.reportRolledBack(output.getKey(), rows, List.of(output.getValue().size()));
+      report.reportStranded(output.getKey(), rows, faulty.rows.strandedOf(place));
+    }
+    return findings.list().isEmpty() && right.values().stream().anyMatch(rows -> rows.size() > 0);
   }
 
   public Result judge() {

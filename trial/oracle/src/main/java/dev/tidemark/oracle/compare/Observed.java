@@ -93,6 +93,10 @@ public final class Observed implements Judge {
     return finished;
   }
 
+  public boolean mayHaveHadLateEvents() {
+    return lateness() != null;
+  }
+
   /** The first event that may have been late, in words. */
   @Nullable String lateness() {
     if (!originalWasLate && lateInLogs().firstInWords != null) {

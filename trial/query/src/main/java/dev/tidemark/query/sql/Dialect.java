@@ -107,7 +107,7 @@ public final class Dialect {
   /** With what is only Flink's syntax put in Calcite's. */
   private SqlNode read(String sql) {
     SqlNode query = TemporalJoins.marked(release.translated(parse(sql)));
-    query = Objects.requireNonNull(query.accept(new NestedNames(columns)));
+    query = Objects.requireNonNull(query.accept(new NestedNames(columns, query)));
     return Objects.requireNonNull(query.accept(new WindowSyntax(sql)));
   }
 

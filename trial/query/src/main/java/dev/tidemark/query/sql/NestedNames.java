@@ -1,14 +1,17 @@
 package dev.tidemark.query.sql;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.util.SqlBasicVisitor;
 import org.apache.calcite.sql.util.SqlShuttle;
 import org.apache.calcite.sql.validate.SqlValidatorUtil;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +23,21 @@ final class NestedNames extends SqlShuttle {
   private final Set<String> columns;
   private final List<String> tables = new ArrayList<>();
 
-  NestedNames(Set<String> columns) {
-    this.columns = columns;
+  /**
+   * @param inTables those of the query's tables. It may name further ones with {@code AS}
+   */
+  NestedNames(Set<String> inTables, SqlNode query) {
+    columns = new HashSet<>(inTables);
+    query.accept(
+        new SqlBasicVisitor<@Nullable Void>() {
+          @Override
+          public @Nullable Void visit(SqlCall call) {
+            if (call.getKind() == SqlKind.AS && call.operand(1) instanceof SqlIdentifier alias) {
+              columns.addAll(alias.names);
+            }
+            return super.visit(call);
+          }
+        });
   }
 
   @Override

@@ -85,6 +85,14 @@ record Formats(Catalog catalog, Table table) {
       }
       output.at("key-in-value").fill("false");
     }
+    if (output.at("query").given()) {
+      spellingsOfTimes(unit).forEach((column, word) -> output.at("times").at(column).fill(word));
+    }
+  }
+
+  /** By column, how a sink writes a time, if that is not as SQL does. */
+  Map<String, String> spellingsOfTimes(String unit) {
+    Map<String, String> byColumn = new LinkedHashMap<>();
     String standard =
         table.formatOption("timestamp-format.standard").equals("ISO-8601") ? "iso" : "sql";
     Map<String, String> spellings =
@@ -95,10 +103,11 @@ record Formats(Catalog catalog, Table table) {
         .forEach(
             (column, type) -> {
               String spelling = spellings.getOrDefault(type.ofItsTimes().name(), "sql");
-              if (output.at("query").given() && !spelling.equals("sql")) {
-                output.at("times").at(column).fill(spelling);
+              if (!spelling.equals("sql")) {
+                byColumn.put(column, spelling);
               }
             });
+    return byColumn;
   }
 
   /** By column, the text that a sink's files cannot tell from a null. */

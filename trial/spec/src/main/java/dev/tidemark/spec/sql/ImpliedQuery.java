@@ -31,10 +31,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
       if (!cursor.name().equals(sink.name)) {
         throw query.error("this output's table is " + sink.name);
       }
-      columns =
-          cursor.peek().is("(") && !new Cursor(cursor.rest()).take("(", "SELECT")
-              ? cursor.items().stream().map(Cursor::name).toList()
-              : List.copyOf(sink.columns.keySet());
+      columns = columnsFilled(cursor, sink);
     }
     List<Token> body = cursor.rest().stream().filter(token -> !token.is(";")).toList();
     if (body.isEmpty()) {
@@ -54,6 +51,29 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
     lookups.stream()
         .filter(each -> select.sources().contains(each.name()))
         .forEach(each -> parts.add(each.inQuery()));
+    Map<String, List<Declared.Column>> types = new TreeMap<>();
+    sources.forEach(source -> types.put(source.input().key(), source.declared()));
+    query.replace(
+        declared(catalog, catalog.agreed(AgreedSetting.TIME_ZONE), types, sink)
+            .after(functions + filling(sink, columns, text, parts)));
+  }
+
+  /** Reads on after an INSERT's table. */
+  static List<String> columnsFilled(Cursor cursor, Table sink) {
+    return cursor.peek().is("(") && !new Cursor(cursor.rest()).take("(", "SELECT")
+        ? cursor.items().stream().map(Cursor::name).toList()
+        : List.copyOf(sink.columns.keySet());
+  }
+
+  /**
+   * A whole query with the rows that a SELECT puts into a sink.
+   *
+   * @param columns none if the SELECT names them itself
+   * @param definitions the parts of its WITH
+   */
+  static String filling(Table sink, List<String> columns, String select, List<String> definitions) {
+    List<String> parts = new ArrayList<>(definitions);
+    String text = select;
     if (!columns.isEmpty()) {
       parts.add("`@rows`(%s) AS (%s)".formatted(quoted(columns), text));
       text =
@@ -61,8 +81,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
               .map(column -> stored(sink, column))
               .collect(Collectors.joining(", ", "SELECT ", " FROM `@rows`"));
     }
-    String whole = parts.isEmpty() ? text : "WITH " + String.join(", ", parts) + " (" + text + ")";
-    query.replace(declared(sources, sink).after(functions + whole));
+    return parts.isEmpty() ? text : "WITH " + String.join(", ", parts) + " (" + text + ")";
   }
 
   /** An INSERT casts a number or a time to its column's type. */
@@ -112,11 +131,10 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
         "computed column " + column, Token.spelled(expression) + " AS " + column);
   }
 
-  private Declared declared(List<QueriedTable> sources, Table sink) {
-    Map<String, List<Declared.Column>> columns = new TreeMap<>();
-    sources.forEach(source -> columns.put(source.input().key(), source.declared()));
+  static Declared declared(
+      Catalog catalog, String zone, Map<String, List<Declared.Column>> columns, Table sink) {
     return new Declared(
-        catalog.agreed(AgreedSetting.TIME_ZONE),
+        zone,
         columns,
         sink.leaves().entrySet().stream()
             .map(leaf -> new Declared.Column(leaf.getKey(), leaf.getValue().name(), 0, 0))
@@ -124,7 +142,7 @@ record ImpliedQuery(Catalog catalog, Map<Table, Draft> inputs, List<Lookup> look
         new Formats(catalog, sink).nullTexts());
   }
 
-  private static String quoted(List<String> names) {
+  static String quoted(List<String> names) {
     return names.stream().map(QueriedTable::quoted).collect(Collectors.joining(", "));
   }
 }

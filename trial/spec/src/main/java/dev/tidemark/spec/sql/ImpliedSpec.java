@@ -1,6 +1,5 @@
 package dev.tidemark.spec.sql;
 
-import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.text.Nearest;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.spec.yaml.Draft;

@@ -1,6 +1,5 @@
 package dev.tidemark.spec.sql;
 
-import dev.tidemark.spec.Latitude;
 import dev.tidemark.spec.yaml.Draft;
 import java.util.HashMap;
 import java.util.HashSet;

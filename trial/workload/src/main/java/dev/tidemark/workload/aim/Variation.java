@@ -1,11 +1,11 @@
 package dev.tidemark.workload.aim;
 
-import static dev.tidemark.spec.Latitude.nameOf;
 import static dev.tidemark.spec.expression.Type.NULL;
+import static dev.tidemark.spec.sql.Latitude.nameOf;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
-import dev.tidemark.spec.Latitude;
+import dev.tidemark.spec.Latitudes;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
@@ -89,7 +89,7 @@ public final class Variation {
                         ? !constants.times().isEmpty()
                         : input.keyFields().contains(field)
                             ? field.alphabet() != null && field.draw() == Field.Draw.RANGE
-                            : Latitude.opened(field).mayGrow() || texts.isFree(field);
+                            : Latitudes.opened(field).mayGrow() || texts.isFree(field);
                 if (isOpen && (modelled || constants.mention(field.name()))) {
                   open.add(nameOf(name, field.name()));
                 }
@@ -108,7 +108,7 @@ public final class Variation {
         .forEach(
             (name, input) ->
                 input.fields().stream()
-                    .filter(field -> Latitude.hidesNulls(field) && constants.mention(field.name()))
+                    .filter(field -> Latitudes.hidesNulls(field) && constants.mention(field.name()))
                     .forEach(field -> names.add(nameOf(name, field.name()))));
     return contract.queried().isEmpty() ? List.of() : names;
   }

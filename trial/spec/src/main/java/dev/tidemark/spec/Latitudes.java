@@ -1,26 +1,17 @@
 package dev.tidemark.spec;
 
+import dev.tidemark.spec.sql.Latitude;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
-/**
- * What a script's column may hold beyond the values that trials draw for it. Only a column that the
- * spec does not describe has any, and only a {@link Scene} uses it.
- *
- * @param nulls whether the column is nullable
- * @param largest the whole number up to which it holds numbers of either sign, or 0 if it holds
- *     none
- */
-public record Latitude(boolean nulls, double largest) {
-  /** A field's name in a scene. */
-  public static String nameOf(String input, String field) {
-    return input + "." + field;
-  }
+/** Gives a contract's fields their {@link Latitude}, and lets a {@link Scene} use it. */
+public final class Latitudes {
+  private Latitudes() {}
 
   /**
-   * @param latitudes by {@linkplain #nameOf name}
+   * @param latitudes by {@linkplain Latitude#nameOf name}
    */
   static Contract addedTo(Contract contract, Map<String, Latitude> latitudes) {
     Contract all = contract;
@@ -32,16 +23,16 @@ public record Latitude(boolean nulls, double largest) {
 
   /** Whether no event has a null in this field, though its column could. */
   public static boolean hidesNulls(Field field) {
-    return field.latitude() != null && field.latitude().nulls && !field.nulls();
+    return field.latitude() != null && field.latitude().nulls() && !field.nulls();
   }
 
   /** The same field, with a range that may grow as far as its column has room, if it has more. */
   public static Field opened(Field field) {
     Latitude own = field.latitude();
-    if (own == null || own.largest == 0 || field.mayGrow() || field.draw() != Field.Draw.RANGE) {
+    if (own == null || own.largest() == 0 || field.mayGrow() || field.draw() != Field.Draw.RANGE) {
       return field;
     }
-    double unscaled = (own.largest + 1) * Math.pow(10, field.scale()) - 1;
+    double unscaled = (own.largest() + 1) * Math.pow(10, field.scale()) - 1;
     return field.openUpTo(
         Math.max(field.max(), (long) Math.min(unscaled, (double) FieldSyntax.OPEN_CEILING)));
   }
@@ -59,7 +50,9 @@ public record Latitude(boolean nulls, double largest) {
                 input.fields().stream()
                     .map(
                         each ->
-                            names.contains(nameOf(name, each.name())) ? change.apply(each) : each)
+                            names.contains(Latitude.nameOf(name, each.name()))
+                                ? change.apply(each)
+                                : each)
                     .toList()));
     return contract.withInputs(inputs);
   }

@@ -1,0 +1,97 @@
+package dev.tidemark.trial;
+
+import dev.tidemark.oracle.compare.Comparison;
+import dev.tidemark.oracle.compare.Observed;
+import dev.tidemark.oracle.rows.RowTexts;
+import dev.tidemark.query.TrueEvents;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.OwnContract;
+import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.sql.OwnSql;
+import dev.tidemark.spec.sql.Script;
+import dev.tidemark.verdict.BadInputException;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Spares a SQL job under {@code compare} its execution without faults. The job's own SQL, run as a
+ * query on the true events, gives that execution's rows at a fraction of its cost.
+ *
+ * <p>It can only clear a seed whose rows are the very ones that the SQL gives. Any other is
+ * executed twice, so every finding is the comparison's. Queries that already differ from the job in
+ * its {@link Rehearsal} are not tried again.
+ */
+final class OwnQueries {
+  static final OwnQueries NONE = new OwnQueries(null);
+
+  /** With fewer events, the queries cost a new runner more than they save it. */
+  private static final long FEWEST_EVENTS = 10_000;
+
+  private record Compiled(OwnContract own, Queries queries) {}
+
+  private final @Nullable Script script;
+  private @Nullable Compiled rehearsed;
+
+  private OwnQueries(@Nullable Script script) {
+    this.script = script;
+  }
+
+  /**
+   * @param parsed what the job gave Flink's parser while it was built
+   */
+  static OwnQueries of(Spec spec, List<String> parsed) {
+    boolean suits =
+        spec.contract().basis() == Contract.Basis.FAULT_FREE
+            && !spec.contract().queriesAll()
+            && spec.workload().events() >= FEWEST_EVENTS
+            // Another version of the job may have other SQL.
+            && spec.pipeline().consumers().size() == 1;
+    return suits
+        ? new OwnQueries(
+            Script.among(spec.pipeline().files())
+                .orElseGet(() -> parsed.isEmpty() ? null : OwnSql.scriptOf(parsed)))
+        : NONE;
+  }
+
+  /** Takes the rows of the commit's rehearsal. */
+  void rehearse(
+      Commit commit,
+      Spec spec,
+      Observed run,
+      Function<Contract, TrueEvents> events,
+      RowTexts texts) {
+    if (script == null) {
+      return;
+    }
+    Compiled compiled;
+    try {
+      OwnContract own = OwnContract.of(commit.spec(), script);
+      Contract contract = own.contract();
+      compiled = new Compiled(own, commit.queries().of(contract));
+    } catch (BadInputException noQuery) {
+      return;
+    }
+    // Its few events leave long gaps, in which a source may go idle and so make some late.
+    boolean isWorthTrying = run.mayHaveHadLateEvents() || agree(compiled, spec, run, events, texts);
+    rehearsed = isWorthTrying ? compiled : null;
+  }
+
+  /** Whether a comparison of this execution with one without faults would find nothing. */
+  boolean clear(Spec spec, Observed run, Function<Contract, TrueEvents> events, RowTexts texts) {
+    return rehearsed != null && agree(rehearsed, spec, run, events, texts);
+  }
+
+  private static boolean agree(
+      Compiled compiled,
+      Spec spec,
+      Observed run,
+      Function<Contract, TrueEvents> events,
+      RowTexts texts) {
+    return compiled
+        .queries
+        .rowsOn(events.apply(compiled.own.contract()), spec, texts, compiled.own::addKeyTo)
+        .filter(rows -> Comparison.wouldFindNothing(spec, run, rows))
+        .isPresent();
+  }
+}
