@@ -54,3 +54,27 @@ jobs:
   model/right: {seeds: [0, 1]}
   model/excludes-the-limit: {seeds: [0], set: [pipeline.options.mistake=EXCLUDES_THE_LIMIT]}
   model/takes-any-end: {seeds: [0], set: [pipeline.options.mistake=TAKES_ANY_END]}
+---
+spec: |
+  pipeline:
+    name: trips
+    engine: flink
+    jars: ['${jobs}', '${home}/examples/flink-risk/target/flink-risk.jar']
+    entry-point: dev.tidemark.dist.flink.jobs.TripsJob
+    parallelism: 2
+  workload: {events: 3000, span: 1h}
+  contract:
+    inputs:
+      events:
+        key: key
+        time: time
+        time-unit: millis
+        sample: '${schemas}/trips.jsonl'
+        watermarks: {disorder: 5s, idleness: 2m}
+    model: {class: dev.tidemark.dist.flink.jobs.TripsJob$Model, stage: watch}
+    outputs:
+      results: {fields: {time: ignored, amount: ignored, count: ignored, end: ignored, rate: ignored}}
+  faults: {checkpoints: 20}
+jobs:
+  model/sampled: {seeds: [0, 1]}
+  model/sampled-ignores-an-early-end: {seeds: [0], set: [pipeline.options.mistake=IGNORES_AN_EARLY_END]}

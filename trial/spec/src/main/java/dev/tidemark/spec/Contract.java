@@ -254,6 +254,7 @@ public record Contract(
    * @param maxAheadMillis an event stamped further ahead of its timestamp counts as unreadable
    * @param changelog null if each record is a fact by itself
    * @param life null if no event depends on an earlier one
+   * @param sample null if its values are drawn as its fields describe them
    */
   public record Input(
       Watermarks watermarks,
@@ -269,21 +270,27 @@ public record Contract(
       @Nullable String deduplicateBy,
       @Nullable Long maxAheadMillis,
       @Nullable Changelog changelog,
-      @Nullable Life life) {
+      @Nullable Life life,
+      @Nullable Sample sample) {
 
     public Input withFields(List<Field> others) {
-      return with(timestamp, others, filter);
+      return with(timestamp, others, filter, sample);
     }
 
     Input withFilter(String other) {
-      return with(timestamp, fields, other);
+      return with(timestamp, fields, other, sample);
+    }
+
+    Input withSample(Sample other) {
+      return with(timestamp, fields, filter, other);
     }
 
     private Input stampingEventTime() {
-      return with(Timestamp.EVENT_TIME, fields, filter);
+      return with(Timestamp.EVENT_TIME, fields, filter, sample);
     }
 
-    private Input with(Timestamp stamp, List<Field> others, @Nullable String condition) {
+    private Input with(
+        Timestamp stamp, List<Field> others, @Nullable String condition, @Nullable Sample records) {
       return new Input(
           watermarks,
           versions,
@@ -298,7 +305,31 @@ public record Contract(
           deduplicateBy,
           maxAheadMillis,
           changelog,
-          life);
+          life,
+          records);
+    }
+
+    /** Whether an event may depend on the earlier ones of its key, by a life or by a sample. */
+    public boolean hasHistories() {
+      return life != null || sample != null;
+    }
+
+    /**
+     * Whether new keys keep coming throughout a trial, so that it decides the keys of all inputs.
+     */
+    public boolean makesKeys() {
+      return hasAKeyForEachLife() || (sample != null && sample.renamesKeys());
+    }
+
+    /** Whether a life or a sample decides a field's value, so that nothing else may set it. */
+    public boolean historyDecides(String field) {
+      return sample != null ? !sample.drawn().contains(field) : life != null && life.decides(field);
+    }
+
+    Map<String, Field> fieldsByName() {
+      Map<String, Field> byName = new LinkedHashMap<>();
+      fields.forEach(field -> byName.put(field.name(), field));
+      return byName;
     }
 
     /** The same records, of which each is taken for its key's whole row. */
@@ -350,6 +381,9 @@ public record Contract(
 
     /** How many keys it has, if a workload asks for so many. */
     public int keyCount(long most) {
+      if (sample != null && !sample.keptKeys().isEmpty()) {
+        return (int) Math.min(most, sample.ownKeys());
+      }
       return (int)
           keyFields().stream()
               .mapToLong(field -> Math.min(most, field.count()))

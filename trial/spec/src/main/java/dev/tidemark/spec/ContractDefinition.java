@@ -48,6 +48,25 @@ final class ContractDefinition {
               FLAG,
               "false",
               "Whether a life's events also arrive in their order, in one partition."));
+  private static final Section SAMPLE =
+      shortSection(
+          required(
+              "file",
+              TEXT,
+              "A dump of the topic, in any form of a [recording](logs.md#recorded-inputs). Its first 1,000 records count."),
+          optional(
+              "ids",
+              new ListOf(TEXT),
+              "The fields beside the key that get new values in each copy, such as a trade's id."),
+          defaulted(
+              "keep-keys",
+              FLAG,
+              "false",
+              "Whether every copy has the sample's own keys, and not new ones."),
+          optional(
+              "drawn",
+              new ListOf(TEXT),
+              "The fields that are drawn, and aimed at thresholds, in the sample's range or the one in `fields`."));
   private static final Setting SCHEMA =
       optional(
           "schema",
@@ -185,6 +204,10 @@ final class ContractDefinition {
               "changelog",
               choice(Contract.Changelog.class),
               "Its records [insert, update and delete](changelogs.md) the row of their `key`."),
+          optional(
+              "sample",
+              SAMPLE,
+              "[Real records](workloads.md#samples), of which each trial plays many copies. They take the place of `fields`."),
           optional(
               "life",
               LIFE,

@@ -113,6 +113,44 @@ public record Field(
         null);
   }
 
+  /** The same type, with only the values of a range. */
+  Field between(long least, long greatest) {
+    return new Field(
+        name,
+        type,
+        Draw.RANGE,
+        least,
+        greatest,
+        scale,
+        "",
+        List.of(),
+        nulls,
+        null,
+        null,
+        wholeDecimal,
+        0,
+        null);
+  }
+
+  /** The same type, with only these strings. */
+  Field oneOf(List<String> texts) {
+    return new Field(
+        name,
+        type,
+        Draw.CHOICE,
+        0,
+        texts.size() - 1,
+        0,
+        "",
+        texts,
+        nulls,
+        null,
+        null,
+        false,
+        0,
+        null);
+  }
+
   public Field named(String other) {
     return new Field(
         other,

@@ -144,7 +144,8 @@ final class InputReader {
         deduplicateBy(),
         maxAheadMillis(),
         node.at("changelog").given() ? node.at("changelog").as(Contract.Changelog.class) : null,
-        life == null ? null : life.read(key, time));
+        life == null ? null : life.read(key, time),
+        null);
   }
 
   private @Nullable String deduplicateBy() {
@@ -193,8 +194,9 @@ final class InputReader {
   private Contract.Watermarks watermarks(Node rule) {
     boolean wakesAtOnce = wakesAtOnceByDefault(pipeline.engine());
     if (!rule.given()) {
-      return new Contract.Watermarks(
-          USUAL_DISORDER_MILLIS, 200, 0, true, true, false, wakesAtOnce, true);
+      // A job with no event time takes a sample's history in the order in which it arrives.
+      long disorder = node.at("sample").given() ? 0 : USUAL_DISORDER_MILLIS;
+      return new Contract.Watermarks(disorder, 200, 0, true, true, false, wakesAtOnce, true);
     }
     return new Contract.Watermarks(
         rule.at("disorder").asLong(),

@@ -3,6 +3,7 @@ package dev.tidemark.spec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -109,12 +110,24 @@ public record Spec(
             && !contract.inputs().keySet().stream().allMatch(logsOrNone()::has));
   }
 
-  /** A number above every key's index. Where each life has a key, any event may begin a life. */
+  /** A number above every key's index. */
   public int mostKeys() {
     return contract.inputs().entrySet().stream()
-        .filter(input -> input.getValue().hasAKeyForEachLife() && !logsOrNone().has(input.getKey()))
-        .mapToInt(input -> input.getValue().keyCount(workload.events()))
+        .filter(input -> !logsOrNone().has(input.getKey()))
+        .mapToInt(input -> mostKeysOf(input.getKey(), input.getValue()))
         .reduce(workload.keys(), Math::max);
+  }
+
+  /** Any event may begin a life, and each copy of a sample may have all its keys anew. */
+  private int mostKeysOf(String name, Contract.Input input) {
+    Sample sample = input.sample();
+    if (sample == null) {
+      return input.hasAKeyForEachLife() ? input.keyCount(workload.events()) : 0;
+    }
+    WorkloadSpec.Feed feed = Objects.requireNonNull(workload.inputs().get(name));
+    long events = (long) (workload.events() * feed.share()) + 2;
+    return sample.keys()
+        * (sample.renamesKeys() ? sample.mostCopies(events, feed.partitions()) : 1);
   }
 
   /** Whether it has only the few events of one failure. */

@@ -197,6 +197,7 @@ public final class SpecFile {
       includes.expand(root, inputs);
     }
     Map<String, Latitude> latitudes = ScriptReader.complete(root, folder);
+    SampledFields.complete(root, folder);
     return new Document(
         Conformer.conform(root, Definition.SPEC), DraftMark.among(texts), latitudes);
   }
@@ -207,6 +208,13 @@ public final class SpecFile {
     int keys = root.at("workload").at("keys").asInt();
     Contract contract = new ContractReader(root.at("contract"), pipeline, folder).read(keys);
     PipelineReader.checkTopics(root.at("pipeline"), contract);
+    Spec described = specOf(document, pipeline, contract);
+    Contract sampled = SampleReader.read(root, described, folder);
+    return sampled.equals(contract) ? described : specOf(document, pipeline, sampled);
+  }
+
+  private static Spec specOf(Document document, PipelineSpec pipeline, Contract contract) {
+    Node root = document.root;
     WorkloadSpec workload = new WorkloadReader(root, contract).read();
     LifeChecks.check(root, contract, workload);
     Node run = root.at("run");

@@ -159,7 +159,8 @@ final class WorkloadReader {
     double usualTooLate =
         node.at("too-late").given() ? node.at("too-late").asDouble() : usualLate / 10;
     boolean table = input.changelog() != null;
-    boolean windowed = !table && (main || reaches(name, Stage.Kind.WINDOW));
+    boolean windowed =
+        !table && !isSampledInOrder(input) && (main || reaches(name, Stage.Kind.WINDOW));
     double late = setting(name, "late", Node::asDouble, windowed ? usualLate : 0);
     double tooLate = setting(name, "too-late", Node::asDouble, windowed ? usualTooLate : 0);
     boolean routed = contractInputs.at(name).at("unreadable").given();
@@ -179,8 +180,14 @@ final class WorkloadReader {
     if (compared && late + tooLate > 0) {
       throw place.error(NOTHING_LATE);
     }
-    boolean ordered = table || (input.life() != null && input.life().inOrder());
+    boolean ordered =
+        table || (input.life() != null && input.life().inOrder()) || isSampledInOrder(input);
     boolean byKey = setting(name, "by-key", Node::asBoolean, compared || ordered);
+    if (isSampledInOrder(input) && !byKey) {
+      throw place
+          .at("by-key")
+          .error("with no watermarks, only one partition keeps the order of a sampled key");
+    }
     boolean preloaded = setting(name, "preloaded", Node::asBoolean, false);
     if (preloaded && (main || (!compared && contract.accountsFor(name)))) {
       throw place
@@ -225,6 +232,10 @@ final class WorkloadReader {
     return feed;
   }
 
+  private static boolean isSampledInOrder(Contract.Input input) {
+    return input.sample() != null && input.watermarks().unstated();
+  }
+
   private static boolean lastIsOneOfSeveral(int partitions, List<Double> weights) {
     return weights.isEmpty()
         ? partitions > 1
@@ -256,13 +267,19 @@ final class WorkloadReader {
             Node::asDouble,
             deduplicated || input.fromDebezium() || reaches(name, Stage.Kind.DEDUPLICATION)
                 ? RESENT_SHARE
-                : 0);
+                : sampledResends(name, input));
     return share == 0
         ? null
         : new WorkloadSpec.Resends(
             share,
             setting(
                 name, "resent-within", Node::asLong, WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS));
+  }
+
+  /** A resend may be late, and a comparison can then blame no difference on the faults. */
+  private double sampledResends(String name, Contract.Input input) {
+    Sample sample = input.sample();
+    return sample == null || (compared && contract.hasEventTime(name)) ? 0 : sample.resentShare();
   }
 
   /**
@@ -279,6 +296,15 @@ final class WorkloadReader {
 
   private double share(String name) {
     if (!name.equals(contract.mainInput())) {
+      if (sampledRows(name) > 0) {
+        double unsampled =
+            contract.inputs().keySet().stream()
+                .filter(other -> sampledRows(other) == 0)
+                .mapToDouble(this::share)
+                .sum();
+        int all = contract.inputs().keySet().stream().mapToInt(this::sampledRows).sum();
+        return Math.max(0, 1 - unsampled) * sampledRows(name) / all;
+      }
       // A sparse input holds a window's watermark so far back that no event is late.
       long windowed =
           contract.inputs().keySet().stream()
@@ -299,6 +325,23 @@ final class WorkloadReader {
             .mapToDouble(this::share)
             .sum();
     return setting(name, "share", Node::asDouble, Math.max(0, 1 - others));
+  }
+
+  /**
+   * The size of an input's sample, if it is copied as often as the first input's is; or else 0.
+   * That keeps their shared keys and ids together.
+   */
+  private int sampledRows(String name) {
+    Sample main = Objects.requireNonNull(contract.inputs().get(contract.mainInput())).sample();
+    Sample own = Objects.requireNonNull(contract.inputs().get(name)).sample();
+    boolean stated =
+        !name.equals(contract.mainInput()) && setting(name, "share", any -> true, false);
+    return main == null
+            || own == null
+            || (own.renamed().isEmpty() && !name.equals(contract.mainInput()))
+            || stated
+        ? 0
+        : own.rows().size();
   }
 
   /** Under {@code compare} no input may go idle beside another, or its next event would be late. */

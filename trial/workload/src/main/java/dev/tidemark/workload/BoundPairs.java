@@ -117,7 +117,7 @@ final class BoundPairs {
       int slot = takes.input().indexOf(to.get(part).field());
       if (takes.fields().isUnique(slot)) {
         if (!gives.fields().isUnique(source)
-            || gives.input().life() != null
+            || gives.input().hasHistories()
             || from.get(part).equals(to.get(part))) {
           return false;
         }

@@ -1,6 +1,7 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.workload.format.Change;
+import dev.tidemark.workload.lives.Columns;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,10 @@ public final class EventRun {
   /** Has room for the events that fit a cursor. */
   public EventRun(Event cursor) {
     values = new long[cursor.values.length][MOST];
+  }
+
+  Columns columns() {
+    return new Columns(firstId, size, keys, times, versions, flaws, values);
   }
 
   public void get(int index, Event into) {

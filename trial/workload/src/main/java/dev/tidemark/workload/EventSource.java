@@ -13,13 +13,18 @@ import dev.tidemark.workload.draw.KeyParts;
 import dev.tidemark.workload.draw.KeyRanks;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.OddTexts;
+import dev.tidemark.workload.lives.Copies;
+import dev.tidemark.workload.lives.DrawnInput;
+import dev.tidemark.workload.lives.Histories;
 import dev.tidemark.workload.lives.Lives;
+import dev.tidemark.workload.lives.SampleRows;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Lanes;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +37,8 @@ final class EventSource {
   final Lane[] lanes;
   final @Nullable Resender resender;
   final @Nullable Changelog changelog;
-  final @Nullable Lives lives;
-  private final @Nullable SharedLives shared;
+  final @Nullable Histories histories;
+  private final @Nullable SharedKeys shared;
   private final long disorderMillis;
   final AimedEvents aimed = new AimedEvents();
 
@@ -55,6 +60,10 @@ final class EventSource {
   private final long salt;
   private final int keySlot;
   private final int timeSlot;
+
+  /** The spare value, if that says which row of a sample an event is; or else -1. */
+  private final int rowSlot;
+
   private final @Nullable KeyParts keyParts;
   private final int[] keyPartSlots;
 
@@ -69,7 +78,7 @@ final class EventSource {
   private final long[] fieldBits = new long[EventRun.MOST];
 
   /**
-   * @param sharedLives those of another input, whose keys this one has
+   * @param keyOwner those of another input, whose keys this one has
    * @param limitsMillis gives the durations at which its own lives are aimed
    */
   EventSource(
@@ -79,7 +88,7 @@ final class EventSource {
       Texts texts,
       List<NeededValues> needed,
       boolean joined,
-      @Nullable Lives sharedLives,
+      @Nullable Histories keyOwner,
       Supplier<List<Long>> limitsMillis,
       Timeline timeline,
       Event cursor,
@@ -116,7 +125,7 @@ final class EventSource {
         joined
             && keyed
             && input.changelog() == null
-            && !input.hasAKeyForEachLife()
+            && !input.hasHistories()
             && keySpace.keys() >= 3 * homes
             && timeline.has(Edge.UNMATCHED_KEYS);
     absentKey =
@@ -133,7 +142,8 @@ final class EventSource {
     // An event has a spare value at its end, which stands in for a field that the input lacks.
     keySlot = input.key() == null ? input.fields().size() : input.indexOf(input.key());
     timeSlot = input.time() == null ? input.fields().size() : input.indexOf(input.time());
-    shared = sharedLives == null ? null : new SharedLives(sharedLives, homes);
+    rowSlot = input.sample() == null ? -1 : input.fields().size();
+    shared = keyOwner == null ? null : new SharedKeys(keyOwner, homes);
     changelog =
         input.changelog() == null
             ? null
@@ -143,22 +153,37 @@ final class EventSource {
                 new HistoryDraw(model, keySpace.keys(), spec, timeline.dice(800 + model.index())),
                 this::draw,
                 new EventRun(cursor));
-    lives =
-        input.life() == null
-            ? null
-            : new Lives(
-                new Lives.Input(
-                    model.index(),
-                    input,
-                    lanes,
-                    model.feed().byKey(),
-                    model.stepValues(),
-                    this::draw,
-                    id -> originalOf(id) != Resender.NONE),
-                spec.workload().spanMillis(),
-                limitsMillis.get(),
-                timeline.dice(1_500 + model.index()),
-                new EventRun(cursor));
+    histories =
+        input.hasHistories()
+            ? historiesOf(model, spec.workload().spanMillis(), limitsMillis, timeline)
+            : null;
+  }
+
+  private Histories historiesOf(
+      InputModel model, long spanMillis, Supplier<List<Long>> limitsMillis, Timeline timeline) {
+    EventRun other = new EventRun(event);
+    DrawnInput drawn =
+        new DrawnInput(
+            IntStream.range(0, lanes.length)
+                .mapToLong(p -> EventIds.of(model.index(), p, 0))
+                .toArray(),
+            model.input(),
+            lanes,
+            model.feed().byKey(),
+            (firstId, count) -> {
+              draw(firstId, count, other);
+              return other.columns();
+            },
+            this::originalOf);
+    SampleRows sample = model.sample();
+    return sample != null
+        ? new Copies(drawn, sample, keySpace, fields, spanMillis)
+        : new Lives(
+            drawn,
+            model.stepValues(),
+            spanMillis,
+            limitsMillis.get(),
+            timeline.dice(1_500 + model.index()));
   }
 
   Events.Input forAiming(InputModel model) {
@@ -183,7 +208,7 @@ final class EventSource {
         keyParts == null
             ? keySpace.indexOf(draft.values[keySlot])
             : keyParts.indexOf(part -> draft.values[keyPartSlots[part]]);
-    if (lives != null) {
+    if (histories != null) {
       return draft.key == drawn;
     }
     return draft.key != KeySpace.UNKNOWN
@@ -204,8 +229,8 @@ final class EventSource {
     if (changelog != null) {
       changelog.place(run);
     }
-    if (lives != null) {
-      lives.place(run);
+    if (histories != null) {
+      histories.place(run.columns());
     }
     spellKeysAndTimes(run);
     if (changelog != null) {
@@ -264,8 +289,12 @@ final class EventSource {
 
   private void spellKeysAndTimes(EventRun run) {
     int count = run.size;
-    keySpace.valuesOf(run.keys, run.values[keySlot], count);
-    System.arraycopy(run.times, 0, run.values[timeSlot], 0, count);
+    if (keySlot != rowSlot) {
+      keySpace.valuesOf(run.keys, run.values[keySlot], count);
+    }
+    if (timeSlot != rowSlot) {
+      System.arraycopy(run.times, 0, run.values[timeSlot], 0, count);
+    }
     for (int i = 0; keyParts != null && i < count; i++) {
       run.get(i, event);
       keyParts.fill(event.key, keyPartSlots, event.values);

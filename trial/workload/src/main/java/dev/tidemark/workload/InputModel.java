@@ -10,9 +10,11 @@ import dev.tidemark.workload.draw.Dice;
 import dev.tidemark.workload.draw.FieldDraws;
 import dev.tidemark.workload.draw.KeyRanks;
 import dev.tidemark.workload.draw.LifeFields;
+import dev.tidemark.workload.lives.SampleRows;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What all trials know of one input.
@@ -32,7 +34,8 @@ record InputModel(
     KeyRanks ranks,
     List<Delays> delays,
     FieldDraws fields,
-    long[][] stepValues) {
+    long[][] stepValues,
+    @Nullable SampleRows sample) {
 
   /** Those of the window at which a late event is aimed. */
   Delays delays(long bits) {
@@ -70,7 +73,8 @@ record InputModel(
                               spec.workload().delays(), each, input.watermarks().disorderMillis()))
                   .toList(),
               fields,
-              LifeFields.stepValues(input, fields, texts)));
+              LifeFields.stepValues(input, fields, texts),
+              input.sample() == null ? null : new SampleRows(input, texts)));
     }
     return List.copyOf(models);
   }

@@ -3,9 +3,12 @@ package dev.tidemark.workload;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Formulas;
+import dev.tidemark.spec.Grid;
+import dev.tidemark.spec.Sample;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
+import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.workload.aim.Aim;
 import dev.tidemark.workload.aim.Aims;
 import dev.tidemark.workload.aim.Constants;
@@ -16,8 +19,8 @@ import dev.tidemark.workload.aim.Variation;
 import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.draw.KeyTable;
 import dev.tidemark.workload.draw.Needs;
-import dev.tidemark.workload.durations.Stated;
 import dev.tidemark.workload.format.Registry;
+import dev.tidemark.workload.lives.SampleRows;
 import dev.tidemark.workload.timeline.Timeline;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -60,13 +63,20 @@ record Model(
         spec,
         formulas,
         inputs,
-        new KeySpace(main, spec.mostKeys(), formulas.texts()),
+        keySpaceOf(spec, main, formulas.texts()),
         new Registry(spec.contract()),
         aimsOver.apply(inputs),
         needs,
         ModelTexts.NONE,
         OptionalLong.empty(),
         Constants.in(spec.contract()));
+  }
+
+  private static KeySpace keySpaceOf(Spec spec, Contract.Input main, Texts texts) {
+    Sample sample = main.sample();
+    return sample == null || sample.keptKeys().isEmpty()
+        ? new KeySpace(main, spec.mostKeys(), texts)
+        : new KeySpace(main, sample.keys(), texts).beginningWith(SampleRows.keptKeys(main, texts));
   }
 
   Model with(ModelTexts more) {
@@ -96,23 +106,33 @@ record Model(
     return input.input().hasTheKeysOf(inputs.get(0).input()) || input.input().changelog() == null;
   }
 
-  /** The generated input whose lives have the keys that this one shares, if that is another. */
-  @Nullable InputModel livesSharedBy(InputModel input) {
+  /** The generated input that makes the keys that this one shares, if that is another. */
+  @Nullable InputModel keyOwnerFor(InputModel input) {
     boolean shares =
-        sharesKeys(input)
-            && !input.input().keyFields().isEmpty()
-            && !input.input().hasAKeyForEachLife();
+        sharesKeys(input) && !input.input().keyFields().isEmpty() && !input.input().makesKeys();
     return inputs.stream()
-        .filter(each -> shares && each.input().hasAKeyForEachLife() && each.events() > 0)
+        .filter(each -> shares && each.input().makesKeys() && each.events() > 0)
         .findFirst()
         .orElse(null);
   }
 
   /** The durations that the contract measures between events, at which lives are aimed. */
   List<Long> limitsMillis(ClassLoader userCode) {
-    return Stream.concat(
+    Contract contract = spec.contract();
+    Stream<String> models =
+        contract.graph() == null
+            ? Stream.ofNullable(contract.model())
+            : contract.graph().stages().values().stream()
+                .flatMap(stage -> Stream.ofNullable(stage.model()))
+                .map(Stage.Model::type);
+    return Stream.of(
             needs.pairings().stream().flatMap(pairing -> pairing.boundsMillis().stream()),
-            Stated.betweenEvents(spec.contract(), userCode).stream())
+            inputs.stream()
+                .flatMap(input -> Grid.allOn(contract, input.name()).stream())
+                .filter(grid -> grid.kind() == Contract.WindowKind.SESSION)
+                .map(Grid::sizeMillis),
+            models.flatMap(type -> ModelDurations.allMillis(type, userCode).boxed()))
+        .flatMap(some -> some)
         .toList();
   }
 

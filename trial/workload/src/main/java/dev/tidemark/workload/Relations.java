@@ -20,7 +20,9 @@ public final class Relations {
 
     void drawsFrom(long subject);
 
-    /** A changelog or a life is not lawful without this other record, which may be a later one. */
+    /**
+     * A changelog or a history is not lawful without this other record, which may be a later one.
+     */
     default void needs(long originalId) {}
   }
 
@@ -29,7 +31,7 @@ public final class Relations {
   public static boolean mayExist(Spec spec) {
     return spec.workload().generator() != null
         || spec.contract().inputs().values().stream()
-            .anyMatch(input -> input.fromDebezium() || input.life() != null)
+            .anyMatch(input -> input.fromDebezium() || input.hasHistories())
         || spec.workload().inputs().values().stream().anyMatch(feed -> feed.resends() != null);
   }
 

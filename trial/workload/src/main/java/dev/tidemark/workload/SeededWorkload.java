@@ -21,6 +21,7 @@ import dev.tidemark.workload.draw.KeySpace;
 import dev.tidemark.workload.format.Boxing;
 import dev.tidemark.workload.format.Formats;
 import dev.tidemark.workload.format.OpaqueFields;
+import dev.tidemark.workload.lives.Histories;
 import dev.tidemark.workload.lives.Lives;
 import dev.tidemark.workload.timeline.Lane;
 import dev.tidemark.workload.timeline.Timeline;
@@ -82,12 +83,10 @@ final class SeededWorkload implements Workload {
     boolean meets = timeline.has(Edge.MET_CONDITIONS);
     List<KeySpace> keys =
         models.stream().map(input -> model.keysOf(input, timeline, texts)).toList();
-    // The input whose lives have the keys comes first, since the others take theirs from it.
+    // An input that makes keys comes first, since the others take theirs from it.
     for (InputModel input :
-        models.stream()
-            .sorted(Comparator.comparing(each -> !each.input().hasAKeyForEachLife()))
-            .toList()) {
-      InputModel owner = model.livesSharedBy(input);
+        models.stream().sorted(Comparator.comparing(each -> !each.input().makesKeys())).toList()) {
+      InputModel owner = model.keyOwnerFor(input);
       sources[input.index()] =
           new EventSource(
               model.spec(),
@@ -96,7 +95,7 @@ final class SeededWorkload implements Workload {
               texts,
               meets ? NeededValues.of(model, input, keys, texts, seed) : List.of(),
               model.needs().joins(input.name()),
-              owner == null ? null : sources[owner.index()].lives,
+              owner == null ? null : sources[owner.index()].histories,
               () -> model.limitsMillis(user.loader),
               timeline,
               newEvent(),
@@ -305,9 +304,9 @@ final class SeededWorkload implements Workload {
       listener.repeats(finishing.id);
       return;
     }
-    Lives lives = sources[EventIds.input(id)].lives;
-    if (lives != null && lives.neededBy(id) != id) {
-      listener.needs(lives.neededBy(id));
+    Histories histories = sources[EventIds.input(id)].histories;
+    if (histories != null && histories.neededBy(id) != id) {
+      listener.needs(histories.neededBy(id));
     }
     if (userEvents != null) {
       draw(id);
@@ -404,8 +403,8 @@ final class SeededWorkload implements Workload {
       if (changelog != null && generated.test(input.index())) {
         targets.add(FormulaScope.deletesIn(input, changelog.endsWithoutARow()));
       }
-      Lives lives = sources[input.index()].lives;
-      if (lives != null && generated.test(input.index())) {
+      if (sources[input.index()].histories instanceof Lives lives
+          && generated.test(input.index())) {
         targets.addAll(FormulaScope.stepsIn(input, lives::reaches));
       }
     }

@@ -51,7 +51,7 @@ final class UserEvents {
         boolean fixed =
             view.keySlots().contains(slot)
                 || field.name().equals(input.time())
-                || (input.life() != null && input.life().decides(field.name()));
+                || input.historyDecides(field.name());
         view.drawn()
             .add(field.name(), slot, field.type().orNull(field.nulls()), !computed && !fixed);
         view.derived().add(field.name(), slot, field.type(), computed);
@@ -132,9 +132,9 @@ final class UserEvents {
             "'%s' is a changelog, so the workload decides which key each change has"
                 .formatted(view.model().name()));
       }
-      if (view.model().input().life() != null) {
+      if (view.model().input().hasHistories()) {
         throw new UnsupportedOperationException(
-            "'%s' has a life, so the workload decides which key each event has"
+            "'%s' has a life or a sample, so the workload decides which key each event has"
                 .formatted(view.model().name()));
       }
       event.key = Objects.checkIndex(index, keys());

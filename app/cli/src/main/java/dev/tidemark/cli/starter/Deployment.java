@@ -23,6 +23,9 @@ final class Deployment {
   /** What the registry holds for each topic. */
   final Map<String, String> schemas = new LinkedHashMap<>();
 
+  /** Real records, by topic. */
+  final Map<String, Path> samples = new LinkedHashMap<>();
+
   /** Those that the job insists on, and that nobody gave. */
   final Map<String, String> guessedOptions = new LinkedHashMap<>();
 
@@ -33,6 +36,9 @@ final class Deployment {
   @Nullable Integer parallelism;
   boolean needsCheckpoints;
   boolean hasSeveralJobs;
+
+  /** Whether its state or timers outlast every trial of its samples, whose ids never come back. */
+  boolean outlastsItsSamples;
 
   /** The spec names its files from there. */
   final Path folder;
@@ -91,7 +97,7 @@ final class Deployment {
     return yaml.toString();
   }
 
-  private String relative(Path file) {
+  String relative(Path file) {
     return folder.relativize(file.toAbsolutePath().normalize()).toString();
   }
 }

@@ -42,6 +42,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static final int TRIALS = 3;
   private static final Pattern VARYING =
       Pattern.compile("rows of '(\\S+)' differ even between runs .*which differ in (.*?)\\. They");
+  private static final String STAMP = "(1\\d{12}[,}]|\"\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:)";
   private static final Pattern CHANGED =
       Pattern.compile("with a wrong '([^']+)'\\. If the job means to change it");
   private static final Pattern NOT_ONE_ROW =
@@ -102,7 +103,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static boolean ignoresMore(String obstacle, Map<String, Map<String, String>> ignored) {
     Matcher found = VARYING.matcher(obstacle);
     List<String> fields = found.find() ? List.of(found.group(2).split(", ", -1)) : List.of();
-    return fields.stream().allMatch(field -> field.matches(Layouts.LIKE_A_TIME + "|(?i).*id"))
+    return fields.stream().allMatch(field -> looksLikeAStampOrAnId(field, obstacle))
         && fields.stream()
                 .filter(
                     field ->
@@ -112,6 +113,11 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
                             == null)
                 .count()
             > 0;
+  }
+
+  private static boolean looksLikeAStampOrAnId(String field, String rows) {
+    return field.matches(Layouts.LIKE_A_TIME + "|(?i).*id")
+        || Pattern.compile("[{ ]" + Pattern.quote(field) + "=" + STAMP).matcher(rows).find();
   }
 
   private static Draft of(
@@ -132,7 +138,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Map<Boolean, List<Hazard>> hazards =
           CalledHazards.among(slot.survey(Subject.of(restarted), 1), restarted).stream()
               .filter(each -> each.assumption() != Assumption.UNCONFIRMED_DRAFT)
-              .collect(Collectors.partitioningBy(each -> STAND_INS.contains(each.assumption())));
+              .collect(Collectors.partitioningBy(each -> isDrafted(each.assumption(), job)));
       List<Hazard> standIns = hazards.getOrDefault(true, List.of());
       // Until a person gives its table, a sink to a database can be tried only as a stand-in.
       String whileTried = assumptions(standIns, survey);
@@ -145,7 +151,13 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       List<Verdict> verdicts =
           yaml.contains(SpecOptions.FILL_IN)
               ? List.of()
-              : tried(Subject.of(load(yaml, job, SMALL, CONFIRMED)), slot);
+              : tried(Subject.of(load(asTheSinksAre(yaml, form), job, SMALL, CONFIRMED)), slot);
+      if (!job.samples.isEmpty()
+          && !job.outlastsItsSamples
+          && obstacle(verdicts).orElse("").contains(Assumption.HARMLESS_EXPIRY + ":")) {
+        job.outlastsItsSamples = true;
+        return of(form, ignored, job, survey, slot);
+      }
       // An output with a schema has no way to ignore all its other fields.
       if (form == StarterSpec.Form.STAGES
           && survey.inputs().get(0).topic.end().message() == null
@@ -169,6 +181,23 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
           "",
           Optional.of(String.valueOf(refusal.getMessage())));
     }
+  }
+
+  /**
+   * A sink that is set to repeat rows fails the first trial with a restart, which would hide the
+   * fields that differ between any two runs.
+   */
+  private static String asTheSinksAre(String yaml, StarterSpec.Form form) {
+    return form == StarterSpec.Form.COMPARE
+        ? yaml.replaceAll(
+            "guarantee: exactly-once(?=.*" + StarterSpec.WEAKER_SINK + ")",
+            "guarantee: at-least-once")
+        : yaml;
+  }
+
+  private static boolean isDrafted(Assumption assumption, Deployment job) {
+    return STAND_INS.contains(assumption)
+        || (job.outlastsItsSamples && assumption == Assumption.HARMLESS_EXPIRY);
   }
 
   /**

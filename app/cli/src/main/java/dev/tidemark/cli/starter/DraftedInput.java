@@ -8,6 +8,9 @@ import dev.tidemark.sim.spi.JobSketch.Trait;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.verdict.Names;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -40,15 +43,30 @@ final class DraftedInput {
     clock = samples.clock();
     time = clock.map(Samples.Clock::field).or(this::guessTime);
     changelog = source.end().changelog();
-    key = changelog == null ? chooseKey(resultFields) : primaryKey(changelog);
+    List<Field> grouped = changelog == null ? chooseKey(resultFields) : primaryKey(changelog);
+    GivenSample given = samples.given;
+    key = given == null ? grouped : oneKey(grouped, given);
+  }
+
+  /** A sample has a key of one field. If the job shows none, that is the records' own. */
+  private List<Field> oneKey(List<Field> grouped, GivenSample given) {
+    return grouped.stream()
+        .max(Comparator.comparingInt(field -> given.valuesOf(field).size()))
+        .or(() -> given.recordKey().filter(fitForAKey()::contains))
+        .stream()
+        .toList();
   }
 
   private Optional<String> guessTime() {
+    // With no event time, a copy keeps the sample's times, and so the exact gaps between them.
+    if (samples.given != null && !source.has(Trait.WATERMARKED)) {
+      return Optional.empty();
+    }
     return samples.fields().stream()
         .filter(
             field ->
                 field.draw() == Field.Draw.TIME
-                    || (topic.hasSchema()
+                    || ((topic.hasSchema() || samples.given != null)
                         && isWhole(field)
                         && field.name().matches(Layouts.LIKE_A_TIME)))
         .map(Field::name)
@@ -65,6 +83,7 @@ final class DraftedInput {
             field ->
                 (isWhole(field) || field.type().kind() == Type.Kind.TEXT)
                     && field.draw() != Field.Draw.TIME
+                    && (samples.given == null || samples.given.isNeverNull(field))
                     && !time.equals(Optional.of(field.name())))
         .toList();
   }
@@ -137,15 +156,13 @@ final class DraftedInput {
   }
 
   /**
-   * @param first the input whose keys all share
+   * @param all the first of them has the keys that all share
    * @param eventTime whether the job goes by event time
    */
-  void write(Yaml yaml, DraftedInput first, boolean eventTime) {
+  void write(Yaml yaml, List<DraftedInput> all, boolean eventTime) {
     yaml.line(2, quoted(topic.name()) + ":");
-    boolean keyed =
-        hasKey()
-            && kinds().equals(first.kinds())
-            && (equals(first) || key.stream().allMatch(field -> field.symbols().isEmpty()));
+    DraftedInput first = all.get(0);
+    boolean keyed = sharesKeysWith(first);
     if (changelog != null) {
       table(changelog, yaml);
     } else if (keyed) {
@@ -170,12 +187,59 @@ final class DraftedInput {
           "codec: " + SpecOptions.FILL_IN,
           "the job cannot read these records: correct them and delete this line, or name a Codec");
     }
-    // Each table describes a primary key of its own.
-    layout(keyed || isChangelog() ? key : List.of(), equals(first) || isChangelog())
-        .write(topic, yaml);
+    GivenSample given = samples.given;
+    if (given == null) {
+      // Each table describes a primary key of its own.
+      layout(keyed || isChangelog() ? key : List.of(), equals(first) || isChangelog())
+          .write(topic, yaml);
+    } else {
+      samples.fields().stream()
+          .filter(field -> time.equals(Optional.of(field.name())))
+          .forEach(field -> given.writeUnitOf(field, yaml));
+      topic.writeFormat(yaml);
+      Set<String> renamed = new HashSet<>();
+      all.forEach(each -> renamed.addAll(each.renamedTexts(first)));
+      given.write(keyed ? key.get(0) : null, ids(first, renamed), yaml);
+    }
     if (!hasUnknownTime() && eventTime) {
       watermarks(yaml);
     }
+  }
+
+  /** Samples show whether two keys are of one kind of thing. Otherwise their types must do. */
+  private boolean sharesKeysWith(DraftedInput first) {
+    if (!hasKey() || equals(first) || !kinds().equals(first.kinds())) {
+      return hasKey() && equals(first);
+    }
+    GivenSample own = samples.given;
+    GivenSample theirs = first.samples.given;
+    if (own == null) {
+      return key.stream().allMatch(field -> field.symbols().isEmpty());
+    }
+    return theirs != null
+        && !source.has(Trait.BROADCAST)
+        && !Collections.disjoint(own.valuesOf(key.get(0)), theirs.valuesOf(first.key.get(0)));
+  }
+
+  private List<Field> ids(DraftedInput first, Set<String> renamed) {
+    List<String> grouped = samples.keys().stream().flatMap(List::stream).toList();
+    return Objects.requireNonNull(samples.given).ids(grouped, renamed).stream()
+        .filter(field -> !(sharesKeysWith(first) && key.contains(field)))
+        .filter(field -> !time.equals(Optional.of(field.name())))
+        .toList();
+  }
+
+  /** The strings of its sample that are keys or ids by themselves. */
+  private List<String> renamedTexts(DraftedInput first) {
+    GivenSample given = samples.given;
+    if (given == null) {
+      return List.of();
+    }
+    return Stream.concat(
+            key.stream().filter(any -> sharesKeysWith(first)), ids(first, Set.of()).stream())
+        .filter(GivenSample::isText)
+        .flatMap(field -> given.valuesOf(field).stream())
+        .toList();
   }
 
   private void table(JobSketch.Changelog table, Yaml yaml) {

@@ -39,6 +39,7 @@ import picocli.CommandLine.Parameters;
     footerHeading = "%nExamples:%n",
     footer = {
       "  tidemark init target/job.jar",
+      "  tidemark init target/job.jar --sample trades=trades.jsonl",
       "  tidemark init deployment.yaml target/job.jar lib/connector.jar",
       "  tidemark init job.sql --flink-version 2.2",
       "  tidemark init target/job.jar --env STAGE=test --file /etc/job.conf=conf/test.conf",
@@ -95,6 +96,13 @@ public final class InitCommand implements Callable<Integer> {
       description = "An input's Avro schema, if only the registry has it. Repeatable.")
   Map<String, Path> schemas = new LinkedHashMap<>();
 
+  @Option(
+      names = "--sample",
+      paramLabel = "TOPIC=FILE",
+      description =
+          "A few hundred real records of an input, as kcat -J prints them or one JSON value a line. The draft then guesses no field. Repeatable.")
+  Map<String, Path> samples = new LinkedHashMap<>();
+
   @Option(names = "--out", paramLabel = "FILE", description = "Default: ${DEFAULT-VALUE}.")
   Path out = Path.of("tidemark.yaml");
 
@@ -103,6 +111,12 @@ public final class InitCommand implements Callable<Integer> {
       description =
           "Drafts the first step, with no formulas: the job is compared with its own run without faults. Its business logic is not checked.")
   boolean compare;
+
+  @Option(
+      names = "--stages",
+      description =
+          "Drafts a stage for each window, which checks late events. It is the default for a job with windows and no --sample.")
+  boolean stages;
 
   @Option(
       names = "--window",
@@ -142,6 +156,7 @@ public final class InitCommand implements Callable<Integer> {
     files.forEach((name, file) -> job.files.put(name, readable("--file: ", file)));
     schemas.forEach(
         (topic, file) -> job.schemas.put(topic, SpecFile.text(readable("--schema: ", file))));
+    samples.forEach((topic, file) -> job.samples.put(topic, readable("--sample: ", file)));
     for (String word : words.subList(0, named)) {
       if (word.matches("(?i).*\\.sql")) {
         job.script = Path.of(word);
@@ -164,7 +179,7 @@ public final class InitCommand implements Callable<Integer> {
       job.entryPoint = jars.mainClass();
     }
     if (job.flinkVersion == null) {
-      job.flinkVersion = jars.flinkVersion().orElse(null);
+      job.flinkVersion = jars.flinkVersion(job.entryPoint).orElse(null);
     }
     Survey survey = Survey.of(job, jars, slot);
     Draft draft = Draft.of(forms(survey), job, survey, slot);
@@ -193,14 +208,15 @@ public final class InitCommand implements Callable<Integer> {
 
   /** The one that checks most comes first. */
   private List<Form> forms(Survey survey) {
-    if (compare || oneWindow) {
-      return List.of(compare ? Form.COMPARE : Form.WINDOW);
+    if (compare || oneWindow || stages) {
+      return List.of(compare ? Form.COMPARE : oneWindow ? Form.WINDOW : Form.STAGES);
     }
     if (survey.inputs().stream().anyMatch(DraftedInput::isChangelog)) {
       // Stages cannot say what a delete does.
       return List.of(Form.COMPARE);
     }
-    if (!StarterStages.fits(survey.job())) {
+    // Real records give a comparison real rows, and stages with no formulas cannot see lost state.
+    if (!samples.isEmpty() || !StarterStages.fits(survey.job())) {
       return List.of(Form.COMPARE, Form.STAGES);
     }
     return List.of(Form.STAGES, Form.COMPARE);
@@ -217,9 +233,9 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   private void draftScript(Deployment job, Slot slot) throws IOException, InterruptedException {
-    if (job.entryPoint != null || oneWindow) {
+    if (job.entryPoint != null || oneWindow || stages) {
       throw new BadInputException(
-          "--entry-point and --window are for a jar, and not for a script.");
+          "--entry-point, --stages and --window are for a jar, and not for a script.");
     }
     String pipeline = job.pipeline();
     Spec implied = SpecFile.parse(pipeline, job.folder, List.of());
@@ -229,7 +245,7 @@ public final class InitCommand implements Callable<Integer> {
             ? slot.sketch(Subject.of(new LoadedSpec(implied, job.jars)), List.of()).sinkColumns()
             : Map.of();
     Path tables = ScriptSpec.tablesBeside(out);
-    String yaml = pipeline + ScriptSpec.contract(implied, tables);
+    String yaml = pipeline + ScriptSpec.contract(implied, tables, job);
     write(StarterSpec.heading(schema()) + yaml);
     Files.writeString(
         tables, ScriptSpec.tables(script, implied.pipeline().configuration(), planned));

@@ -17,6 +17,7 @@ import java.util.jar.Attributes;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +28,8 @@ import org.objectweb.asm.tree.ClassNode;
 final class JobJars implements AutoCloseable {
   private static final int MOST_LISTED = 20;
 
+  private static final Pattern POM =
+      Pattern.compile("META-INF/maven/(?!org\\.apache\\.)([^/]+)/([^/]+)/pom\\.xml");
   private static final Pattern FLINK_VERSION = Pattern.compile("<flink\\.version>([12]\\.\\d+)");
 
   private final List<JarFile> jars = new ArrayList<>();
@@ -68,13 +71,17 @@ final class JobJars implements AutoCloseable {
         .orElseGet(() -> onlyJobIn(first));
   }
 
-  /** As the first jar's own POM has it. */
-  Optional<String> flinkVersion() {
+  /**
+   * As the first jar's own POM has it. The jar also holds those of its libraries, which may have
+   * been built for any release. Its own is of the job's group, or has the name of the jar.
+   */
+  Optional<String> flinkVersion(String entryPoint) {
     JarFile first = jars.get(0);
+    String file = String.valueOf(Path.of(first.getName()).getFileName());
     Set<String> versions =
         first.stream()
             .map(JarEntry::getName)
-            .filter(name -> name.matches("META-INF/maven/(?!org\\.apache\\.)[^/]+/[^/]+/pom\\.xml"))
+            .filter(name -> isOwnPom(name, entryPoint, file))
             .flatMap(
                 name ->
                     FLINK_VERSION
@@ -85,6 +92,13 @@ final class JobJars implements AutoCloseable {
             .map(found -> found.group(1))
             .collect(Collectors.toSet());
     return versions.stream().findFirst().filter(any -> versions.size() == 1);
+  }
+
+  private static boolean isOwnPom(String entry, String entryPoint, String file) {
+    Matcher pom = POM.matcher(entry);
+    return pom.matches()
+        && (entryPoint.startsWith(pom.group(1) + ".")
+            || file.matches(Pattern.quote(pom.group(2)) + "([-.].*)"));
   }
 
   private static String onlyJobIn(JarFile jar) {

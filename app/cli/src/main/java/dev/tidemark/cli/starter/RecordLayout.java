@@ -11,10 +11,23 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fields each one's description; none where a schema has them
  * @param spellings what follows {@code as}, for those that have one
+ * @param sample the file of real records that shows all this
  */
 record RecordLayout(
-    Map<String, String> fields, Map<String, String> spellings, @Nullable String template) {
+    Map<String, String> fields,
+    Map<String, String> spellings,
+    @Nullable String template,
+    @Nullable String sample) {
   static final RecordLayout OF_SCHEMA = new RecordLayout(Map.of(), Map.of(), null);
+
+  RecordLayout(
+      Map<String, String> fields, Map<String, String> spellings, @Nullable String template) {
+    this(fields, spellings, template, null);
+  }
+
+  static RecordLayout asIn(String sample) {
+    return new RecordLayout(Map.of(), Map.of(), null, sample);
+  }
 
   void write(Topic topic, Yaml yaml) {
     if (template == null) {

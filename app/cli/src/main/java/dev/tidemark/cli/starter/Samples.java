@@ -1,6 +1,8 @@
 package dev.tidemark.cli.starter;
 
 import dev.tidemark.sim.spi.JobSketch;
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Dumps;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
@@ -8,6 +10,7 @@ import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
 import dev.tidemark.workload.Scenario;
 import dev.tidemark.workload.Scenarios;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,6 +31,10 @@ final class Samples {
   private static final long LONGEST_DISORDER_MILLIS = Duration.ofDays(30).toMillis();
 
   final RecordLayout layout;
+
+  /** Null unless they are real ones. */
+  final @Nullable GivenSample given;
+
   final List<JobSketch.Sample> records = new ArrayList<>();
 
   private final List<Map<String, Object>> truths = new ArrayList<>();
@@ -45,11 +52,16 @@ final class Samples {
     this.layout = layout;
     Yaml terms = new Yaml();
     layout.write(topic, terms);
+    String sample = layout.sample();
+    if (sample != null) {
+      terms.line(3, "sample: " + Yaml.quoted(sample));
+      terms.line(3, "unreadable: dropped");
+    }
     Spec spec =
         SpecFile.parse(
             """
         pipeline: {name: samples, entry-point: None}
-        workload: {events: 500, keys: 1, edges: never, inputs: {in: {partitions: 1}}}
+        workload: {events: 500, keys: 1, edges: never, inputs: {in: {partitions: 1, corrupt: 0}}}
         contract:
           compare: fault-free
           outputs: {out: {format: json}}
@@ -61,7 +73,12 @@ final class Samples {
                     : terms),
             folder,
             List.of());
-    fields = spec.contract().inputs().values().iterator().next().fields();
+    Contract.Input input = spec.contract().inputs().values().iterator().next();
+    fields = input.fields();
+    given =
+        sample == null
+            ? null
+            : new GivenSample(sample, input, Dumps.reader().glance(folder.resolve(sample)));
     Scenario scenario = Scenarios.of(spec).create(1, Samples.class.getClassLoader());
     Event event = scenario.workload().newEvent();
     byte[] bytes = new byte[scenario.encoder().maxLength()];
@@ -83,6 +100,7 @@ final class Samples {
     this.refusal = refusal;
     layout = RecordLayout.OF_SCHEMA;
     fields = List.of();
+    given = null;
   }
 
   /** For an input whose records cannot be made, as when its schema is only in the registry. */
@@ -155,28 +173,35 @@ final class Samples {
 
   Optional<Clock> clock() {
     for (Field field : fields()) {
-      for (long unitMillis : List.of(1L, 1_000L)) {
-        Long behind = distance(field.name(), unitMillis, JobSketch.Reading::watermark);
+      for (int unitDigits : given == null ? List.of(0, 3) : List.of(0, 3, -3, -6)) {
+        Long behind = distance(field.name(), unitDigits, JobSketch.Reading::watermark);
         if (isStamped()
-            ? Objects.equals(distance(field.name(), unitMillis, JobSketch.Reading::time), 0L)
+            ? Objects.equals(distance(field.name(), unitDigits, JobSketch.Reading::time), 0L)
             : behind != null) {
           return Optional.of(
               new Clock(
-                  field.name(), unitMillis > 1, behind == null ? null : Math.max(0, behind - 1)));
+                  field.name(), unitDigits > 0, behind == null ? null : Math.max(0, behind - 1)));
         }
       }
     }
     return Optional.empty();
   }
 
+  /** Only a real record has a fraction in a time that is a number, and a guessed one is cut. */
+  private long millisOf(Number truth, int unitDigits) {
+    BigDecimal count =
+        given == null ? BigDecimal.valueOf(truth.longValue()) : new BigDecimal(truth.toString());
+    return count.movePointRight(unitDigits).longValue();
+  }
+
   /** How far a time of the job's is behind a field, if that is always the same. */
   private @Nullable Long distance(
-      String field, long unitMillis, Function<JobSketch.Reading, @Nullable Long> time) {
+      String field, int unitDigits, Function<JobSketch.Reading, @Nullable Long> time) {
     List<Long> distances = new ArrayList<>();
     for (int at = 0; at < readings.size(); at++) {
       Long read = time.apply(readings.get(at));
       if (read != null && truths.get(at).get(field) instanceof Number truth) {
-        distances.add(truth.longValue() * unitMillis - read);
+        distances.add(millisOf(truth, unitDigits) - read);
       }
     }
     boolean steady = distances.size() > 1 && Set.copyOf(distances).size() == 1;

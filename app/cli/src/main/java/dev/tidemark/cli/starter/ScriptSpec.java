@@ -9,11 +9,13 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.AgreedTables;
 import dev.tidemark.spec.sql.Script;
+import dev.tidemark.verdict.BadInputException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Drafts the contract of a SQL script. Its tables are copied to a file, and keys, times, watermarks
@@ -40,7 +42,14 @@ final class ScriptSpec {
   }
 
   /** Takes the spec that the script alone implies. */
-  static String contract(Spec implied, Path tables) {
+  static String contract(Spec implied, Path tables, Deployment job) {
+    for (String name : job.samples.keySet()) {
+      if (!implied.contract().inputs().containsKey(name)) {
+        throw new BadInputException(
+            "--sample: the script reads no '%s'. Its inputs are: %s."
+                .formatted(name, String.join(", ", implied.contract().inputs().keySet())));
+      }
+    }
     Yaml yaml = new Yaml();
     long kept = Script.among(implied.pipeline().files()).orElseThrow().mostRowsKept();
     yaml.line(0, "workload: {events: 20_000, keys: " + Math.max(100, 2 * kept) + "}");
@@ -53,7 +62,9 @@ final class ScriptSpec {
     implied
         .contract()
         .inputs()
-        .forEach((name, input) -> yaml.line(2, quoted(name) + ": " + terms(input), CONFIRM));
+        .forEach(
+            (name, input) ->
+                yaml.line(2, quoted(name) + ": " + terms(input, sampleOf(name, job)), CONFIRM));
     yaml.line(1, "outputs:", "give each a `query`, or its logic is not checked");
     implied
         .contract()
@@ -70,7 +81,12 @@ final class ScriptSpec {
     return yaml.toString();
   }
 
-  private static String terms(Contract.Input input) {
+  private static @Nullable String sampleOf(String input, Deployment job) {
+    Path file = job.samples.get(input);
+    return file == null ? null : job.relative(file);
+  }
+
+  private static String terms(Contract.Input input, @Nullable String sample) {
     StringJoiner terms = new StringJoiner(", ", "{", "}");
     if (!input.keyFields().isEmpty()) {
       terms.add("key: " + names(input.keyFields().stream().map(Field::name).toList()));
@@ -84,6 +100,9 @@ final class ScriptSpec {
       terms.add(
           "watermarks: {disorder: %s, idleness: %s}"
               .formatted(duration(interval), duration(rule.idlenessMillis())));
+    }
+    if (sample != null) {
+      return terms.add("sample: {file: %s, ids: []}".formatted(quoted(sample))).toString();
     }
     StringJoiner fields = new StringJoiner(", ", "fields: {", "}").setEmptyValue("");
     for (Field field : input.fields()) {

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 final class StarterSpec {
   static final String CONFIRM = DraftMark.CONFIRM.toString();
   static final String FILL_IN = SpecOptions.FILL_IN;
+  static final String WEAKER_SINK = "The sink is set to";
 
   private static final int KEYS = 200;
   private static final int USUAL_PARTITIONS = 4;
@@ -120,7 +121,9 @@ final class StarterSpec {
   private void workload() {
     yaml.line(0, "workload:", "small, for a quick first verdict");
     yaml.line(1, "events: 20_000");
-    yaml.line(1, "keys: " + inputs.get(0).mostKeys(KEYS));
+    if (inputs.get(0).samples.given == null) {
+      yaml.line(1, "keys: " + inputs.get(0).mostKeys(KEYS));
+    }
     if (job.inputs().stream().anyMatch(input -> input.has(Trait.FEEDS_TABLES))) {
       yaml.line(1, "edges: {negative-time: never}", "SQL's watermarks start at 0");
     }
@@ -157,7 +160,7 @@ final class StarterSpec {
     boolean eventTime =
         inputs.stream().anyMatch(input -> input.source.has(Trait.WATERMARKED))
             || job.stages().stream().anyMatch(stage -> stage.millis().containsKey("lateness"));
-    inputs.forEach(input -> input.write(yaml, inputs.get(0), eventTime));
+    inputs.forEach(input -> input.write(yaml, inputs, eventTime));
     if (stages != null) {
       stages.write();
     } else if (!compare) {
@@ -299,7 +302,7 @@ final class StarterSpec {
         3,
         "guarantee: exactly-once",
         "or at-least-once, or upsert"
-            + (weaker ? ". The sink is set to " + output.guarantee() : ""));
+            + (weaker ? ". " + WEAKER_SINK + " " + output.guarantee() : ""));
   }
 
   private void upsert(JobSketch.Changelog table) {

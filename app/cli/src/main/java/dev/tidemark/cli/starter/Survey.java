@@ -22,6 +22,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Learns in a runner what a job is: first its graph, and then how it reads each input. */
 record Survey(JobSketch job, List<DraftedInput> inputs) {
@@ -31,6 +32,7 @@ record Survey(JobSketch job, List<DraftedInput> inputs) {
     ClusterDefaults.supplyFiles(deployment, jars);
     JobSketch job = sketch(deployment, jars, slot, List.of()).withSchemas(deployment.schemas);
     requireEnds(job);
+    requireSampledInputs(job, deployment);
     deployment.needsCheckpoints =
         !job.takesCheckpoints()
             && !deployment.configuration.containsKey(Deployment.CHECKPOINT_INTERVAL);
@@ -89,9 +91,48 @@ record Survey(JobSketch job, List<DraftedInput> inputs) {
     }
   }
 
+  private static @Nullable Path sampleOf(Topic topic, Deployment deployment) {
+    Path file = deployment.samples.get(topic.boundFrom());
+    return file != null ? file : deployment.samples.get(topic.name());
+  }
+
+  private static void requireSampledInputs(JobSketch job, Deployment deployment) {
+    List<Topic> inputs = job.inputs().stream().map(input -> Topic.of(input.end())).toList();
+    for (String name : deployment.samples.keySet()) {
+      Topic topic =
+          inputs.stream()
+              .filter(each -> each.name().equals(name) || each.boundFrom().equals(name))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new BadInputException(
+                          "--sample: the job reads no '%s'. Its inputs are: %s."
+                              .formatted(
+                                  name,
+                                  inputs.stream()
+                                      .map(Topic::name)
+                                      .collect(Collectors.joining(", ")))));
+      if (topic.lacksSchema()) {
+        throw new BadInputException(
+            "--sample: only the registry has the schema of '%s'. Give it with --schema."
+                .formatted(name));
+      }
+      if (topic.end().changelog() != null) {
+        throw new BadInputException(
+            "--sample: '%s' is a changelog, whose changes a trial draws itself. Leave its sample out."
+                .formatted(name));
+      }
+    }
+  }
+
   private static List<Samples> samplesFor(
       int place, JobSketch.Input input, Deployment deployment, JobJars jars) {
     Topic topic = Topic.of(input.end());
+    Path given = sampleOf(topic, deployment);
+    if (given != null) {
+      RecordLayout layout = RecordLayout.asIn(deployment.relative(given));
+      return List.of(new Samples(place, topic, layout, deployment.folder));
+    }
     CodeHints hints =
         new CodeHints(jars, Objects.requireNonNull(deployment.entryPoint), input.code());
     input

@@ -99,7 +99,7 @@ class DraftedLinesTest {
             .formatted(limit));
     Spec implied = SpecFile.parse("pipeline: {sql: job.sql}", folder, List.of());
 
-    assertThat(ScriptSpec.contract(implied, folder.resolve("tables.sql")))
+    assertThat(ScriptSpec.contract(implied, folder.resolve("tables.sql"), new Deployment(folder)))
         .contains("keys: " + keys + "}");
   }
 }

@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.format.RecordReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -37,13 +36,13 @@ final class JsonLines implements Line.Source {
   /**
    * @param wide whether it is in UTF-16, as PowerShell writes it
    */
-  JsonLines(InputStream in, boolean wide, Contract.Input input) {
+  JsonLines(InputStream in, boolean wide, boolean payloadIsAField) {
     // kcat prints a binary payload's bytes as they are, so a line need not be UTF-8.
     text =
         new InputStreamReader(
             in, wide ? StandardCharsets.UTF_16.newDecoder() : ISO_8859_1.newDecoder());
     toBytes = wide ? UTF_8 : ISO_8859_1;
-    kcat = new KcatLines(input);
+    kcat = new KcatLines(payloadIsAField);
   }
 
   @Override

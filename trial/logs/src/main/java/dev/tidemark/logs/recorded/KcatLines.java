@@ -45,11 +45,14 @@ final class KcatLines {
   private final Map<Integer, Long> offsets = new HashMap<>();
   private @Nullable JsonNode topic;
 
-  KcatLines(Contract.Input input) {
-    payloadIsAField =
-        input.versions().stream()
-            .flatMap(version -> version.mappings().stream())
-            .anyMatch(mapping -> (mapping.column() + ".").startsWith(PAYLOAD + "."));
+  KcatLines(boolean payloadIsAField) {
+    this.payloadIsAField = payloadIsAField;
+  }
+
+  static boolean hasAFieldLikeItsPayload(Contract.Input input) {
+    return input.versions().stream()
+        .flatMap(version -> version.mappings().stream())
+        .anyMatch(mapping -> (mapping.column() + ".").startsWith(PAYLOAD + "."));
   }
 
   boolean recognises(JsonNode line) {

@@ -45,6 +45,7 @@ final class LineReader {
   private final Contract.Input input;
   private final Wire wire;
   private final boolean routesUnreadable;
+  private final boolean needsTimestamps;
   private final SentRecords sent;
   private final Versions versions;
   private final List<String> names;
@@ -60,6 +61,7 @@ final class LineReader {
     Contract contract = spec.contract();
     input = requireNonNull(contract.inputs().get(name));
     this.routesUnreadable = routesUnreadable;
+    needsTimestamps = input.time() == null && contract.hasEventTime(name);
     wire = input.versions().get(0).wire();
     sent = new SentRecords(pages);
     rows = new TrueRows(sent, input);
@@ -116,6 +118,11 @@ final class LineReader {
 
   /** Returns its row, or the address of its record if that was aborted. */
   long add(Line line) {
+    if (line.timestamp().isEmpty() && needsTimestamps) {
+      throw new Misfit(
+          Misfit.Kind.UNJUDGED,
+          "it has no \"ts\", and the input names no 'time' field, so nothing holds its event time");
+    }
     long time =
         line.timestamp().orElse(lastTime + (input.time() == null ? UNDATED_STEP_MILLIS : 0));
     if (line.aborted()) {
@@ -193,7 +200,7 @@ final class LineReader {
   }
 
   /** Some tools print a decoded record as a string of JSON. */
-  private static @Nullable JsonNode objectIn(Line line, byte[] payload) {
+  static @Nullable JsonNode objectIn(Line line, byte[] payload) {
     try {
       return line.object() == null && payload.length > 0 && payload[0] == '{'
           ? RecordReader.JSON.readTree(payload)

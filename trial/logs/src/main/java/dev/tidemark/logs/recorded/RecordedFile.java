@@ -14,24 +14,18 @@ import dev.tidemark.workload.InputLog;
 import dev.tidemark.workload.InputLogs;
 import dev.tidemark.workload.format.Misfit;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.io.BufferedInputStream;
 import java.io.ByteArrayInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import java.util.zip.GZIPInputStream;
-import org.apache.avro.file.DataFileConstants;
+import org.jspecify.annotations.Nullable;
 
 /** Reads a recorded input into a log. Whatever is wrong with it is told with its line's number. */
 public final class RecordedFile {
@@ -43,7 +37,7 @@ public final class RecordedFile {
   private final Contract.Input input;
   private final Logs.Recorded recorded;
   private final LineReader reader;
-  private final List<Path> archives;
+  private final DumpFile dump;
   private final Pages pages;
 
   // By record, in the file's order.
@@ -55,16 +49,18 @@ public final class RecordedFile {
 
   private boolean anyStamp;
 
-  /** Of the line in hand. */
-  private long number;
-
   private RecordedFile(Spec spec, String name, List<Path> archives, Pages pages) {
-    this.archives = archives;
     this.spec = spec;
     this.name = name;
     this.pages = pages;
     input = requireNonNull(spec.contract().inputs().get(name));
     recorded = requireNonNull(spec.logsOrNone().recorded().get(name));
+    dump =
+        new DumpFile(
+            recorded.file(),
+            () -> open(recorded.saved(), archives),
+            KcatLines.hasAFieldLikeItsPayload(input),
+            Long.MAX_VALUE);
     reader = new LineReader(spec, name, recorded.routesUnreadable(), pages);
     rows = new Longs(pages);
     partitions = new Longs(pages);
@@ -79,52 +75,18 @@ public final class RecordedFile {
    */
   public static InputLog read(Spec spec, String input, List<Path> archives, Pages pages) {
     RecordedFile file = new RecordedFile(spec, input, archives, pages);
-    if (file.reader.needsASurvey()) {
-      file.forEachLine(file.reader::survey);
-      try {
-        file.reader.endSurvey();
-      } catch (Misfit ambiguous) {
-        throw file.refusal("", String.valueOf(ambiguous.getMessage()));
-      }
-    }
-    return file.arrange(file.forEachLine(file::add));
+    file.dump.survey(file.reader);
+    return file.arrange(file.dump.forEachLine(file::add));
   }
 
-  /** Returns what the numbers of the file's records count. */
-  private String forEachLine(Consumer<Line> action) {
-    Logs.Saved saved = recorded.saved();
-    try (InputStream in =
-        saved == null
-            ? new ArchiveStream(archives)
-            : new ByteArrayInputStream(String.join("\n", saved.lines()).getBytes(UTF_8))) {
-      Line.Source lines = linesOf(in, true);
-      readAll(lines, action);
-      return lines.unit();
-    } catch (IOException e) {
-      throw refusal("", "it cannot be unpacked: " + e);
-    }
+  private static InputStream open(Logs.@Nullable Saved saved, List<Path> archives)
+      throws IOException {
+    return saved == null
+        ? new ArchiveStream(archives)
+        : new ByteArrayInputStream(String.join("\n", saved.lines()).getBytes(UTF_8));
   }
 
-  private Line.Source linesOf(InputStream raw, boolean mayBeZipped) throws IOException {
-    InputStream in = new BufferedInputStream(raw);
-    in.mark(Integer.BYTES);
-    byte[] start = Arrays.copyOf(in.readNBytes(Integer.BYTES), Integer.BYTES);
-    in.reset();
-    char first = ByteBuffer.wrap(start).getChar();
-    if (mayBeZipped && Character.reverseBytes(first) == GZIPInputStream.GZIP_MAGIC) {
-      return linesOf(new GZIPInputStream(in, 1 << 16), false);
-    }
-    return Arrays.equals(start, DataFileConstants.MAGIC)
-        ? new AvroContainer(in)
-        : new JsonLines(in, first == 0xFEFF || first == 0xFFFE, input);
-  }
-
-  private void add(Line line) {
-    if (line.timestamp().isEmpty() && input.time() == null && spec.contract().hasEventTime(name)) {
-      throw new Misfit(
-          Misfit.Kind.UNJUDGED,
-          "it has no \"ts\", and the input names no 'time' field, so nothing holds its event time");
-    }
+  private void add(Line line, long number) {
     long row = reader.add(line);
     OptionalLong stamp = line.atMillis().isPresent() ? line.atMillis() : line.timestamp();
     long otherwise =
@@ -137,29 +99,6 @@ public final class RecordedFile {
     partitions.add(line.partition());
     numbers.add(number);
     rows.add(row);
-  }
-
-  private void readAll(Line.Source lines, Consumer<Line> action) {
-    try {
-      for (Line line = lines.next(); line != null; line = lines.next()) {
-        number = lines.number();
-        action.accept(line);
-      }
-    } catch (IOException | Misfit e) {
-      throw refusal(
-          ", " + lines.unit() + " " + lines.number(),
-          e instanceof EOFException ? "the file is cut short" : e.getMessage() + cure(e));
-    }
-  }
-
-  private static String cure(Exception problem) {
-    return switch (problem instanceof Misfit misfit ? misfit.kind : Misfit.Kind.UNJUDGED) {
-      case UNREADABLE ->
-          ". If the topic has such records, say where they go, with 'unreadable' in the contract's input";
-      case MALFORMED ->
-          ". If the job must take it for unreadable, write {\"payload\": ..., \"unreadable\": true}";
-      case UNJUDGED -> "";
-    };
   }
 
   private InputLog arrange(String unit) {
@@ -176,7 +115,7 @@ public final class RecordedFile {
         && (main || rows.size() > 0)
         && IntStream.range(0, rows.size())
             .allMatch(each -> aborted.get(each) || !reader.rows.isReadable(rows.get(each)))) {
-      throw refusal(
+      throw dump.refusal(
           "", "it has no record that can be read as the contract describes '" + name + "'");
     }
     InputLog.Delivery delivery = saved == null ? InputLog.Delivery.SEEDED : InputLog.Delivery.SAVED;
@@ -203,7 +142,8 @@ public final class RecordedFile {
             row,
             fromTheStart ? 0 : playedAt(times, record));
       } catch (Misfit misfit) {
-        throw refusal(", " + unit + " " + numbers.get(record), String.valueOf(misfit.getMessage()));
+        throw dump.refusal(
+            ", " + unit + " " + numbers.get(record), String.valueOf(misfit.getMessage()));
       }
     }
     return log.finish(
@@ -245,9 +185,5 @@ public final class RecordedFile {
     return Math.floorMod(
         keyed ? reader.rows.key(row) : HashCommon.mix(reader.rows.time(row)),
         recorded.leastPartitions());
-  }
-
-  private BadInputException refusal(String place, String reason) {
-    return new BadInputException(recorded.file() + place + ": " + reason + ".");
   }
 }

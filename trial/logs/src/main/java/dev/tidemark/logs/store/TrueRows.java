@@ -3,11 +3,16 @@ package dev.tidemark.logs.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Sample;
+import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.format.RecordReader;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -125,6 +130,26 @@ public final class TrueRows {
       into.values[slot] = value(row, slot);
     }
     return record(row);
+  }
+
+  /** Of a fact. */
+  public Sample.Row asSampled(long row) {
+    List<@Nullable String> values = new ArrayList<>();
+    for (Field field : input.fields()) {
+      long value = value(row, values.size());
+      boolean text = field.type().kind() == Type.Kind.TEXT;
+      values.add(
+          value == Type.NULL
+              ? null
+              : text ? new String(strings.get((int) value), UTF_8) : Long.toString(value));
+    }
+    int version = (int) pages.get(row, TAGS) >> Byte.SIZE;
+    byte[] json =
+        input.versions().get(version).wire().format() == Wire.Format.JSON
+            ? sent.get(record(row)).value()
+            : null;
+    return new Sample.Row(
+        version, time(row), 0, values, json == null ? null : new String(json, UTF_8));
   }
 
   public long time(long row) {

@@ -514,10 +514,9 @@ class RecordedFileTest {
   void aHeadersNameIsTextThoughItsLineIsNot(String headers) throws IOException {
     byte[] text = "{\"headers\": %s, \"payload\": \"{}\"}".formatted(headers).getBytes(UTF_8);
     byte[] binary = new String(text, ISO_8859_1).replace('@', (char) 0xFE).getBytes(ISO_8859_1);
-    var input = requireNonNull(load(JSON).spec().contract().inputs().get("trades"));
 
     Line line =
-        requireNonNull(new JsonLines(new ByteArrayInputStream(binary), false, input).next());
+        requireNonNull(new JsonLines(new ByteArrayInputStream(binary), false, false).next());
 
     assertThat(line.headers()).map(Envelope.Header::name).containsExactly("größe", "id");
   }

@@ -2,6 +2,7 @@ package dev.tidemark.spec.yaml;
 
 import dev.tidemark.spec.yaml.Node.Kind;
 import dev.tidemark.verdict.BadInputException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -103,6 +104,11 @@ public final class Draft {
       at(shorthand).put(written);
     }
     return this;
+  }
+
+  /** The file that it was written in, unless that is the document itself. */
+  public @Nullable Path includedFrom() {
+    return node().includedFrom;
   }
 
   public BadInputException error(String message) {

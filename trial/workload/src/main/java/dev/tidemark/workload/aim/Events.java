@@ -32,10 +32,11 @@ public interface Events {
     }
 
     /**
-     * Whether an event may be given another key or time, which those of a table or a life may not.
+     * Whether an event may be given another key or time, which those of a table or a history may
+     * not.
      */
     boolean mayMove() {
-      return !isTable() && rules.life() == null;
+      return !isTable() && !rules.hasHistories();
     }
   }
 

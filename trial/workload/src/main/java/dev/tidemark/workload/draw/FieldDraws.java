@@ -4,7 +4,7 @@ import static dev.tidemark.spec.expression.Type.NULL;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
-import dev.tidemark.spec.Life;
+import dev.tidemark.spec.Sample;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.avro.Column;
 import dev.tidemark.spec.expression.Range;
@@ -38,7 +38,10 @@ public final class FieldDraws {
   private final int[] otherSlots;
   private final int[] drawnSlots;
 
-  /** Those of the drawn fields that no life decides, so that an event may be aimed by them. */
+  /**
+   * Those of the drawn fields that no life or sample decides, so that an event may be aimed by
+   * them.
+   */
   private final int[] freeSlots;
 
   private final long[] timeSteps;
@@ -66,10 +69,9 @@ public final class FieldDraws {
         IntStream.range(0, fields)
             .filter(slot -> !key.contains(input.fields().get(slot)) && slot != timeSlot)
             .toArray();
-    Life life = input.life();
     freeSlots =
         Arrays.stream(drawnSlots)
-            .filter(slot -> life == null || !life.decides(input.fields().get(slot).name()))
+            .filter(slot -> !input.historyDecides(input.fields().get(slot).name()))
             .toArray();
     evenSlots = Arrays.stream(drawnSlots).filter(this::even).toArray();
     otherSlots = Arrays.stream(drawnSlots).filter(slot -> !even(slot)).toArray();
@@ -78,8 +80,13 @@ public final class FieldDraws {
         Arrays.stream(rules)
             .mapToLong(version -> timeSlot < 0 ? 1 : version[timeSlot].step)
             .toArray();
-    commonTimeMillis = Arrays.stream(timeSteps).reduce(1, FieldDraws::leastCommonMultiple);
-    if (!lateByRounding && coarsestTimeMillis() - 1 > input.watermarks().disorderMillis()) {
+    Sample sample = input.sample();
+    commonTimeMillis =
+        Arrays.stream(timeSteps)
+            .reduce(sample == null ? 1 : sample.timeStepMillis(), FieldDraws::leastCommonMultiple);
+    // A sampled event gets its version only after its time.
+    if (sample != null
+        || (!lateByRounding && coarsestTimeMillis() - 1 > input.watermarks().disorderMillis())) {
       // Times that are all rounded alike keep their order.
       Arrays.fill(timeSteps, commonTimeMillis);
     }

@@ -5,6 +5,7 @@ import dev.tidemark.spec.Field;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.GraphCode;
 import dev.tidemark.spec.stages.Stage;
+import dev.tidemark.workload.ModelDurations;
 import dev.tidemark.workload.draw.Needs;
 import dev.tidemark.workload.draw.Pairing;
 import dev.tidemark.workload.durations.KeyedTimes.Side;
@@ -105,17 +106,6 @@ public record Stated(String owner, Kind kind, long millis, Side own, Side partne
                         none,
                         none)));
     return all;
-  }
-
-  /** The lengths of the contract's gaps and bounds, and all those that its models' code spells. */
-  public static List<Long> betweenEvents(Contract contract, ClassLoader userCode) {
-    return Stream.concat(
-            in(contract).stream()
-                .filter(each -> each.kind == Kind.GAP || each.kind == Kind.BOUND)
-                .map(Stated::millis),
-            models(contract).values().stream()
-                .flatMap(model -> ModelDurations.allMillis(model, userCode).boxed()))
-        .toList();
   }
 
   static List<Stated> in(Contract contract) {

@@ -66,9 +66,11 @@ public record Formats(
               new Unspoken(List.copyOf(wire.columns().values()), input, version),
               samples(wire, origin));
       case JSON ->
-          wire.template() == null
-              ? new JsonWriter(sources)
-              : new TemplateWriter(wire.template(), sources);
+          input.sample() != null
+              ? new SampledJson(input, sources)
+              : wire.template() == null
+                  ? JsonWriter.of(sources)
+                  : new TemplateWriter(wire.template(), sources);
       case CODEC -> new UserFormat(codec(wire), name).writer(version.name(), sources);
     };
   }

@@ -2,11 +2,18 @@ package dev.tidemark.workload.format;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import dev.tidemark.spec.JsonPath;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;
+import dev.tidemark.verdict.Json;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,16 +33,9 @@ final class JsonWriter implements RecordWriter {
   private final byte[] closing;
   private final int maxLength;
 
-  JsonWriter(List<Source> fields) {
-    StringBuilder pending = new StringBuilder();
-    List<Part> found = new ArrayList<>();
-    if (fields.isEmpty()) {
-      pending.append("{}");
-    } else {
-      addValue(fields, 0, pending, found);
-    }
+  private JsonWriter(List<Part> found, byte[] closing) {
     parts = found.toArray(Part[]::new);
-    closing = pending.toString().getBytes(UTF_8);
+    this.closing = closing;
     int mostTextBytes = Texts.MAX_BYTES * MAX_ESCAPE_BYTES;
     maxLength =
         closing.length
@@ -44,6 +44,56 @@ final class JsonWriter implements RecordWriter {
                     part ->
                         part.before.length + MAX_NUMBER_BYTES + (part.quoted ? mostTextBytes : 0))
                 .sum();
+  }
+
+  static JsonWriter of(List<Source> fields) {
+    StringBuilder pending = new StringBuilder();
+    List<Part> found = new ArrayList<>();
+    if (fields.isEmpty()) {
+      pending.append("{}");
+    } else {
+      addValue(fields, 0, pending, found);
+    }
+    return new JsonWriter(found, pending.toString().getBytes(UTF_8));
+  }
+
+  /**
+   * Writes a record as it is, but for some values.
+   *
+   * @param changed by their paths
+   */
+  static JsonWriter of(byte[] record, Map<String, Source> changed) {
+    List<Part> found = new ArrayList<>();
+    int from = 0;
+    try (JsonParser parser = Json.MAPPER.createParser(record)) {
+      for (JsonToken token = parser.nextToken(); token != null; token = parser.nextToken()) {
+        Source source =
+            token.isScalarValue() ? changed.get(pathOf(parser.getParsingContext())) : null;
+        if (source != null) {
+          int start = (int) parser.currentTokenLocation().getByteOffset();
+          boolean quoted = token == JsonToken.VALUE_STRING;
+          found.add(new Part(Arrays.copyOfRange(record, from, start), source, quoted));
+          parser.finishToken();
+          from =
+              quoted
+                  ? (int) parser.currentLocation().getByteOffset()
+                  : start + parser.getTextLength();
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("a record of a sample is no JSON", e);
+    }
+    return new JsonWriter(found, Arrays.copyOfRange(record, from, record.length));
+  }
+
+  private static String pathOf(JsonStreamContext context) {
+    if (context.inRoot()) {
+      return "";
+    }
+    String outer = pathOf(context.getParent());
+    return context.inArray()
+        ? outer + "[" + context.getCurrentIndex() + "]"
+        : (outer.isEmpty() ? "" : outer + ".") + context.getCurrentName();
   }
 
   @Override

@@ -53,7 +53,6 @@ final class LifeDraw {
   }
 
   void deal(Pool pool) {
-    pool.sort();
     for (int first = pool.freeFromRank(0); first != NONE; first = pool.freeFromRank(first)) {
       pool.take(first);
       ranks.clear();

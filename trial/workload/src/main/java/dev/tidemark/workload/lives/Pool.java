@@ -3,9 +3,8 @@ package dev.tidemark.workload.lives;
 import java.util.Arrays;
 
 /**
- * The events from which lives are made up, in the order of their times. A <em>rank</em> is an
- * event's position in that order, and a <em>place</em> is its position in its input, one partition
- * after the other.
+ * The events from which histories are made up, in the order of their times. A <em>rank</em> is an
+ * event's position in that order, and its place is as in {@link DrawnInput}.
  */
 final class Pool {
   static final int NONE = -1;
@@ -37,6 +36,10 @@ final class Pool {
     Arrays.sort(events, 0, size);
     onward = new int[size + 1];
     Arrays.setAll(onward, rank -> rank);
+  }
+
+  int size() {
+    return size;
   }
 
   long time(int rank) {

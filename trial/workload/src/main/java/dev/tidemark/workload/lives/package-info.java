@@ -1,4 +1,4 @@
-/** Makes the events of an input the steps of lives, such as those of orders. */
+/** Makes the events of an input the steps of lives, or copies of a sample. */
 @NullMarked
 package dev.tidemark.workload.lives;
 

@@ -214,6 +214,7 @@ public final class Timeline {
   private static boolean holdsNegativeTimes(Contract.Input input) {
     return input.time() != null
         && input.changelog() == null
+        && input.sample() == null
         && input.versions().stream()
             .filter(version -> version.wire().format() == Wire.Format.PROTOBUF)
             .noneMatch(version -> hasUnsignedTime(input, version));

@@ -1,15 +1,15 @@
 package dev.tidemark.workload;
 
 import dev.tidemark.workload.draw.Dice;
-import dev.tidemark.workload.lives.Lives;
+import dev.tidemark.workload.lives.Histories;
 
 /**
- * Gives the events of an input with no life of its own the keys of another input's recent lives.
- * Keys that were drawn blindly would belong to lives at any time of the trial, or to none.
+ * Gives the events of an input the recent keys of another, in which new keys keep coming. Keys that
+ * were drawn blindly would be those of any time in the trial, or of none.
  *
  * @param homes over how many partitions the keys are dealt; 1 if any key may come in any
  */
-record SharedLives(Lives lives, int homes) {
+record SharedKeys(Histories owner, int homes) {
   /** After so many tries for each partition, the key is moved to this one, and may match none. */
   private static final int TRIES_A_HOME = 8;
 
@@ -20,7 +20,7 @@ record SharedLives(Lives lives, int homes) {
       int tries = TRIES_A_HOME * homes;
       do {
         state = Dice.mix(state + Dice.GAMMA);
-        run.keys[index] = lives.keyBefore(run.times[index], state);
+        run.keys[index] = owner.keyBefore(run.times[index], state);
       } while (run.keys[index] % homes != home && --tries > 0);
     }
   }

@@ -1,4 +1,4 @@
-package dev.tidemark.workload.durations;
+package dev.tidemark.workload;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

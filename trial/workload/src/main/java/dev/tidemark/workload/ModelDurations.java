@@ -1,4 +1,4 @@
-package dev.tidemark.workload.durations;
+package dev.tidemark.workload;
 
 import static java.time.temporal.ChronoUnit.DAYS;
 import static java.time.temporal.ChronoUnit.HOURS;
@@ -7,7 +7,6 @@ import static java.time.temporal.ChronoUnit.MONTHS;
 import static java.time.temporal.ChronoUnit.WEEKS;
 import static java.time.temporal.ChronoUnit.YEARS;
 
-import dev.tidemark.workload.ModelCode;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Locale;
@@ -26,7 +25,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * Duration.ofDays(30)} or {@code DAYS.between(a, b) >= 30}. A number that only looks like one costs
  * a longer span, and no more.
  */
-final class ModelDurations {
+public final class ModelDurations {
   /** Beyond it, a round number is more likely a date or a way to say "never". */
   private static final long LONGEST_MILLIS = 1_100 * millis(DAYS);
 
@@ -35,7 +34,7 @@ final class ModelDurations {
   private ModelDurations() {}
 
   /** Or 0 if it has none. */
-  static long longestMillis(String model, ClassLoader loader) {
+  public static long longestMillis(String model, ClassLoader loader) {
     return allMillis(model, loader).max().orElse(0);
   }
 

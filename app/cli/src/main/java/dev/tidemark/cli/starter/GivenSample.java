@@ -1,0 +1,157 @@
+package dev.tidemark.cli.starter;
+
+import static dev.tidemark.cli.starter.Yaml.quoted;
+
+import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.Dumps;
+import dev.tidemark.spec.Field;
+import dev.tidemark.spec.Sample;
+import dev.tidemark.spec.expression.Type;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The records that a person gave for one input, and the lines of a draft that follow from them.
+ *
+ * @param path as the spec names it
+ * @param input as it is read with no key and no time, so that every value is the file's
+ */
+record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances) {
+  /** Among fewer records, the values of any field may happen to differ. */
+  private static final int FEWEST_TO_SHOW_AN_ID = 20;
+
+  private static final String SPELLED_LIKE_AN_ID =
+      "[^\\d\\s]*\\d+|\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}";
+
+  private List<Sample.Row> rows() {
+    return Objects.requireNonNull(input.sample()).rows();
+  }
+
+  private List<@Nullable String> column(Field field) {
+    int slot = input.indexOf(field.name());
+    return rows().stream().<@Nullable String>map(row -> row.values().get(slot)).toList();
+  }
+
+  Set<String> valuesOf(Field field) {
+    return column(field).stream().filter(Objects::nonNull).collect(Collectors.toSet());
+  }
+
+  boolean isNeverNull(Field field) {
+    return column(field).stream().allMatch(Objects::nonNull);
+  }
+
+  /** The field that every record has as its key in the topic. */
+  Optional<Field> recordKey() {
+    List<@Nullable String> keys =
+        glances.stream().<@Nullable String>map(Dumps.Glance::key).toList();
+    Set<String> known = keys.stream().filter(Objects::nonNull).collect(Collectors.toSet());
+    return input.fields().stream()
+        .filter(field -> !known.isEmpty() && isNeverNull(field))
+        .filter(
+            field ->
+                keys.size() == rows().size()
+                    ? column(field).equals(keys)
+                    : known.containsAll(valuesOf(field)))
+        .findFirst();
+  }
+
+  /**
+   * The fields to rename in each copy. Most of their values must differ, since a job may know a few
+   * by name. Then it is enough that the job groups by one, or that it looks like an id.
+   *
+   * @param grouped the fields that the job was seen to group by
+   * @param renamed the strings that the draft renames anyway, in this input or another
+   */
+  List<Field> ids(Collection<String> grouped, Set<String> renamed) {
+    return input.fields().stream()
+        .filter(field -> field.draw() != Field.Draw.TIME && !isAnEnum(field))
+        .filter(field -> isText(field) || field.type().orNull(false).equals(Type.INTEGER))
+        .filter(
+            field ->
+                (isText(field) && !Collections.disjoint(valuesOf(field), renamed))
+                    || (mostlyDiffers(field)
+                        && (grouped.contains(field.name()) || looksLikeAnId(field))))
+        .toList();
+  }
+
+  private boolean mostlyDiffers(Field field) {
+    return rows().size() >= FEWEST_TO_SHOW_AN_ID && valuesOf(field).size() * 2 > rows().size();
+  }
+
+  private boolean looksLikeAnId(Field field) {
+    return field.name().matches("(?i:id|.*[_.]id)|.*(Id|ID)")
+        || (isText(field)
+            && valuesOf(field).stream().allMatch(value -> value.matches(SPELLED_LIKE_AN_ID)));
+  }
+
+  private boolean isAnEnum(Field field) {
+    return input.versions().get(0).mappings().stream()
+        .anyMatch(each -> each.field().equals(field.name()) && !each.symbols().isEmpty());
+  }
+
+  static boolean isText(Field field) {
+    return field.type().kind() == Type.Kind.TEXT;
+  }
+
+  /**
+   * Says what the event time counts, by its size. Only one unit makes it a time of our days, and
+   * the job's own reading is no evidence, since it may have the unit wrong.
+   */
+  void writeUnitOf(Field time, Yaml yaml) {
+    if (time.draw() == Field.Draw.TIME || !time.type().numeric()) {
+      return;
+    }
+    long first = Long.parseLong(valuesOf(time).iterator().next());
+    double size =
+        time.type().kind() == Type.Kind.FLOATING ? Double.longBitsToDouble(first) : (double) first;
+    int thousands =
+        IntStream.of(11, 14, 17).map(digits -> size >= Math.pow(10, digits) ? 1 : 0).sum();
+    if (thousands < 2) {
+      yaml.line(3, "time-unit: " + (thousands == 0 ? "seconds" : "millis"), "as the sample has it");
+    } else {
+      String mapping = "`%s` * %s".formatted(time.name(), thousands == 2 ? "1000" : "1000000");
+      yaml.line(
+          3,
+          "versions: {v1: {fields: {%s: %s}}}".formatted(quoted(time.name()), quoted(mapping)),
+          "the sample has it in " + (thousands == 2 ? "microseconds" : "nanoseconds"));
+    }
+  }
+
+  /**
+   * @param key null if the draft gives the input none
+   */
+  void write(@Nullable Field key, List<Field> ids, Yaml yaml) {
+    recordKey()
+        .filter(field -> key == null || !field.name().equals(key.name()))
+        .ifPresent(
+            field ->
+                yaml.line(
+                    3, "record-key: " + quoted("`" + field.name() + "`"), "as in the sample"));
+    if (rows().size() < glances.size()) {
+      yaml.confirm(
+          3,
+          "unreadable: dropped",
+          "%d records of the sample cannot be read. Or name their output"
+              .formatted(glances.size() - rows().size()));
+    }
+    yaml.line(3, "sample:");
+    yaml.line(
+        4,
+        "file: " + quoted(path),
+        "a trial plays many copies of these " + rows().size() + " records");
+    yaml.confirm(
+        4,
+        "ids: " + Yaml.list(ids.stream().map(Field::name).toList()),
+        "the fields that need new values in each copy");
+    if (key != null) {
+      yaml.confirm(4, "keep-keys: false", "true if the job knows some keys by name");
+    }
+  }
+}

@@ -1,0 +1,193 @@
+package dev.tidemark.spec;
+
+import dev.tidemark.spec.Field.Draw;
+import dev.tidemark.spec.Sample.Row;
+import dev.tidemark.spec.expression.Type;
+import dev.tidemark.spec.yaml.Node;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The true values of one input's sample, and what can be measured in them alone. */
+final class SampleTable {
+  private static final long DAY_MILLIS = 86_400_000;
+  private static final List<Long> STEPS_MILLIS = List.of(DAY_MILLIS, 3_600_000L, 60_000L, 1_000L);
+
+  /** With event times that are any coarser, all the events of a trial would have the same. */
+  private static final long COARSEST_EVENT_MILLIS = 60_000;
+
+  /** A plain number is a time if it is this near to the event time in every record. */
+  private static final long NEAR_MILLIS = 400 * DAY_MILLIS;
+
+  private static final long EARLIEST_MILLIS = Instant.parse("1980-01-01T00:00:00Z").toEpochMilli();
+  private static final long LATEST_MILLIS = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
+  private static final long GREATEST = 4_000_000_000_000_000_000L;
+
+  final Node node;
+  final Contract.Input input;
+  final boolean byTime;
+  final List<String> ids;
+  final List<String> drawn;
+  final List<Row> rows;
+  final double resentShare;
+
+  /**
+   * @param node the input's, in the contract
+   * @param read in the file's order
+   */
+  SampleTable(Node node, Contract.Input input, boolean byTime, List<Row> read) {
+    this.node = node;
+    this.input = input;
+    this.byTime = byTime;
+    ids =
+        Stream.concat(named("ids").stream(), Stream.ofNullable(input.deduplicateBy()))
+            .filter(name -> !name.equals(input.key()))
+            .distinct()
+            .toList();
+    drawn = named("drawn");
+    rows = withoutResends(read);
+    resentShare = 1 - (double) rows.size() / read.size();
+    if (byTime) {
+      rows.forEach(this::requirePlausibleTime);
+      rows.sort(Comparator.comparingLong(Row::time));
+    }
+  }
+
+  private List<String> named(String setting) {
+    Node all = node.at("sample").at(setting);
+    for (Node each : all.items()) {
+      Field field = VersionReader.recorded(each.text(), input.fieldsByName(), each);
+      if (field.name().equals(input.time())) {
+        throw each.error("the workload decides event times");
+      }
+    }
+    return all.list(Node::text);
+  }
+
+  /** A copy would give each of two equal records a time of its own, and make them two facts. */
+  private List<Row> withoutResends(List<Row> read) {
+    int id = input.indexOf(input.deduplicateBy());
+    Set<Object> seen = new HashSet<>();
+    List<Row> kept = new ArrayList<>();
+    for (Row row : read) {
+      Object same = id >= 0 ? row.values().get(id) : List.of(row.values(), "" + row.json());
+      if (ids.isEmpty() || seen.add(same)) {
+        kept.add(row);
+      }
+    }
+    return kept;
+  }
+
+  private void requirePlausibleTime(Row row) {
+    if (row.time() < EARLIEST_MILLIS || row.time() > LATEST_MILLIS) {
+      throw node.at("time-unit")
+          .or(node.at("time"))
+          .or(node.at("sample"))
+          .error(
+              "a record of the sample would have the time %s. Say what it counts, with 'time-unit: millis' or 'seconds', or map microseconds as 'FIELD * 1000'"
+                  .formatted(Instant.ofEpochMilli(row.time())));
+    }
+  }
+
+  Field field(String name) {
+    return input.fields().get(input.indexOf(name));
+  }
+
+  /** In the order in which they first come, and without null. */
+  Set<String> valuesOf(String name) {
+    int slot = input.indexOf(name);
+    Set<String> values = new LinkedHashSet<>();
+    rows.stream().map(row -> row.values().get(slot)).filter(Objects::nonNull).forEach(values::add);
+    return values;
+  }
+
+  long timeStepMillis() {
+    return byTime
+        ? Math.min(COARSEST_EVENT_MILLIS, stepOf(rows.stream().mapToLong(Row::time).toArray()))
+        : 1;
+  }
+
+  private static long stepOf(long[] times) {
+    return STEPS_MILLIS.stream()
+        .filter(step -> LongStream.of(times).allMatch(time -> time % step == 0))
+        .findFirst()
+        .orElse(1L);
+  }
+
+  /** How a field moves with the event time, if it is a time. */
+  Optional<Sample.Shifted> shiftOf(Field field) {
+    int slot = input.indexOf(field.name());
+    List<Row> having = rows.stream().filter(row -> row.values().get(slot) != null).toList();
+    if (!byTime
+        || having.isEmpty()
+        || field.name().equals(input.time())
+        || !field.type().orNull(false).equals(Type.INTEGER)) {
+      return Optional.empty();
+    }
+    return Stream.of(1L, 1_000L)
+        .filter(
+            unit ->
+                field.draw() == Draw.TIME
+                    || having.stream()
+                        .allMatch(
+                            row ->
+                                Math.abs((double) numberIn(row, slot) * unit - row.time())
+                                    < NEAR_MILLIS))
+        .findFirst()
+        .map(
+            unit -> {
+              long step =
+                  stepOf(having.stream().mapToLong(row -> numberIn(row, slot) * unit).toArray());
+              boolean own =
+                  having.stream()
+                      .allMatch(row -> numberIn(row, slot) * unit == row.time() / step * step);
+              return new Sample.Shifted(field.name(), unit, step, own);
+            });
+  }
+
+  private static long numberIn(Row row, int slot) {
+    return Long.parseLong(Objects.requireNonNull(row.values().get(slot)));
+  }
+
+  /** A field as the sample has it, so that the contract's boundaries are judged by real ranges. */
+  Field measured(Field field, Sample.@Nullable Shifted shift) {
+    Set<String> values = valuesOf(field.name());
+    boolean stated = drawn.contains(field.name()) && field.ceiling() == 0;
+    if (values.isEmpty() || stated || field.draw() == Draw.TIME) {
+      return field;
+    }
+    if (shift != null) {
+      return field.between(0, LATEST_MILLIS / shift.unitMillis());
+    }
+    if (field.type().kind() == Type.Kind.TEXT) {
+      return field.oneOf(List.copyOf(values));
+    }
+    LongSummaryStatistics range = new LongSummaryStatistics();
+    for (String value : values) {
+      if (field.type().kind() == Type.Kind.FLOATING) {
+        double scaled =
+            Double.longBitsToDouble(Long.parseLong(value)) * Type.powerOfTen(field.scale());
+        range.accept((long) Math.floor(scaled));
+        range.accept((long) Math.ceil(scaled));
+      } else {
+        range.accept(Long.parseLong(value));
+      }
+    }
+    return field.between(within(range.getMin()), within(range.getMax()));
+  }
+
+  /** The count of a range's values must fit in a long. */
+  private static long within(long bound) {
+    return Math.max(-GREATEST, Math.min(GREATEST, bound));
+  }
+}

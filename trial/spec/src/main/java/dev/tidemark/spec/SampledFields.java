@@ -1,0 +1,97 @@
+package dev.tidemark.spec;
+
+import dev.tidemark.spec.yaml.Draft;
+import dev.tidemark.spec.yaml.Node;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+
+/**
+ * Fills in the fields and headers that a sample shows and the spec does not name. It gives only
+ * their types. {@link SampleReader} then reads their values by those.
+ */
+final class SampledFields {
+  private SampledFields() {}
+
+  /** A script's DDL names all the fields that its job can read. */
+  static void complete(Node root, SpecFolder folder) {
+    Draft inputs = new Draft(root).at("contract").at("inputs");
+    for (String name : inputs.keys()) {
+      Draft input = inputs.at(name);
+      Draft file = input.at("sample").spelledOut("file").at("file");
+      if (!file.text().isEmpty() && !input.top().at("pipeline").at("sql").given()) {
+        List<Dumps.Glance> records =
+            file.attempt(() -> Dumps.reader().glance(pathOf(file, folder)));
+        if (isPlainJson(input)) {
+          addMembers(input.filledFrom(file.text()), records);
+        }
+        addHeaders(input.filledFrom(file.text()), records);
+      }
+    }
+  }
+
+  private static Path pathOf(Draft file, SpecFolder folder) {
+    Path includer = file.includedFrom();
+    SpecFolder around = includer == null ? folder : new SpecFolder(includer.resolveSibling(""));
+    return SpecFolder.existing(around.resolve(file.text()));
+  }
+
+  private static boolean isPlainJson(Draft input) {
+    Draft versions = input.at("versions");
+    return Stream.of("schema", "message", "codec", "template")
+            .noneMatch(key -> input.at(key).given())
+        && versions.keys().stream().noneMatch(name -> versions.at(name).at("schema").given());
+  }
+
+  private static void addMembers(Draft input, List<Dumps.Glance> records) {
+    Draft versions = input.at("versions");
+    // Several versions say themselves which fields each has.
+    if (versions.keys().size() > 1) {
+      return;
+    }
+    Draft mapped =
+        versions.at(versions.keys().isEmpty() ? "v1" : versions.keys().get(0)).at("fields");
+    JsonShape.of(records.stream().map(Dumps.Glance::value).filter(Objects::nonNull).toList())
+        .forEach(
+            (path, member) -> {
+              Draft field = input.at("fields").at(path);
+              if (field.given() || mapped.at(path).given()) {
+                return;
+              }
+              boolean inKey = input.at("key").texts().contains(path);
+              if (member.pattern() != null && !inKey) {
+                mapped.at(path).fill("`%s` as \"%s\"".formatted(path, member.pattern()));
+              }
+              if (inKey) {
+                addKey(input, field, member);
+              } else if (path.equals(input.at("deduplicate-by").text())) {
+                field.fill(member.type().equals("long") ? "id" : "string id");
+              } else if (!path.equals(input.at("time").text())) {
+                field.fill(member.type() + (member.nullable() ? " or null" : ""));
+              }
+            });
+  }
+
+  /** The other inputs take their key's description from the first. */
+  private static void addKey(Draft input, Draft field, JsonShape.Member member) {
+    Draft contract = input.top().at("contract");
+    String windowed = contract.at("window").at("input").text();
+    String main = windowed.isEmpty() ? contract.at("inputs").keys().get(0) : windowed;
+    if (input.key().equals(main)) {
+      field.fill(member.pattern() == null ? member.type() : "string");
+    }
+  }
+
+  private static void addHeaders(Draft input, List<Dumps.Glance> records) {
+    if (input.at("headers").given()) {
+      return;
+    }
+    for (String header :
+        records.stream().flatMap(each -> each.headers().keySet().stream()).distinct().toList()) {
+      String field = "header_" + header.replaceAll("\\W", "_");
+      input.at("headers").at(header).fill(field);
+      input.at("fields").at(field).fill("string or null");
+    }
+  }
+}
