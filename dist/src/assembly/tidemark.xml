@@ -112,7 +112,6 @@
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
         <include>jsqlparser.jar</include>
-        <include>xz.jar</include>
       </includes>
     </fileSet>
     <fileSet>
@@ -121,7 +120,6 @@
       <includes>
         <include>tidemark-flink-jdbc-${project.version}.jar</include>
         <include>jsqlparser.jar</include>
-        <include>xz.jar</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -36,11 +36,6 @@
       <scope>provided</scope>
     </dependency>
     <dependency>
-      <groupId>org.tukaani</groupId>
-      <artifactId>xz</artifactId>
-      <version>1.10</version>
-    </dependency>
-    <dependency>
       <groupId>com.github.jsqlparser</groupId>
       <artifactId>jsqlparser</artifactId>
       <version>5.4</version>
@@ -97,7 +92,7 @@
               <goal>copy-dependencies</goal>
             </goals>
             <configuration>
-              <includeArtifactIds>jsqlparser,xz,postgresql</includeArtifactIds>
+              <includeArtifactIds>jsqlparser,postgresql</includeArtifactIds>
               <outputDirectory>${project.build.directory}</outputDirectory>
               <stripVersion>true</stripVersion>
             </configuration>
@@ -136,8 +131,35 @@
                   <destFileName>42.6.0.jar</destFileName>
                 </artifactItem>
               </artifactItems>
-              <outputDirectory>${project.build.directory}/postgres</outputDirectory>
+              <outputDirectory>${project.build.directory}/packed-servers</outputDirectory>
               <stripVersion>true</stripVersion>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- Each runner unpacks the server. That takes 3 s from xz, and a tenth of it from gzip. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <dependencies>
+          <dependency>
+            <groupId>org.apache.ant</groupId>
+            <artifactId>ant-xz</artifactId>
+            <version>1.10.15</version>
+          </dependency>
+        </dependencies>
+        <executions>
+          <execution>
+            <phase>process-resources</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <ant antfile="src/build/servers.xml" dir="${project.basedir}">
+                  <property name="version" value="${postgres.version}"/>
+                </ant>
+              </target>
             </configuration>
           </execution>
         </executions>

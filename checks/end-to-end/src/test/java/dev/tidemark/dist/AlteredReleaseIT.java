@@ -24,7 +24,7 @@ class AlteredReleaseIT {
     tidemark.run("cluster", "init", "--dir=c", "a=127.0.0.1").expect(0);
 
     Files.copy(home.resolve("lib/tidemark-api.jar"), home.resolve("flink/2.3/older.jar"));
-    Files.delete(home.resolve("flink/1.20/xz.jar"));
+    Files.delete(home.resolve("flink/1.20/jsqlparser.jar"));
     Path oracle = home.resolve("lib/tidemark-oracle.jar");
     byte[] bytes = Files.readAllBytes(oracle);
     bytes[bytes.length / 2] ^= 1;
@@ -45,7 +45,7 @@ class AlteredReleaseIT {
                   .replaceAll("\\s+", " "))
           .contains(
               "flink/2.3/older.jar does not belong",
-              "flink/1.20/xz.jar is missing",
+              "flink/1.20/jsqlparser.jar is missing",
               "lib/tidemark-oracle.jar is damaged");
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.verdict.Verdict;
+import dev.tidemark.worker.runner.Request;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
 import dev.tidemark.worker.supervision.Machine;
@@ -68,6 +69,36 @@ class CleanRunnerIT {
     assertThat(keysByRunner).hasSize(room ? 4 : 5);
     assertThat(keysByRunner.keySet())
         .noneMatch(pid -> ProcessHandle.of(pid).filter(ProcessHandle::isAlive).isPresent());
+  }
+
+  /** The warm-up has no end in sight, so the first request must cut it short. */
+  @Test
+  void aRunnerThatHasWarmedUpServesOneSubjectAndNoCleanTrial() throws Exception {
+    Request.WarmUp endless =
+        new Request.WarmUp(List.of(new Request.WarmUp.Job(reference(30), Integer.MAX_VALUE)));
+    RunnerMemory roomy = RunnerMemory.between(2_048, 2_048, new Machine(1, 16_384), () -> 16_000);
+    try (Slot slot = new Slot(new Launcher(folder, folder, roomy, 60))) {
+      Verdict cold = slot.run(reference(10), 1);
+      long first = slot.prestart();
+
+      slot.warmUp(endless);
+      slot.run(reference(10), 1);
+      assertThat(slot.prestart()).as("the subject's own runner has waited").isEqualTo(first);
+
+      slot.run(reference(20), 1);
+      slot.warmUp(endless);
+      long warmed = slot.prestart();
+      assertThat(slot.run(reference(10), 1)).isEqualTo(cold);
+      assertThat(slot.prestart()).isEqualTo(warmed).isNotEqualTo(first);
+      assertThat(slot.lastWasShared()).isTrue();
+
+      slot.warmUp(endless);
+      long unused = slot.prestart();
+      slot.isolate(reference(40));
+      slot.run(reference(40), 1);
+      assertThat(slot.prestart()).isNotIn(warmed, unused);
+      assertThat(slot.lastWasShared()).isFalse();
+    }
   }
 
   @Test

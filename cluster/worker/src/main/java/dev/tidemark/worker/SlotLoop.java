@@ -1,7 +1,9 @@
 package dev.tidemark.worker;
 
+import dev.tidemark.worker.runner.Request;
 import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,9 +18,12 @@ final class SlotLoop {
 
   private final TrialSlot trialSlot;
   private final Executions executions;
+  private final IdleRunners idle;
+  private boolean hasWarmedUp;
 
-  SlotLoop(Slot slot, HeldTrials held, Explainer explainer) {
+  SlotLoop(Slot slot, HeldTrials held, Explainer explainer, IdleRunners idle) {
     this.slot = slot;
+    this.idle = idle;
     trialSlot = new RunnerSlot(slot);
     executions = new Executions(trialSlot, held, () -> System.nanoTime() / 1_000_000);
     this.held = held;
@@ -27,6 +32,12 @@ final class SlotLoop {
 
   void runOne() throws InterruptedException {
     HeldTrials.Task task = next();
+    if (task == null && !explainer.hasWork()) {
+      warmUp();
+      return;
+    }
+    idle.workHasCome();
+    hasWarmedUp = false;
     if (task == null) {
       explainer.explainIn(slot);
       executions.forgetOpenCommit();
@@ -51,6 +62,24 @@ final class SlotLoop {
     } catch (IOException | RuntimeException failure) {
       LOG.warn("A runner could not be made ready: {}", failure.toString());
     }
-    return task == null ? held.take(trialSlot, explainer::hasWork) : task;
+    return task == null ? held.take(trialSlot, () -> explainer.hasWork() || shouldWarmUp()) : task;
+  }
+
+  private boolean shouldWarmUp() {
+    return !hasWarmedUp && idle.jobsIfItIsTime().isPresent();
+  }
+
+  private void warmUp() {
+    Optional<Request.WarmUp> jobs = idle.jobsIfItIsTime();
+    if (jobs.isEmpty()) {
+      return;
+    }
+    hasWarmedUp = true;
+    executions.forgetOpenCommit();
+    try {
+      slot.warmUp(jobs.get());
+    } catch (IOException failure) {
+      LOG.warn("A runner could not be warmed up: {}", failure.toString());
+    }
   }
 }

@@ -5,11 +5,13 @@ import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.stream.ThreadLoop;
 import dev.tidemark.trial.Harness;
+import dev.tidemark.worker.runner.Request;
 import dev.tidemark.worker.supervision.Limits;
+import dev.tidemark.worker.supervision.Machine;
 import dev.tidemark.worker.supervision.Slot;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,9 +40,10 @@ public final class Worker implements AutoCloseable {
 
   private final HeldTrials held;
   private final Explainer explainer;
+  private final IdleRunners idleRunners;
   private final ExecutorService fetchers = Threads.pool("fetch", PARALLEL_FETCHES);
   private final ExecutorService prober = Threads.pool("disk-probe", 1);
-  private final List<Thread> loops = new ArrayList<>();
+  private final List<Thread> loops = new CopyOnWriteArrayList<>();
   private final CountDownLatch answered = new CountDownLatch(1);
   private volatile boolean closed;
 
@@ -66,6 +69,7 @@ public final class Worker implements AutoCloseable {
     held = new HeldTrials(info);
     leaderLoops = new LeaderLoops(held, client.leaderCalls(), eventLoop, subjects, fetchers);
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
+    idleRunners = new IdleRunners(held::isIdle, Machine::recentLoad);
   }
 
   /**
@@ -100,7 +104,7 @@ public final class Worker implements AutoCloseable {
       worker.loop("prefetch", () -> worker.fetchRecentCommits(client));
     }
     for (int i = 0; i < slots.size(); i++) {
-      SlotLoop slot = new SlotLoop(slots.get(i), worker.held, worker.explainer);
+      SlotLoop slot = new SlotLoop(slots.get(i), worker.held, worker.explainer, worker.idleRunners);
       worker.loop(
           "slot-" + (i + 1),
           () -> {
@@ -109,6 +113,19 @@ public final class Worker implements AutoCloseable {
           });
     }
     return worker;
+  }
+
+  /** From now on, idle runners warm up on these jobs. Call it once. */
+  public void warmUpOn(Request.WarmUp jobs) {
+    idleRunners.use(jobs);
+    loop(
+        "idle-runners",
+        () -> {
+          if (idleRunners.tick()) {
+            held.wake();
+          }
+          Thread.sleep(IdleRunners.TICK_MILLIS);
+        });
   }
 
   /** Work that is queued is leased by then, and a runner starts with the flags for that. */

@@ -31,7 +31,12 @@ class SlotLoopTest {
         new Launcher(
             folder.resolve("scratch"), folder.resolve("cache"), RunnerMemory.fixed(128), 60);
     try (Slot slot = new Slot(launcher.withLifespan(Lifespan.LASTING))) {
-      var loop = new SlotLoop(slot, held, new Explainer(worker, null, held, commit -> {}));
+      var loop =
+          new SlotLoop(
+              slot,
+              held,
+              new Explainer(worker, null, held, commit -> {}),
+              new IdleRunners(held::isIdle, () -> 0));
       Thread thread =
           new Thread(
               new FutureTask<>(

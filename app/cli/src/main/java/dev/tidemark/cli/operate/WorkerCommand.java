@@ -145,6 +145,7 @@ public final class WorkerCommand implements Callable<Integer> {
       worker.awaitIdle();
       if (!options.noWarmUp) {
         rehearse(jars);
+        WarmUpJobs.ofThisRelease().ifPresent(worker::warmUpOn);
       }
       new CountDownLatch(1).await();
       return ExitCode.PASS;

@@ -18,7 +18,9 @@ final class WorkerOptions {
       description = "Trials at once on a worker. Default: as cores and memory allow.")
   @Nullable Integer count;
 
-  @Option(names = "--no-warm-up", description = "Fetches no jars while the worker is idle.")
+  @Option(
+      names = "--no-warm-up",
+      description = "Fetches no jars and warms no runner up while the worker is idle.")
   boolean noWarmUp;
 
   @Option(

@@ -34,7 +34,6 @@ import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.PlannedSeeds;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.Launcher;
-import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -302,7 +301,7 @@ public final class RunCommand implements Callable<Integer> {
   /** Workers refuse a pipeline that does not load, but whoever detaches would not hear of it. */
   private void checkHere(Subject subject) throws IOException, InterruptedException {
     try (Scratch scratch = Scratch.create()) {
-      scratch.own(new Slot(runners.launcher(scratch.resolve("runners")))).open(subject);
+      scratch.own(runners.slotForTinyTrials(scratch.resolve("runners"))).open(subject);
     }
   }
 

@@ -67,7 +67,7 @@ public final class CheckCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     try (Scratch scratch = Scratch.create()) {
-      Slot slot = scratch.own(new Slot(runners.launcher(scratch.resolve("runners"))));
+      Slot slot = scratch.own(runners.slotForTinyTrials(scratch.resolve("runners")));
       slot.prestart();
       LoadedSpec loaded = changes.load(spec);
       slot.open(Subject.of(loaded)).forEach(line -> Console.OUT.println(Style.inert(line)));

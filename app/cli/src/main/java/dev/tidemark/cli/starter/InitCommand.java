@@ -134,7 +134,7 @@ public final class InitCommand implements Callable<Integer> {
     }
     createFolder(job.folder);
     try (Scratch scratch = Scratch.create()) {
-      Slot slot = scratch.own(new Slot(runners.launcher(scratch.resolve("runners"))));
+      Slot slot = scratch.own(runners.slotForTinyTrials(scratch.resolve("runners")));
       if (job.script == null) {
         draftJob(job, scratch.own(new JobJars(job.jars)), slot);
       } else {

@@ -2,9 +2,11 @@ package dev.tidemark.cli.support;
 
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.worker.supervision.Launcher;
+import dev.tidemark.worker.supervision.Lifespan;
 import dev.tidemark.worker.supervision.Limits;
 import dev.tidemark.worker.supervision.Machine;
 import dev.tidemark.worker.supervision.RunnerMemory;
+import dev.tidemark.worker.supervision.Slot;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +44,11 @@ public final class RunnerOptions {
   /** For no more runners than the machine has cores. */
   public Launcher launcher(Path scratch) {
     return launcher(scratch, 1, 1);
+  }
+
+  /** For a few specs of one job, whose verdicts are not saved. So they share one runner. */
+  public Slot slotForTinyTrials(Path scratch) {
+    return Slot.forVariants(launcher(scratch).withLifespan(Lifespan.BRIEF));
   }
 
   /** For so many runners in each of the workers that share the machine. */

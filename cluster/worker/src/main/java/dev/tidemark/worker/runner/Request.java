@@ -18,6 +18,7 @@ import java.util.List;
   @JsonSubTypes.Type(Request.Run.class),
   @JsonSubTypes.Type(Request.Keep.class),
   @JsonSubTypes.Type(Request.Inspect.class),
+  @JsonSubTypes.Type(Request.WarmUp.class),
   @JsonSubTypes.Type(Request.Filled.class),
   @JsonSubTypes.Type(Request.Cancel.class),
   @JsonSubTypes.Type(Request.Stop.class)
@@ -41,6 +42,11 @@ public sealed interface Request {
 
   /** Look closely at one trial, or at a cut-down copy of it. */
   record Inspect(Subject subject, long seed, Question question) implements Request {}
+
+  /** Run these until the next request comes. It has no answer. */
+  record WarmUp(List<Job> jobs) implements Request {
+    public record Job(Subject subject, int trials) {}
+  }
 
   /** Go on: the entry is there now. */
   record Filled(Reply.Lacks lack) implements Request {}

@@ -19,6 +19,8 @@ import java.io.PrintStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -41,10 +43,11 @@ public final class RunnerMain {
   private static final long IDLE_MILLIS = 500;
 
   private final Lines<Request, Reply> lines;
-  private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(1);
+  private final BlockingQueue<Request> requests = new ArrayBlockingQueue<>(2);
   private final OpenHarnesses harnesses = new OpenHarnesses();
   private final EntryRequests entries = new EntryRequests(this::send);
   private volatile @Nullable Observation current;
+  private volatile @Nullable WarmUp warmUp;
 
   /** Freed to make room for last words when the heap is full. */
   @SuppressWarnings("unused")
@@ -77,6 +80,10 @@ public final class RunnerMain {
         harnesses.collectClosed();
         request = requests.take();
       }
+      if (request instanceof Request.WarmUp) {
+        warmUp();
+        continue;
+      }
       Progress progress = new Progress();
       Observation observation = new Observation(request, progress);
       current = observation;
@@ -93,6 +100,19 @@ public final class RunnerMain {
         Reply.Dying words =
             observation.lastWords("the trial threw " + escaped, escaped.getStackTrace());
         die(escaped instanceof OutOfMemoryError ? words.forLackOfMemory() : words);
+      }
+    }
+  }
+
+  /** A runner that meets any trouble here just ends, and its slot starts a cold one. */
+  private void warmUp() {
+    boolean isFit = false;
+    try {
+      Objects.requireNonNull(warmUp).run();
+      isFit = !HeapMark.isSet() && Troubles.latest() == null;
+    } finally {
+      if (!isFit) {
+        Runtime.getRuntime().halt(0);
       }
     }
   }
@@ -162,7 +182,11 @@ public final class RunnerMain {
           }
         } else if (request instanceof Request.Filled filled) {
           entries.answered(filled);
+        } else if (request instanceof Request.WarmUp jobs) {
+          warmUp = new WarmUp(jobs);
+          requests.add(request);
         } else {
+          Optional.ofNullable(warmUp).ifPresent(WarmUp::stop);
           requests.add(request);
         }
       }

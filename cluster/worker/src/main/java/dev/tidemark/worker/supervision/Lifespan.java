@@ -8,8 +8,8 @@ import java.util.List;
  */
 @SuppressWarnings("ImmutableEnumChecker") // Its lists are List.of's.
 public enum Lifespan {
-  /** Too little to repay the optimising compiler. */
-  BRIEF(0, List.of("-XX:TieredStopAtLevel=1")),
+  /** Too little to repay the optimising compiler. The default cache is too small for a planner. */
+  BRIEF(0, List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m")),
 
   /** Ten times the default thresholds, so that what only sets a trial up is not optimised. */
   ONE_RUN(

@@ -14,6 +14,11 @@ public record Machine(int cores, long memoryMebibytes) {
         Runtime.getRuntime().availableProcessors(), system.getTotalMemorySize() >> 20);
   }
 
+  /** The share of its cores that was busy since the last call. */
+  public static double recentLoad() {
+    return ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getCpuLoad();
+  }
+
   /** One runner a core, or as many as fit in memory at their limit; never none. */
   public int runners(Limits limits) {
     return (int) Math.max(1, Math.min(cores, forRunnersMebibytes() / limits.residentMebibytes()));

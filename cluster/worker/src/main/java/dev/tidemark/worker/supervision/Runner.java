@@ -97,6 +97,11 @@ public final class Runner implements AutoCloseable {
     return reply;
   }
 
+  /** Returns at once. The next request ends the warm-up. */
+  void warmUp(Request.WarmUp jobs) {
+    send(jobs);
+  }
+
   /** Any thread may call this. It does nothing unless a trial of that seed is under way. */
   void cancel(long seed) {
     send(new Request.Cancel(seed));

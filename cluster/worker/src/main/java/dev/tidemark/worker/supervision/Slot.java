@@ -96,6 +96,22 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     return liveRunner(launcher, memory.usualHeapMebibytes()).pid();
   }
 
+  /**
+   * Has a new runner work on the release's own jobs until the next request, whose subject it then
+   * serves. The last subject's runner waits beside it, if the machine has room. A slot that is
+   * short of memory, or has such a runner already, does nothing.
+   */
+  public synchronized void warmUp(Request.WarmUp jobs) throws IOException {
+    int heapMebibytes = memory.usualHeapMebibytes();
+    if (memory.heap(heapMebibytes, Lifespan.LASTING).isLean() || (used && lastSubject == null)) {
+      return;
+    }
+    park();
+    // The examples' own code is not worth compiling sooner than a commit's is.
+    liveRunner(launcher.awaited(), heapMebibytes).warmUp(jobs);
+    used = true;
+  }
+
   /** Loads the pipeline and describes it. Throws BadInputException if it cannot be run. */
   public List<String> open(Subject subject) throws IOException, InterruptedException {
     Reply reply = ask(subject, new Request.Open(subject));
@@ -240,7 +256,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
 
   /** Leaves the slot with a runner that has loaded no other subject, or with none. */
   private synchronized void turnTo(Subject subject) {
-    if (!mixesSubjects && hasLoadedOtherThan(subject)) {
+    if (!mixesSubjects && (hasLoadedOtherThan(subject) || isParked(subject))) {
       Parked warm = unparkIfOf(subject);
       park();
       if (warm != null) {
@@ -251,6 +267,10 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
 
   /** The runner waits for its subject's next trial, if the machine has room for one more. */
   private void park() {
+    if (lastSubject == null) {
+      retire();
+      return;
+    }
     endParked();
     Runner current = runner;
     if (current != null && lastSubject != null && !closed && memory.reserveSpare()) {
@@ -266,6 +286,12 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     process = warm.process;
     lastSubject = warm.subject;
     used = true;
+  }
+
+  /** Whether the subject's own runner has made way for one that has only warmed up. */
+  private boolean isParked(Subject subject) {
+    Parked warm = parked;
+    return lastSubject == null && used && warm != null && warm.subject.equals(subject);
   }
 
   private @Nullable Parked unparkIfOf(@Nullable Subject subject) {

@@ -1,0 +1,59 @@
+package dev.tidemark.worker;
+
+import dev.tidemark.worker.runner.Request;
+import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.function.DoubleSupplier;
+
+/**
+ * Decides when a worker's slots start new runners and warm them up for the next commit. That costs
+ * each core about half a minute, so it waits until neither the worker nor its machine has other
+ * work.
+ */
+final class IdleRunners {
+  static final int TICK_MILLIS = 1_000;
+
+  /** A run's last rechecks, and the search for its causes, come within so many ticks. */
+  private static final int IDLE_TICKS = 3;
+
+  private static final double MOST_LOAD = 0.5;
+
+  private final BooleanSupplier isIdle;
+  private final DoubleSupplier load;
+  private int idleTicks;
+  private volatile boolean isTime;
+  private volatile Optional<Request.WarmUp> jobs = Optional.empty();
+
+  /**
+   * @param load the share of the machine's cores that was busy since it was last asked
+   */
+  IdleRunners(BooleanSupplier isIdle, DoubleSupplier load) {
+    this.isIdle = isIdle;
+    this.load = load;
+  }
+
+  /** Returns whether the time has just come. */
+  synchronized boolean tick() {
+    boolean hasNoTrial = isIdle.getAsBoolean();
+    boolean isQuiet = load.getAsDouble() < MOST_LOAD;
+    boolean wasTime = isTime;
+    idleTicks = hasNoTrial ? Math.min(idleTicks + 1, IDLE_TICKS) : 0;
+    // The warm-ups themselves make the machine busy.
+    isTime = idleTicks == IDLE_TICKS && (wasTime || isQuiet);
+    return isTime && !wasTime;
+  }
+
+  /** A trial may begin and end between two ticks. */
+  synchronized void workHasCome() {
+    isTime = false;
+    idleTicks = 0;
+  }
+
+  void use(Request.WarmUp ofTheRelease) {
+    jobs = Optional.of(ofTheRelease);
+  }
+
+  Optional<Request.WarmUp> jobsIfItIsTime() {
+    return isTime ? jobs : Optional.empty();
+  }
+}
