@@ -348,7 +348,8 @@ public record Contract(
           deduplicateBy,
           maxAheadMillis,
           Changelog.UPSERT,
-          life);
+          life,
+          sample);
     }
 
     /** Whether each of its keys is that of one life. */
