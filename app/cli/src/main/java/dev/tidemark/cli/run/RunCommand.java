@@ -107,6 +107,8 @@ public final class RunCommand implements Callable<Integer> {
 
   @Mixin KnownOption known;
 
+  @Mixin ProvenanceOptions provenance;
+
   @Mixin ClusterOptions cluster;
 
   @Option(names = "--detach", description = "With --cluster: returns once the run is accepted.")
@@ -354,7 +356,8 @@ public final class RunCommand implements Callable<Integer> {
     RunOptions options =
         new RunOptions(count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
             .withSets(changes.sets())
-            .inBackground(background);
+            .inBackground(background)
+            .from(provenance.in(System.getenv()));
     if (!noExtraSeed && firstSeed != null && SceneSeeds.areMissedBy(loaded, firstSeed, count)) {
       return options.withExtraSeed(PlannedSeeds.EXTRA);
     }

@@ -6,7 +6,6 @@ import static dev.tidemark.report.html.Page.row;
 import static dev.tidemark.report.html.RunTable.encode;
 
 import dev.tidemark.protocol.message.ApiError;
-import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.Obstacles;
@@ -15,6 +14,7 @@ import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Team;
+import dev.tidemark.protocol.message.Usage;
 import dev.tidemark.protocol.message.Workers;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.ShellWords;
@@ -34,36 +34,51 @@ public record DashboardPages(List<String> coordinators) {
 
   private static final int MOST_LINKS = 5;
 
-  /** All runs, or the history of one pipeline. */
-  public String runs(RunPage page, @Nullable String pipeline) {
+  /** All runs or the history of one pipeline, as far as they have the words of a search. */
+  public String runs(RunPage page, @Nullable String pipeline, String search) {
     String title = pipeline == null ? "Runs" : "History of " + pipeline;
-    List<Html> content = new ArrayList<>(List.of(tag("h1", title), table(page.runs())));
+    String filter =
+        (pipeline == null ? "" : "&pipeline=" + encode(pipeline))
+            + (search.isEmpty() ? "" : "&search=" + encode(search));
+    List<Html> content = new ArrayList<>(List.of(tag("h1", title), searchBox(pipeline, search)));
+    content.add(
+        page.runs().isEmpty() && !filter.isEmpty()
+            ? tag(
+                "p",
+                page.next() == null ? "No run matches. " : "None of the newer runs matches. ",
+                link("/", "See all runs"))
+            : table(page.runs()));
     if (page.next() != null) {
-      String filter = pipeline == null ? "" : "&pipeline=" + encode(pipeline);
       content.add(tag("p", link("/?before=" + encode(page.next()) + filter, "Older runs")));
     }
-    return page(title, true, content);
+    // A search may read thousands of runs, so it is not repeated every few seconds.
+    return page(title, search.isEmpty(), content);
+  }
+
+  private static Html searchBox(@Nullable String pipeline, String search) {
+    return tag(
+            "form",
+            pipeline == null
+                ? null
+                : tag("input")
+                    .with("type", "hidden")
+                    .with("name", "pipeline")
+                    .with("value", pipeline),
+            tag("input")
+                .with("type", "search")
+                .with("name", "search")
+                .with("value", search)
+                .with("aria-label", "Search the runs")
+                .with("placeholder", "Pipeline, commit, branch or author"))
+        .with("action", "/");
   }
 
   public String pipelines(Pipelines all) {
-    List<Html> content =
-        new ArrayList<>(List.of(tag("h1", "Each pipeline's newest commit"), table(all.latest())));
-    if (!all.deployed().isEmpty()) {
-      content.add(tag("h2", "Deployed").key("deployed"));
-      content.add(
-          Page.table(
-              List.of("pipeline", "commit", "since"),
-              all.deployed().stream().map(DashboardPages::deployment).toList()));
-    }
-    return page("Pipelines", true, content);
+    return page("Pipelines", true, PipelinesHtml.of(all));
   }
 
-  private static Html deployment(Deployment each) {
-    return row(
-            link(RunTable.historyOf(each.pipeline()), each.pipeline()),
-            each.commit(),
-            Figures.date(each.atMillis()))
-        .key(each.pipeline());
+  public String usage(Usage usage) {
+    return page("Usage", false, UsageHtml.of(usage));
   }
 
   /** Only the team's own token may fetch the jars, and the manual names its file after it. */
@@ -125,8 +140,12 @@ public record DashboardPages(List<String> coordinators) {
               "Give any user name, and the token in reader.yaml as the password.";
           default -> passing ? "This page tries again by itself." : link("/", "See all runs");
         };
+    // A run that is not found may yet be accepted, and only a live page moves to another
+    // coordinator.
     return page(
-        title, passing, List.of(tag("h1", title), tag("p", error.message()), tag("p", advice)));
+        title,
+        passing || error.code() == ApiError.Code.NOT_FOUND,
+        List.of(tag("h1", title), tag("p", error.message()), tag("p", advice)));
   }
 
   /** What a coordinator that knows no leader can tell. The map is as for {@link #cluster}. */
@@ -167,7 +186,7 @@ public record DashboardPages(List<String> coordinators) {
                                     .orElse(
                                         worker.explaining() > 0
                                             ? "looking for causes"
-                                            : "working")))
+                                            : worker.busySlots() > 0 ? "working" : "idle")))
                         .key(worker.info().id()))
             .toList();
     return page(
@@ -218,7 +237,12 @@ public record DashboardPages(List<String> coordinators) {
 
   private String page(String title, boolean live, List<Html> content) {
     Html navigation =
-        tag("nav", link("/", "Runs"), link("/pipelines", "Pipelines"), link("/cluster", "Cluster"));
+        tag(
+            "nav",
+            link("/", "Runs"),
+            link("/pipelines", "Pipelines"),
+            link("/usage", "Usage"),
+            link("/cluster", "Cluster"));
     return Page.live(title, live, navigation, content, coordinators);
   }
 }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * escaped, so there is no way to pass a user's words off as markup.
  */
 public final class Html {
-  private static final List<String> WITHOUT_END_TAG = List.of("meta", "link");
+  private static final List<String> WITHOUT_END_TAG = List.of("meta", "link", "input");
 
   private final String name;
   private final StringBuilder attributes = new StringBuilder();

@@ -120,6 +120,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
         fact("waiting for", run.waitingFor()),
         fact("queue", QueueText.unlessBlocked(run)),
         fact("team", Team.DEFAULT.equals(run.team()) ? null : run.team()),
+        fact("from", RunTable.whose(run.provenance())),
         fact("accepted", Figures.date(run.timing().acceptedAtMillis())),
         fact("run", run.run() + ", seeds from " + run.firstSeed() + ", harness " + run.harness()),
         fact("shared", RunText.shared(run)),

@@ -4,6 +4,7 @@ import static dev.tidemark.report.html.Html.tag;
 import static dev.tidemark.report.html.Page.link;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.protocol.message.Provenance;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Team;
@@ -15,10 +16,12 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A list of runs, one to a line. */
 final class RunTable {
+  private static final int LABEL_END = 12;
   private static final int REASON_CHARACTERS = 120;
 
   private RunTable() {}
@@ -38,12 +41,41 @@ final class RunTable {
     return "/?pipeline=" + encode(pipeline);
   }
 
+  static String addressOf(RunPage.Summary run) {
+    return "/runs/" + encode(run.run());
+  }
+
+  /** The branch and the author, as a link if there is one. */
+  static @Nullable Object whose(@Nullable Provenance whose) {
+    if (whose == null) {
+      return null;
+    }
+    String words =
+        Stream.concat(
+                Stream.ofNullable(whose.branch()),
+                Stream.ofNullable(whose.author()).map(name -> "by " + name))
+            .collect(Collectors.joining(" "));
+    return whose.link() == null
+        ? words
+        : link(whose.link(), words.isEmpty() ? whose.link() : words).with("rel", "noreferrer");
+  }
+
+  /** A long label loses its middle, since its end has the size. */
+  private static String shortened(String label) {
+    int length = label.codePointCount(0, label.length());
+    return length <= 2 * LABEL_END + 1
+        ? label
+        : label.substring(0, label.offsetByCodePoints(0, LABEL_END))
+            + "…"
+            + label.substring(label.offsetByCodePoints(0, length - LABEL_END));
+  }
+
   static String encode(String text) {
     return URLEncoder.encode(text, UTF_8);
   }
 
   private static Html line(RunPage.Summary run) {
-    String address = "/runs/" + encode(run.run());
+    String address = addressOf(run);
     long acceptedAtMillis = run.timing().acceptedAtMillis();
     Long endedAtMillis = run.timing().endedAtMillis();
     String took =
@@ -56,7 +88,8 @@ final class RunTable {
             List.of(
                 tag("div.name", link(historyOf(run.pipeline()), run.pipeline()))
                     .with("title", run.pipeline()),
-                tag("div.name", link(address, run.commit())).with("title", run.commit()),
+                tag("div.name", link(address, shortened(run.commit()))).with("title", run.commit()),
+                tag("div.name faint", whose(run.provenance())),
                 tag(
                     "div.faint",
                     run.sharedWith() == null ? null : "shared with " + run.sharedWith()),

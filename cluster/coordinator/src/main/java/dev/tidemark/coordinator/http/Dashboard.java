@@ -3,11 +3,14 @@ package dev.tidemark.coordinator.http;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.coordinator.setup.Right;
+import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.protocol.message.NodeStatus;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.report.html.DashboardPages;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -19,6 +22,7 @@ import org.eclipse.jetty.server.Request;
 record Dashboard(Api api) {
   private static final int RUNS_PER_PAGE = 50;
   private static final int RUNS_IN_HISTORY = 10;
+  private static final int MOST_DAYS = 366;
   static final String HTML = "text/html; charset=utf-8";
 
   /** Whether a browser asks for a page. It gets errors as pages, and is not sent to the leader. */
@@ -37,6 +41,7 @@ record Dashboard(Api api) {
     return List.of(
         Route.of("GET /", call -> html(runs(call)), Right.READ),
         Route.of("GET /pipelines", call -> html(pipelines()), Right.READ),
+        Route.of("GET /usage", call -> html(usage(call)), Right.READ).blocking(),
         Route.of("GET /runs/*", call -> html(run(call.parts().get(0))), Right.READ),
         Route.of("GET /cluster", call -> html(cluster()), Right.READ).blocking());
   }
@@ -44,9 +49,19 @@ record Dashboard(Api api) {
   private CompletableFuture<String> runs(Exchange call) {
     String pipeline = call.query().get("pipeline");
     String before = call.query().get("before");
+    String words = call.query().getOrDefault("search", "").strip();
     return api.proposer()
-        .read(() -> api.runs().placed(api.queries().runs(pipeline, before, RUNS_PER_PAGE)))
-        .thenApply(page -> pages().runs(page, pipeline));
+        .read(() -> api.runs().placed(api.queries().search(pipeline, words, before, RUNS_PER_PAGE)))
+        .thenApply(page -> pages().runs(page, pipeline, words));
+  }
+
+  /** The count may take seconds, so it stays on the caller's thread. */
+  private CompletableFuture<String> usage(Exchange call) {
+    long days = Exchange.whole("days", call.query().getOrDefault("days", "1"));
+    SubmissionRules.require(days >= 1 && days <= MOST_DAYS, "days must be from 1 to " + MOST_DAYS);
+    Threads.await(api.proposer().read(() -> true));
+    long sinceMillis = System.currentTimeMillis() - Duration.ofDays(days).toMillis();
+    return CompletableFuture.completedFuture(pages().usage(api.queries().usageSince(sinceMillis)));
   }
 
   private CompletableFuture<String> pipelines() {

@@ -66,7 +66,7 @@ public final class TeamMetrics implements Effects.Listener {
         .serviceLevelObjectives(
             LongStream.of(VERDICT_SECONDS).mapToObj(Duration::ofSeconds).toArray(Duration[]::new))
         .register(meters)
-        .record(Duration.ofMillis(plan.uploadMillis() + decidedAtMillis - plan.acceptedAtMillis()));
+        .record(Duration.ofMillis(run.millisToVerdict().orElseThrow()));
   }
 
   /** Replaces the last scrape's figures, so that a team with no work has none. */

@@ -149,7 +149,13 @@ public final class RunService {
   public CompletableFuture<Pipelines> pipelines() {
     return proposer
         .read(queries::pipelines)
-        .thenApply(all -> new Pipelines(placed(all.latest()), all.deployed()));
+        .thenApply(
+            all ->
+                new Pipelines(
+                    placed(all.latest()),
+                    all.deployed(),
+                    all.turnedRed(),
+                    placed(all.deployedRuns())));
   }
 
   public RunPage placed(RunPage page) {

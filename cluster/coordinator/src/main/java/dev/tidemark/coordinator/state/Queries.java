@@ -9,6 +9,7 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Label;
+import dev.tidemark.protocol.message.Limits;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RecentCommits;
 import dev.tidemark.protocol.message.RunPage;
@@ -18,6 +19,7 @@ import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Trust;
+import dev.tidemark.protocol.message.Usage;
 import dev.tidemark.protocol.message.VerdictPage;
 import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
@@ -235,48 +237,50 @@ public final class Queries {
   }
 
   public RunPage runs(@Nullable String pipeline, @Nullable String before, int limit) {
+    return search(pipeline, "", before, limit);
+  }
+
+  /** The runs that have all of these words. */
+  public RunPage search(
+      @Nullable String pipeline, String words, @Nullable String before, int limit) {
+    SubmissionRules.limit("A search", words.length(), Limits.NAME_CHARACTERS, "characters");
     long below = before == null ? Long.MAX_VALUE : Plan.numberOf(before);
     SubmissionRules.require(below > 0, "'" + before + "' is not a run's id");
-    return runsBelow(pipeline, below, limit);
+    return new RunList(rows, words, limit).below(pipeline, below);
   }
 
   /** That run, and the ones before it. */
   public RunPage runsFrom(String pipeline, String run, int limit) {
-    return runsBelow(pipeline, Plan.numberOf(run) + 1, limit);
-  }
-
-  private RunPage runsBelow(@Nullable String pipeline, long below, int limit) {
-    byte[] table = pipeline == null ? Key.runs() : Key.runsOf(pipeline);
-    List<RunPage.Summary> page = new ArrayList<>();
-    KnownFailures failures = new KnownFailures(rows);
-    rows.scanBack(
-        table,
-        Key.then(table, below - 1),
-        (key, value) -> {
-          Run run = Run.load(rows, Key.lastNumber(key));
-          Book book = run == null ? null : rows.get(Key.book(run.source().commit()), Book.class);
-          if (run != null && book != null) {
-            page.add(new RunView(rows, run, book, failures).summary());
-          }
-          return page.size() <= limit;
-        });
-    return page.size() <= limit
-        ? new RunPage(page, null)
-        : new RunPage(List.copyOf(page.subList(0, limit)), page.get(limit - 1).run());
+    return new RunList(rows, "", limit).below(pipeline, Plan.numberOf(run) + 1);
   }
 
   public Pipelines pipelines() {
     List<RunPage.Summary> latest = new ArrayList<>();
+    List<RunPage.Summary> turnedRed = new ArrayList<>();
     rows.scan(
         Key.pipelines(),
         Key.pipelines(),
         (key, value) -> {
-          new NewestCommit(rows, this, Key.textOf(key)).worstRun().ifPresent(latest::add);
+          List<RunPage.Summary> commits = new MainBranch(rows, this, Key.textOf(key)).sinceGreen();
+          commits.stream().findFirst().ifPresent(latest::add);
+          MainBranch.turnedRed(commits).ifPresent(turnedRed::add);
           return true;
         });
+    List<Deployment> deployed =
+        Deployments.all(rows).stream().map(mark -> Deployments.withSizes(rows, mark)).toList();
     return new Pipelines(
         latest,
-        Deployments.all(rows).stream().map(mark -> Deployments.withSizes(rows, mark)).toList());
+        deployed,
+        turnedRed,
+        deployed.stream()
+            .flatMap(
+                mark ->
+                    new MainBranch(rows, this, mark.pipeline()).worstRunOf(mark.commit()).stream())
+            .toList());
+  }
+
+  public Usage usageSince(long epochMillis) {
+    return UsageCount.since(rows, epochMillis);
   }
 
   public Deployment deployment(String pipeline) {

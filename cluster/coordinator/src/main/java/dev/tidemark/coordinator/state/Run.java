@@ -347,6 +347,15 @@ public final class Run {
         : OptionalLong.empty();
   }
 
+  /** From the start of its upload, if it has a verdict. */
+  @JsonIgnore
+  public OptionalLong millisToVerdict() {
+    return decidedAtMillis().isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(
+            plan.uploadMillis() + Math.max(0, endedAtMillis - plan.acceptedAtMillis()));
+  }
+
   public Plan plan() {
     return plan;
   }

@@ -96,6 +96,7 @@ final class RunView {
         plan.options().sets(),
         Deployments.isDeployed(rows, plan),
         new Teams(rows).ownerOf(plan.pipeline()),
+        Provenances.of(rows, plan),
         null);
   }
 
@@ -150,6 +151,7 @@ final class RunView {
         scope.size(),
         plan.options().sets(),
         new Teams(rows).ownerOf(plan.pipeline()),
+        Provenances.of(rows, plan),
         standing,
         gate.outcome() == RunStatus.Result.FAIL ? gate.obstacles() : null);
   }

@@ -99,6 +99,7 @@ final class SubmitRule {
     }
     Revisions.of(change, submission.pipeline()).note(change, submission);
     Plan plan = findOrBegin(mayRebind).plan;
+    Provenances.note(change, plan, submission.options().provenance());
     if (reuse != null) {
       reuse.finish();
     }

@@ -10,6 +10,7 @@ import dev.tidemark.coordinator.setup.ClusterSetup;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.message.InquestRequest;
 import dev.tidemark.protocol.message.Member;
+import dev.tidemark.protocol.message.Provenance;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -142,6 +143,58 @@ class DashboardTest {
       assertThat(tab.open(site + "/nowhere")).contains("There is no page /nowhere");
       assertThat(tab.open(site + "/?before=x")).contains("This address is not valid");
     }
+  }
+
+  @Test
+  void aReaderFindsWhoseCommitTurnedTheMainBranchRedAndWhatItCost() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      cluster.leader();
+      Browser tab = cluster.own(new Browser(folder.resolve("profile")));
+      String site = withLogin(cluster, cluster.members.get(0));
+      StubWorker worker = cluster.worker("worker-7", 2);
+      String link = "https://git.example.com/c?a=\"><b>";
+      worker.report(
+          submit(cluster, "green", new Provenance("main", false, "bot", null)), Stubs.pass(0));
+      RunStatus red =
+          submit(
+              cluster,
+              "0123456789".repeat(4) + "@nightly",
+              new Provenance("main", false, MARKUP, link));
+      worker.report(red, failure(0));
+      cluster.worker("rechecker", 1).report(red, failure(0));
+      submit(cluster, "still-running", new Provenance("main", false, "bot", null));
+      submit(cluster, "proposed", new Provenance("fix", true, "bot", null));
+
+      assertThat(tab.open(site + "/pipelines"))
+          .containsSubsequence("still-running", "turned red", "@nightly", "main by " + MARKUP)
+          .doesNotContain("proposed");
+      assertThat(tab.evaluate("document.querySelector('[rel=noreferrer]').getAttribute('href')"))
+          .isEqualTo(link);
+      look(tab, "pipelines");
+
+      tab.open(site + "/");
+      tab.evaluate(
+          "box = document.querySelector('[type=search]'); box.focus(); box.value = 'FIX bot'");
+      submit(cluster, "newest", 1, null);
+      tab.awaitText("newest");
+      tab.evaluate("document.activeElement.form.requestSubmit()");
+      tab.await("location.search == '?search=FIX+bot' && document.readyState == 'complete'");
+      assertThat(tab.text()).contains("proposed").doesNotContain("green", "newest");
+      assertThat(tab.open(site + "/?pipeline=nope")).contains("No run matches");
+
+      assertThat(tab.open(site + "/usage"))
+          .containsSubsequence("default", "100%", "5", "Pipelines", "risk");
+      look(tab, "usage");
+      assertThat(tab.open(site + "/usage?days=0")).contains("days must be from 1");
+    }
+  }
+
+  private static RunStatus submit(TestCluster cluster, String label, Provenance whose) {
+    RunOptions options = RunOptions.of(1, 0L, 0).from(whose);
+    return cluster
+        .client()
+        .submit(
+            "risk", label, TestCluster.HARNESS, "[" + label.hashCode() + "]", List.of(), options);
   }
 
   @Test

@@ -292,7 +292,10 @@ class GateHistoriesTest {
           .as("%s", each)
           .isEqualTo(run.ended() ? expected : RunStatus.Result.RUNNING);
       if (each.revision == newest) {
-        ofNewest.put(each.size, run.outcome());
+        ofNewest.merge(
+            each.size,
+            run.outcome(),
+            (earlier, last) -> !run.ended() && earlier == RunStatus.Result.FAIL ? earlier : last);
       }
     }
     RunPage.Summary shown = state.queries.pipelines().latest().get(0);

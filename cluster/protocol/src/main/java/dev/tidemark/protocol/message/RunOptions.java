@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param sets the {@code --set} flags that made its spec, to be shown next to its outcome
  * @param background take only the cores that no other run wants
  * @param extraSeed one more seed, which gives a short run the faults that its own may lack
+ * @param provenance whose commit it is
  */
 public record RunOptions(
     int trials,
@@ -31,7 +32,8 @@ public record RunOptions(
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> sets,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean background,
     @JsonInclude(JsonInclude.Include.NON_NULL) @JsonFormat(shape = JsonFormat.Shape.STRING)
-        @Nullable Long extraSeed) {
+        @Nullable Long extraSeed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance) {
 
   public RunOptions {
     sets = sets == null ? List.of() : sets;
@@ -45,7 +47,16 @@ public record RunOptions(
       boolean failedSeedsFirst,
       @Nullable String supersedes) {
     this(
-        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, List.of(), false, null);
+        trials,
+        firstSeed,
+        recheck,
+        failFast,
+        failedSeedsFirst,
+        supersedes,
+        List.of(),
+        false,
+        null,
+        null);
   }
 
   /** A long value is cut, since the spec has all of it. */
@@ -64,7 +75,8 @@ public record RunOptions(
         supersedes,
         shown,
         background,
-        extraSeed);
+        extraSeed,
+        provenance);
   }
 
   public RunOptions inBackground(boolean idleCoresOnly) {
@@ -77,7 +89,8 @@ public record RunOptions(
         supersedes,
         sets,
         idleCoresOnly,
-        extraSeed);
+        extraSeed,
+        provenance);
   }
 
   /** With one more seed, if the chosen ones may plan no rescale or no outage. */
@@ -89,7 +102,30 @@ public record RunOptions(
 
   public RunOptions withExtraSeed(long seed) {
     return new RunOptions(
-        trials, firstSeed, recheck, failFast, failedSeedsFirst, supersedes, sets, background, seed);
+        trials,
+        firstSeed,
+        recheck,
+        failFast,
+        failedSeedsFirst,
+        supersedes,
+        sets,
+        background,
+        seed,
+        provenance);
+  }
+
+  public RunOptions from(@Nullable Provenance whose) {
+    return new RunOptions(
+        trials,
+        firstSeed,
+        recheck,
+        failFast,
+        failedSeedsFirst,
+        supersedes,
+        sets,
+        background,
+        extraSeed,
+        whose);
   }
 
   public static RunOptions of(int trials, @Nullable Long firstSeed, double recheck) {

@@ -1,5 +1,6 @@
 package dev.tidemark.protocol.message;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Scope;
@@ -40,6 +41,7 @@ public record RunPage(List<Summary> runs, @Nullable String next) {
       List<String> sets,
       boolean deployed,
       String team,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance,
       @Nullable Standing queue) {
     public Summary at(Standing standing) {
       ObjectNode fields = Json.MAPPER.valueToTree(this);

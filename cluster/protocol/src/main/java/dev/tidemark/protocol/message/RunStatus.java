@@ -1,6 +1,7 @@
 package dev.tidemark.protocol.message;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -82,6 +83,7 @@ public record RunStatus(
     @Nullable Size size,
     List<String> sets,
     String team,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Provenance provenance,
     @Nullable Standing queue,
     @Nullable Obstacles obstacles) {
 

@@ -58,6 +58,9 @@ public final class SubmissionRules {
       require(set != null, "The run's 'sets' has a null in it");
       limit("A --set flag", set.length(), Limits.SET_CHARACTERS, "characters");
     }
+    if (options.provenance() != null) {
+      options.provenance().check();
+    }
     if (options.supersedes() != null) {
       checkName("The name to supersede by", options.supersedes());
     }

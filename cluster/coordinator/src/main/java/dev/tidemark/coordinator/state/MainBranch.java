@@ -1,0 +1,100 @@
+package dev.tidemark.coordinator.state;
+
+import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Store;
+import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.RunStatus;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Finds the runs that stand for a pipeline's commits in the list of all pipelines. */
+record MainBranch(Store rows, Queries queries, String pipeline) {
+  static final int MOST_RED_COMMITS = 50;
+
+  private static final List<RunStatus.Result> WORST_FIRST =
+      List.of(
+          RunStatus.Result.FAIL,
+          RunStatus.Result.INCONCLUSIVE,
+          RunStatus.Result.RUNNING,
+          RunStatus.Result.PASS);
+
+  /**
+   * The newest commit, and those before it back to a green one, each by its worst run. Running an
+   * old commit again, at any size, does not make it the newest. Empty if all have expired.
+   */
+  List<RunPage.Summary> sinceGreen() {
+    List<RunPage.Summary> found = new ArrayList<>();
+    rows.scanBack(
+        Key.runsOf(pipeline),
+        Key.then(Key.runsOf(pipeline), Long.MAX_VALUE - 1),
+        (key, value) -> {
+          long number = Key.lastNumber(key);
+          Run run = Provenances.isAside(rows, pipeline, number) ? null : Run.load(rows, number);
+          List<List<Run>> sizes = run == null ? List.of() : runsBySize(run.plan);
+          if (sizes.stream().allMatch(runs -> runs.get(0).plan.number() >= number)) {
+            worstOf(sizes.stream().flatMap(this::standingFor)).ifPresent(found::add);
+          }
+          return found.size() <= MOST_RED_COMMITS && found.stream().noneMatch(MainBranch::isGreen);
+        });
+    return found;
+  }
+
+  private static boolean isGreen(RunPage.Summary run) {
+    return run.outcome() == RunStatus.Result.PASS;
+  }
+
+  /**
+   * The first failed one of {@link #sinceGreen}. Empty if none has failed, or if it lies too far
+   * back.
+   */
+  static Optional<RunPage.Summary> turnedRed(List<RunPage.Summary> sinceGreen) {
+    return sinceGreen.stream()
+        .filter(run -> run.outcome() == RunStatus.Result.FAIL)
+        .filter(any -> sinceGreen.size() <= MOST_RED_COMMITS)
+        .reduce((newer, older) -> older);
+  }
+
+  /** The worst of a label's runs, on any branch. */
+  Optional<RunPage.Summary> worstRunOf(String label) {
+    return worstOf(standingFor(runsOf(label)));
+  }
+
+  /** The last run. While that goes on, an earlier one that has failed still stands. */
+  private Stream<RunPage.Summary> standingFor(List<Run> runs) {
+    List<RunPage.Summary> standing = new ArrayList<>();
+    for (int i = runs.size() - 1; i >= 0; i--) {
+      boolean last = i == runs.size() - 1;
+      queries.runsFrom(pipeline, runs.get(i).plan.id(), 1).runs().stream()
+          .filter(run -> last || run.outcome() == RunStatus.Result.FAIL)
+          .forEach(standing::add);
+      if (!runs.get(i).running()) {
+        break;
+      }
+    }
+    return standing.stream();
+  }
+
+  private static Optional<RunPage.Summary> worstOf(Stream<RunPage.Summary> runs) {
+    return runs.min(Comparator.comparingInt(run -> WORST_FIRST.indexOf(run.outcome())));
+  }
+
+  private List<Run> runsOf(String label) {
+    return Labels.book(rows, pipeline, label)
+        .map(book -> Sharing.runsOf(rows, book, label))
+        .orElse(List.of());
+  }
+
+  private List<List<Run>> runsBySize(Plan plan) {
+    return Revisions.of(rows, pipeline).sizesOf(plan).stream()
+        .map(
+            label ->
+                runsOf(label).stream()
+                    .filter(run -> !Provenances.isAside(rows, pipeline, run.plan.number()))
+                    .toList())
+        .filter(runs -> !runs.isEmpty())
+        .toList();
+  }
+}

@@ -1,0 +1,119 @@
+package dev.tidemark.coordinator.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Pipelines;
+import dev.tidemark.protocol.message.Provenance;
+import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunPage;
+import dev.tidemark.protocol.message.RunStatus;
+import dev.tidemark.protocol.message.Usage;
+import dev.tidemark.verdict.FindingKind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MainBranchTest {
+  private static final Provenance MAIN = new Provenance("main", false, "bot", null);
+  private static final Provenance ASIDE = new Provenance("fix", true, "bot", null);
+
+  private LedgerFixture state;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    state = new LedgerFixture(folder);
+    state.apply(new Command.Raise(ClusterVersion.CURRENT));
+  }
+
+  @AfterEach
+  void close() {
+    state.close();
+  }
+
+  private RunStatus submit(String label, String content, int trials, Provenance whose) {
+    return state.share(
+        LedgerFixture.submission(label, content, RunOptions.of(trials, 0L, 0).from(whose)));
+  }
+
+  private RunStatus gate(String label, Provenance whose, boolean passes) {
+    RunStatus run = submit(label, label, 1, whose);
+    state.save(run, passes ? Stubs.pass(0) : Stubs.fail(0, FindingKind.LOST), 1);
+    state.save(run, passes ? Stubs.pass(0) : Stubs.fail(0, FindingKind.LOST), 2);
+    return state.status(run.run());
+  }
+
+  private static List<String> labels(List<RunPage.Summary> runs) {
+    return runs.stream().map(RunPage.Summary::commit).toList();
+  }
+
+  @Test
+  void onlyCommitsThatReachTheMainBranchTurnItRedOrGreen() {
+    SplittableRandom random = new SplittableRandom(1);
+    List<String> newest = List.of();
+    List<String> firstRed = List.of();
+    for (int i = 0; i < 60; i++) {
+      String label = "c" + i;
+      boolean passes = random.nextInt(3) == 0;
+      boolean proposed = random.nextBoolean();
+      RunStatus run = gate(label, proposed ? ASIDE : MAIN, passes);
+      if (!proposed || random.nextBoolean()) {
+        assertThat(submit(label, label, 1, MAIN).run()).isEqualTo(run.run());
+        submit(label, label, 1, ASIDE);
+        newest = List.of(label);
+        firstRed = passes ? List.of() : firstRed.isEmpty() ? newest : firstRed;
+      }
+
+      Pipelines shown = state.queries.pipelines();
+      assertThat(labels(shown.latest())).isEqualTo(newest);
+      assertThat(labels(shown.turnedRed())).isEqualTo(firstRed);
+    }
+  }
+
+  @Test
+  void aRedCommitStaysRedWhileItRunsAgain() {
+    gate("red", MAIN, false);
+
+    assertThat(submit("red", "red", 5, MAIN).ended()).isFalse();
+
+    assertThat(state.queries.pipelines().latest())
+        .extracting(RunPage.Summary::outcome)
+        .containsExactly(RunStatus.Result.FAIL);
+  }
+
+  @Test
+  void aSearchPagesThroughItsMatches() {
+    for (int i = 0; i < 10; i++) {
+      submit("c" + i, "c" + i, 1, i % 2 == 0 ? ASIDE : MAIN);
+    }
+    List<String> found = new ArrayList<>();
+    String before = null;
+    do {
+      RunPage page = state.queries.search(null, " Bot  fix", before, 2);
+      found.addAll(labels(page.runs()));
+      before = page.next();
+    } while (before != null);
+
+    assertThat(found).containsExactly("c8", "c6", "c4", "c2", "c0");
+  }
+
+  @Test
+  void aSharedRunCostsNothing() {
+    long millis = gate("first", MAIN, true).timing().trialMillis();
+    submit("second", "first", 1, MAIN);
+
+    Usage.Line line = state.queries.usageSince(0).pipelines().get(0);
+
+    assertThat(millis).isPositive();
+    assertThat(List.of(line.runs(), line.shared(), line.trialMillis()))
+        .isEqualTo(List.of(2, 1, millis));
+    assertThat(state.queries.usageSince(Long.MAX_VALUE).teams()).isEmpty();
+  }
+}
