@@ -262,6 +262,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Where the time of a gate goes](where-the-time-goes.md)
 - [Formulas past 64 bits](wide-formulas.md)
 - [A chart for Kubernetes](a-chart-for-kubernetes.md)
+- [Results that people read](results-that-people-read.md)
 
 ## Bugs
 
