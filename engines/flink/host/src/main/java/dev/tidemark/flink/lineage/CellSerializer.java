@@ -8,6 +8,7 @@ import org.apache.flink.api.common.typeutils.CompositeTypeSerializerSnapshot;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.TypeSerializerSnapshot;
 import org.apache.flink.core.memory.DataInputView;
+import org.apache.flink.core.memory.DataOutputSerializer;
 import org.apache.flink.core.memory.DataOutputView;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,8 @@ public final class CellSerializer<V> extends TypeSerializer<Cell<V>> {
 
   /** Whether a map's keys are a part of where its entries are stored, as on RocksDB. */
   private boolean keysAreBytes;
+
+  private transient @Nullable DataOutputSerializer buffer;
 
   public CellSerializer(TypeSerializer<V> values) {
     this(values, StateDescriptor.Type.VALUE, false);
@@ -100,6 +103,19 @@ public final class CellSerializer<V> extends TypeSerializer<Cell<V>> {
 
   @Override
   public void serialize(Cell<V> cell, DataOutputView target) throws IOException {
+    if (target instanceof DataOutputSerializer) {
+      write(cell, target);
+      return;
+    }
+    // The stream of a heap snapshot takes three calls for each byte or number.
+    DataOutputSerializer bytes = buffer == null ? new DataOutputSerializer(64) : buffer;
+    buffer = bytes;
+    bytes.clear();
+    write(cell, bytes);
+    target.write(bytes.getSharedBuffer(), 0, bytes.length());
+  }
+
+  private void write(Cell<V> cell, DataOutputView target) throws IOException {
     Mark sole = cell.markCount() == 1 ? cell.mark(0) : null;
     int marks = sole != null ? kindOf(sole) : cell.hasMarks() ? SEVERAL : NO_MARK;
     target.writeByte(
