@@ -1,8 +1,8 @@
 package dev.tidemark.flink.internals;
 
 import static dev.tidemark.flink.internals.Reflection.get;
+import static org.apache.flink.core.memory.MemoryUtils.UNSAFE;
 
-import java.lang.invoke.MethodHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.math.BigDecimal;
@@ -21,18 +21,39 @@ import org.jspecify.annotations.Nullable;
  * each serialized field through that field's serializer. Flink's goes by reflection and boxes every
  * number.
  */
+@SuppressWarnings("removal")
 final class PojoCopier implements Copier {
+  private record Part(long offset, Width width, Copier copier) {}
+
+  private enum Width {
+    ONE,
+    TWO,
+    FOUR,
+    EIGHT,
+    SHARED,
+    COPIED;
+
+    static Width of(Class<?> type, Copier copier) {
+      return switch (type.getName()) {
+        case "boolean", "byte" -> ONE;
+        case "char", "short" -> TWO;
+        case "int", "float" -> FOUR;
+        case "long", "double" -> EIGHT;
+        default -> copier.equals(Copiers.SHARED) ? SHARED : COPIED;
+      };
+    }
+  }
+
   private final TypeSerializer<Object> flinks;
   private final Class<?> type;
-  private final MethodHandle code;
-  private final Copier[] copiers;
+  private final Part[] parts;
+  private final Constructor<?> constructor;
 
-  private PojoCopier(
-      TypeSerializer<Object> flinks, Class<?> type, MethodHandle code, Copier[] copiers) {
+  private PojoCopier(TypeSerializer<Object> flinks, Constructor<?> constructor, List<Part> parts) {
     this.flinks = flinks;
-    this.type = type;
-    this.code = code;
-    this.copiers = copiers;
+    this.constructor = constructor;
+    this.type = constructor.getDeclaringClass();
+    this.parts = parts.toArray(Part[]::new);
   }
 
   static Copier of(TypeSerializer<Object> serializer, Constructor<?> constructor) {
@@ -59,17 +80,13 @@ final class PojoCopier implements Copier {
 
   static Copier of(
       TypeSerializer<Object> serializer, Constructor<?> constructor, Map<Field, Copier> fields) {
-    List<CopyCode.Part> parts = new ArrayList<>();
+    List<Part> parts = new ArrayList<>();
     fields.forEach(
         (field, copier) ->
             parts.add(
-                new CopyCode.Part(
-                    field, field.getType().isPrimitive() || copier.equals(Copiers.SHARED))));
-    return new PojoCopier(
-        serializer,
-        constructor.getDeclaringClass(),
-        CopyCode.of(constructor, parts),
-        fields.values().toArray(Copier[]::new));
+                new Part(
+                    UNSAFE.objectFieldOffset(field), Width.of(field.getType(), copier), copier)));
+    return new PojoCopier(serializer, constructor, parts);
   }
 
   @Override
@@ -77,12 +94,24 @@ final class PojoCopier implements Copier {
     if (from == null || from.getClass() != type) {
       return flinks.copy(from);
     }
-    try {
-      return (Object) code.invokeExact(from, copiers);
-    } catch (RuntimeException | Error e) {
-      throw e;
-    } catch (Throwable e) {
-      throw new IllegalStateException("Cannot instantiate " + type, e);
+    Object to = Copiers.newInstance(constructor);
+    for (Part part : parts) {
+      long at = part.offset;
+      if (part.width == Width.EIGHT) {
+        UNSAFE.putLong(to, at, UNSAFE.getLong(from, at));
+      } else if (part.width == Width.SHARED) {
+        UNSAFE.putObject(to, at, UNSAFE.getObject(from, at));
+      } else if (part.width == Width.COPIED) {
+        Object value = UNSAFE.getObject(from, at);
+        UNSAFE.putObject(to, at, value == null ? null : part.copier.copy(value));
+      } else if (part.width == Width.FOUR) {
+        UNSAFE.putInt(to, at, UNSAFE.getInt(from, at));
+      } else if (part.width == Width.TWO) {
+        UNSAFE.putShort(to, at, UNSAFE.getShort(from, at));
+      } else {
+        UNSAFE.putByte(to, at, UNSAFE.getByte(from, at));
+      }
     }
+    return to;
   }
 }
