@@ -188,11 +188,11 @@ final class Comparisons implements Comparison.Runs {
       return new Comparison.Result(List.of(), null);
     }
     TrueEvents events = trueEvents(spec.contract());
-    executor.commit.queries().observe(events, conditions);
     return executor
         .commit
         .queries()
-        .judge(spec, rows, events, omitted -> trueEvents(spec.contract(), omitted), texts);
+        .judge(
+            spec, rows, events, omitted -> trueEvents(spec.contract(), omitted), texts, conditions);
   }
 
   private TrueEvents trueEvents(Contract contract) {

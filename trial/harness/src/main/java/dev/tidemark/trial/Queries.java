@@ -10,6 +10,7 @@ import dev.tidemark.query.JobCode;
 import dev.tidemark.query.MetConditions;
 import dev.tidemark.query.Query;
 import dev.tidemark.query.QueryMutants;
+import dev.tidemark.query.Together;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.query.sql.Release;
 import dev.tidemark.spec.Contract;
@@ -86,22 +87,35 @@ final class Queries {
       BiConsumer<Map<String, Object>, String> completion) {
     Map<String, RowTable> rows = new LinkedHashMap<>();
     try {
-      for (String name : byOutput.keySet()) {
-        RowTable table = new RowTable(spec, name, texts);
-        queryOf(name)
-            .run(
-                events,
-                spec.pipeline().hasTable(name),
-                row -> {
-                  completion.accept(row, name);
-                  table.add(row, table.size(), null);
-                });
-        rows.put(name, table);
+      for (var answer : askForRows(new Together(events), spec, texts, completion).entrySet()) {
+        rows.put(answer.getKey(), answer.getValue().get());
       }
       return Optional.of(rows);
     } catch (SQLException failed) {
       return Optional.empty();
     }
+  }
+
+  private Map<String, Together.Answer<RowTable>> askForRows(
+      Together seed,
+      Spec spec,
+      RowTexts texts,
+      BiConsumer<Map<String, Object>, String> completion) {
+    Map<String, Together.Answer<RowTable>> answers = new LinkedHashMap<>();
+    byOutput.forEach(
+        (name, query) ->
+            answers.put(
+                name,
+                seed.rowsOf(
+                    query,
+                    spec.pipeline().hasTable(name),
+                    () -> new RowTable(spec, name, texts),
+                    table ->
+                        row -> {
+                          completion.accept(row, name);
+                          table.add(row, table.size(), null);
+                        })));
+    return answers;
   }
 
   /** The same queries, on the inputs of a scene. */
@@ -148,18 +162,26 @@ final class Queries {
 
   /**
    * @param without makes the events again, and leaves out those with some ids
+   * @param met is told which conditions the events put to the test
    */
   Comparison.Result judge(
       Spec spec,
       Observed run,
       TrueEvents events,
       Function<BiPredicate<Workload, Long>, TrueEvents> without,
-      RowTexts texts) {
+      RowTexts texts,
+      MetConditions met) {
+    Together seed = new Together(events);
+    var answers = askForRows(seed, spec, texts, (row, name) -> {});
+    byOutput.values().stream()
+        .map(query -> query.observe(seed, met))
+        .toList()
+        .forEach(Runnable::run);
     Map<String, RowTable> right = new LinkedHashMap<>();
-    for (var query : byOutput.entrySet()) {
-      String name = query.getKey();
+    for (var answer : answers.entrySet()) {
+      String name = answer.getKey();
       try {
-        right.put(name, rowsOf(query.getValue(), spec, name, events, texts));
+        right.put(name, answer.getValue().get());
       } catch (SQLException e) {
         return new Comparison.Result(
             List.of(), "the query of '%s' failed: %s".formatted(name, e.getMessage()));
@@ -244,10 +266,6 @@ final class Queries {
     return byOutput.values().stream().allMatch(Query::saysWhenRowsAreDue)
         ? List.of()
         : new Scope(List.of(), List.of(untimed), null).cells();
-  }
-
-  void observe(TrueEvents events, MetConditions met) {
-    byOutput.values().forEach(query -> query.observe(events, met));
   }
 
   /** Shows the queries' rows, and judges none. */

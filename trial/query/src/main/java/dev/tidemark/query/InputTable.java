@@ -9,13 +9,16 @@ import dev.tidemark.query.sql.Dialect;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Field;
 import dev.tidemark.spec.OpaqueField;
+import dev.tidemark.spec.expression.Type;
 import dev.tidemark.workload.format.OpaqueFields.Content;
 import java.math.RoundingMode;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rel.type.RelDataTypeField;
@@ -164,13 +167,27 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     ImmutableBitSet columns = ImmutableBitSet.of(Lists.transform(asked.asList(), at -> heldAt[at]));
     scanAsHeld(
         columns,
-        declared.columns().isEmpty()
+        IntStream.range(0, heldAt.length).allMatch(at -> heldAt[at] == at)
             ? out
             : held -> {
               @Nullable Object[] row = new Object[heldAt.length];
-              Arrays.setAll(row, at -> held[heldAt[at]]);
+              for (int at = 0; at < row.length; at++) {
+                row[at] = held[heldAt[at]];
+              }
               out.accept(row);
             });
+  }
+
+  private static LongFunction<@Nullable Object> boxingOf(
+      Type held, RelDataType type, TrueEvents events) {
+    if (held.kind() == Type.Kind.TEXT) {
+      return value -> events.texts.of(value, held);
+    }
+    boolean asItIs =
+        type.getSqlTypeName() != SqlTypeName.DECIMAL && type.getSqlTypeName() != SqlTypeName.REAL;
+    return asItIs
+        ? value -> events.workload.box(value, held)
+        : value -> typed(events.workload.box(value, held), type);
   }
 
   private static @Nullable Object typed(@Nullable Object value, RelDataType type) {
@@ -186,6 +203,11 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
     List<RelDataTypeField> types = asHeld(TYPES).getFieldList();
     TrueEvents now = events.get();
     int[] read = columns.intersect(ImmutableBitSet.range(fields.size())).toArray();
+    LongFunction<?>[] boxes =
+        Arrays.stream(read)
+            .mapToObj(
+                column -> boxingOf(fields.get(column).type(), types.get(column).getType(), now))
+            .toArray(LongFunction<?>[]::new);
     int time = addsTime ? fields.size() : Lists.transform(fields, Field::name).indexOf(timeColumn);
     int firstOpaque = fields.size() + (addsTime ? 1 : 0);
     int width = firstOpaque + opaque.size();
@@ -195,10 +217,8 @@ final class InputTable extends AbstractTable implements Scannable, Changes {
         ofChanges,
         (event, place) -> {
           @Nullable Object[] row = new Object[width + (ofChanges ? 2 : 0)];
-          for (int column : read) {
-            Field field = fields.get(column);
-            Object value = now.workload.box(event.values[column], field.type());
-            row[column] = typed(value, types.get(column).getType());
+          for (int at = 0; at < read.length; at++) {
+            row[read[at]] = boxes[at].apply(event.values[read[at]]);
           }
           if (time >= 0 && row[time] == null && columns.get(time)) {
             row[time] = event.time;

@@ -11,7 +11,6 @@ import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.FormulaScope;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Which conditions of its queries one trial has put to the test, by their own evaluation. */
@@ -24,14 +23,15 @@ public final class MetConditions {
     this.spec = spec;
   }
 
-  void note(String output, Witness witness, BooleanSupplier hasARow) {
+  boolean asksFor(Witness witness) {
     String condition = FormulaScope.shortened(witness.condition());
-    if (spec.isACase() || spec.assume().has(Assumption.UNREACHED_BOUNDARIES, condition)) {
-      return;
-    }
+    return !spec.isACase() && !spec.assume().has(Assumption.UNREACHED_BOUNDARIES, condition);
+  }
+
+  void note(String output, Witness witness, boolean met) {
+    String condition = FormulaScope.shortened(witness.condition());
     String what = condition + " in the query of " + output;
     List<String> inputs = witness.owedBy();
-    boolean met = hasARow.getAsBoolean();
     if (inputs != null
         && (spec.followsALog() || inputs.stream().noneMatch(spec.logsOrNone()::has))
         && spec.workload().mayHave(Edge.MET_CONDITIONS)) {

@@ -194,25 +194,41 @@ public final class Query {
         followsRanks);
   }
 
-  /** Notes which of its conditions these events put to the test. It must have run on them. */
-  public void observe(TrueEvents seed, MetConditions met) {
+  /**
+   * Asks which of its conditions the events put to the test.
+   *
+   * @return what notes the answers, once all questions have been asked
+   */
+  public Runnable observe(Together seed, MetConditions met) {
     if (witnesses == null) {
       Map<Witness, Program> compiled = new LinkedHashMap<>();
       Witnesses.of(Program.flat(freshPlan.get()), contract, isOfAScript())
           .forEach(each -> compiled.put(each, Program.withoutColumns(each.plan())));
       witnesses = compiled;
     }
-    witnesses.forEach((witness, plan) -> met.note(name, witness, () -> hasARow(plan, seed)));
+    Map<Witness, Together.Answer<Boolean>> answers = new LinkedHashMap<>();
+    witnesses.forEach(
+        (witness, plan) -> {
+          if (met.asksFor(witness)) {
+            answers.put(witness, seed.ask(this, plan, () -> hasARow(plan, seed.events)));
+          }
+        });
+    return () -> answers.forEach((witness, answer) -> met.note(name, witness, isTrue(answer)));
   }
 
-  private boolean hasARow(Program witness, TrueEvents seed) {
+  private boolean hasARow(Program witness, TrueEvents seed) throws SQLException {
     boolean[] found = {false};
+    on(seed, () -> found[0] = witness.hasARow(seed.newShelf()));
+    return found[0];
+  }
+
+  private static boolean isTrue(Together.Answer<Boolean> answer) {
     try {
-      on(seed, () -> found[0] = witness.hasARow(seed.newShelf()));
+      return answer.get();
     } catch (SQLException guardedInTheQuery) {
       // A test that throws without the CASE around it has shown nothing.
+      return false;
     }
-    return found[0];
   }
 
   private boolean isOfAScript() {
@@ -345,6 +361,8 @@ public final class Query {
   }
 
   private void on(TrueEvents seed, Runnable work) throws SQLException {
+    // Another of its plans may be waiting further down the stack.
+    TrueEvents outer = events;
     events = seed;
     try {
 
@@ -355,7 +373,7 @@ public final class Query {
       throw new SQLException(Program.reason(e), e);
 
     } finally {
-      events = null;
+      events = outer;
     }
   }
 

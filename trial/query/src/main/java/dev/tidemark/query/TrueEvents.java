@@ -1,6 +1,7 @@
 package dev.tidemark.query;
 
 import com.google.common.collect.Lists;
+import dev.tidemark.query.run.Company;
 import dev.tidemark.query.run.Shelf;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.OpaqueField;
@@ -35,6 +36,7 @@ public final class TrueEvents {
   private record Log(Contract.Input rule, int width, int count, List<Shelf.Block> blocks) {}
 
   final Workload workload;
+  final RecentTexts texts;
   private final Runnable onStep;
   private final Shelf shelf;
   private final @Nullable Scratch forQueries;
@@ -43,6 +45,8 @@ public final class TrueEvents {
 
   /** For each changelog, the events that are rows of its table in the end. */
   private final Map<Integer, BitSet> current = new HashMap<>();
+
+  private @Nullable Shelf ofACompany;
 
   /** Keeps them all on the heap. */
   public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
@@ -61,6 +65,7 @@ public final class TrueEvents {
       @Nullable Scratch scratch) {
     backwards = false;
     this.workload = workload;
+    texts = new RecentTexts(workload);
     this.onStep = onStep;
     shelf = new Shelf(scratch == null ? null : scratch.another(), onStep);
     forQueries = scratch == null ? null : scratch.another();
@@ -75,6 +80,7 @@ public final class TrueEvents {
 
   private TrueEvents(TrueEvents forwards) {
     workload = forwards.workload;
+    texts = forwards.texts;
     onStep = forwards.onStep;
     shelf = forwards.shelf;
     forQueries = forwards.forQueries;
@@ -90,7 +96,18 @@ public final class TrueEvents {
 
   /** For one run of a query. It takes the place of the last one's. */
   Shelf newShelf() {
-    return new Shelf(forQueries, onStep);
+    return ofACompany != null ? ofACompany : new Shelf(forQueries, onStep);
+  }
+
+  /** Runs them all on one shelf. */
+  void inCompany(List<Company.Member> members) {
+    Shelf common = newShelf();
+    ofACompany = common;
+    try {
+      Company.run(members, common);
+    } finally {
+      ofACompany = null;
+    }
   }
 
   /** Gives a table's events in the order in which they are read, each with its place as sent. */

@@ -67,7 +67,7 @@ class ConditionsTest {
 
     MetConditions observed() {
       MetConditions met = new MetConditions(spec);
-      query.observe(events(), met);
+      query.observe(new Together(events()), met).run();
       return met;
     }
 

@@ -16,6 +16,9 @@ public final class Shelf {
   /** How many rows or groups a step may hold as objects. */
   final int mostRows;
 
+  /** The plans that run on it at once, if there are several. */
+  @Nullable Company company;
+
   private final @Nullable Scratch file;
   private final Runnable onStep;
   private final long budgetBytes;

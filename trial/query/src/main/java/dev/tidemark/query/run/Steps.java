@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 final class Steps {
   final RexBuilder rex;
   final Formulas formulas;
+  final List<CommonStep> common = new ArrayList<>();
 
   Steps(RexBuilder rex) {
     this.rex = rex;
@@ -44,6 +45,15 @@ final class Steps {
   }
 
   Rows of(RelNode step, ImmutableBitSet read) {
+    if (!CommonStep.suits(step)) {
+      return compiled(step, read);
+    }
+    CommonStep rows = new CommonStep(step, read, columns -> compiled(step, columns));
+    common.add(rows);
+    return rows;
+  }
+
+  private Rows compiled(RelNode step, ImmutableBitSet read) {
     if (step instanceof TableScan scan) {
       Scannable table = scan.getTable().unwrapOrThrow(Scannable.class);
       return (shelf, out) -> table.scan(read, out);

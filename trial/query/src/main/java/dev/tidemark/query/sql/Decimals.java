@@ -14,6 +14,9 @@ public final class Decimals {
   private Decimals() {}
 
   public static BigDecimal exact(Object number) {
+    if (number instanceof Long || number instanceof Integer) {
+      return BigDecimal.valueOf(((Number) number).longValue());
+    }
     return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
   }
 

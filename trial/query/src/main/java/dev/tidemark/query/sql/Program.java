@@ -2,7 +2,7 @@ package dev.tidemark.query.sql;
 
 import com.google.common.base.Throwables;
 import dev.tidemark.query.run.Formula;
-import dev.tidemark.query.run.Rows;
+import dev.tidemark.query.run.Plan;
 import dev.tidemark.query.run.Shelf;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -42,13 +42,13 @@ public final class Program {
   }
 
   private final List<RelDataTypeField> columns;
-  private final Rows rows;
+  private final Plan rows;
 
   public Program(RelNode plan) {
     columns = plan.getRowType().getFieldList();
     columns.forEach(column -> refuseARow(column.getName(), column.getType()));
     RelNode flat = decorrelated(mended(withoutSubqueries(plan)));
-    rows = Rows.of(rewritten(flat, CoreRules.FILTER_INTO_JOIN, CoreRules.JOIN_CONDITION_PUSH));
+    rows = new Plan(rewritten(flat, CoreRules.FILTER_INTO_JOIN, CoreRules.JOIN_CONDITION_PUSH));
   }
 
   /** A plan whose subqueries are joins, and whose joins have their conditions. */
@@ -67,6 +67,10 @@ public final class Program {
     RexNode any = plan.getCluster().getRexBuilder().makeLiteral(true);
     return new Program(
         LogicalProject.create(plan, List.of(), List.of(any), List.of("any"), Set.of()));
+  }
+
+  public Plan plan() {
+    return rows;
   }
 
   /** It stops at the first. */

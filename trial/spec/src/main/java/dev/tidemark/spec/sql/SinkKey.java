@@ -46,8 +46,16 @@ public record SinkKey(List<String> columns, String prefix, boolean raw) {
     return json.append('}').toString();
   }
 
+  /** Flink's writer of bytes also escapes each half of a letter that takes two chars. */
   private static void quote(String text, StringBuilder json) {
-    JsonStringEncoder.getInstance().quoteAsString(text, json.append('"'));
+    json.append('"');
+    for (char letter : JsonStringEncoder.getInstance().quoteAsString(text)) {
+      if (Character.isSurrogate(letter)) {
+        json.append("\\u%04X".formatted((int) letter));
+      } else {
+        json.append(letter);
+      }
+    }
     json.append('"');
   }
 }
