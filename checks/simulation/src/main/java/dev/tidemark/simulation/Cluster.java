@@ -120,6 +120,12 @@ final class Cluster {
     return requireNonNull(pipelines.get(spec));
   }
 
+  /** Only a {@link Rebuilder}'s jar has a bearing on its trials, and its name says what. */
+  static String nameOf(Commit commit) {
+    return commit.spec()
+        + (commit.pipeline().equals(Rebuilder.PIPELINE) ? commit.jars().get(0).name() : "");
+  }
+
   /** A replica has applied the submit. */
   void bound(Commit commit) {
     commits.put(commit.id(), commit);

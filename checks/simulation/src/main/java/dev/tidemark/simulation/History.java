@@ -1,5 +1,6 @@
 package dev.tidemark.simulation;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -39,10 +40,14 @@ public record History(
     if (Sharers.areIn(seed)) {
       Sharers.add(cluster, faultyMillis);
     }
+    List<Rebuilder> rebuilders =
+        Rebuilder.areIn(seed) ? Rebuilder.add(cluster, faultyMillis) : List.of();
     Faults.plan(cluster, faultyMillis);
     run(
         cluster,
-        () -> cluster.users.stream().allMatch(User::isDone),
+        () ->
+            cluster.users.stream().allMatch(User::isDone)
+                && rebuilders.stream().allMatch(Rebuilder::isDone),
         cluster.calmAtMillis + RECOVERY_MILLIS);
     if (cluster.promises.breach() == null) {
       cluster.guarded(

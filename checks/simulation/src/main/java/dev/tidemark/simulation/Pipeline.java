@@ -1,6 +1,8 @@
 package dev.tidemark.simulation;
 
 import dev.tidemark.protocol.jar.Digests;
+import dev.tidemark.protocol.reuse.Questions;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Checks;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
@@ -9,12 +11,18 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A made-up commit. What its trials give is a function of its spec and the seed, unless it is
  * erratic.
+ *
+ * @param jar empty, or a letter for each of three entries. Every trial reads the first, one in five
+ *     reads the second and fails if that is an X, and none reads the third
  */
-record Pipeline(String spec, Nature nature) {
+record Pipeline(String spec, Nature nature, String jar) {
+  static final String HOSTS = Digests.of(List.of("hosts"));
   static final int USUAL_HEAP = 512;
   static final int LARGE_HEAP = 2_048;
   static final String THE_JOB = "the job";
@@ -32,11 +40,40 @@ record Pipeline(String spec, Nature nature) {
     ERRATIC
   }
 
+  Pipeline(String spec, Nature nature) {
+    this(spec, nature, "");
+  }
+
+  /** The entries that the seed's trial reads. */
+  String readBy(long seed) {
+    return jar.substring(0, Math.min(jar.length(), Math.floorMod(seed, 5) == 4 ? 2 : 1));
+  }
+
+  @Nullable Reads reads(long seed) {
+    return jar.isEmpty()
+        ? null
+        : new Reads(HOSTS, entries(IntStream.range(0, readBy(seed).length())));
+  }
+
+  Questions changesFrom(String other) {
+    return entries(IntStream.range(0, jar.length()).filter(i -> jar.charAt(i) != other.charAt(i)));
+  }
+
+  private static Questions entries(IntStream places) {
+    return Questions.of(places.mapToObj(place -> "entry-" + place).toList());
+  }
+
   boolean mayFail() {
-    return nature == Nature.FAILS || nature == Nature.THROWS || nature == Nature.ERRATIC;
+    return jar.contains("X")
+        || nature == Nature.FAILS
+        || nature == Nature.THROWS
+        || nature == Nature.ERRATIC;
   }
 
   Nature at(long seed) {
+    if (readBy(seed).contains("X")) {
+      return Nature.FAILS;
+    }
     return Math.floorMod(seed + spec.hashCode(), 5) == 0 ? nature : Nature.CORRECT;
   }
 
@@ -89,7 +126,7 @@ record Pipeline(String spec, Nature nature) {
                 new Finding(
                     FindingKind.DUPLICATE, 1, 0, "Twice", null, null, null, null, null, null))
             : List.of();
-    String trace = Digests.of(List.of(spec, seed + " " + variant));
+    String trace = Digests.of(List.of(spec + readBy(seed), seed + " " + variant));
     return new Verdict(
         seed,
         outcome,

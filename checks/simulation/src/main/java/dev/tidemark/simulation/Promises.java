@@ -93,7 +93,7 @@ final class Promises {
   }
 
   private Pipeline pipelineOf(String commit) {
-    return cluster.pipeline(cluster.commit(commit).spec());
+    return cluster.pipeline(Cluster.nameOf(cluster.commit(commit)));
   }
 
   void executed(Execution execution) {
@@ -193,6 +193,15 @@ final class Promises {
         Promise.NO_FALSE_PASS,
         "A machine's exception became a verdict",
         verdict);
+  }
+
+  /** Whether a jar gave this verdict whose trial read the same as this one's would. */
+  boolean wasExecutedAlike(Pipeline pipeline, Verdict verdict) {
+    long seed = verdict.seed();
+    return cluster.pipelines.values().stream()
+        .filter(other -> other.readBy(seed).equals(pipeline.readBy(seed)))
+        .flatMap(other -> trial(other, seed).executed.stream())
+        .anyMatch(executed -> same(executed, verdict));
   }
 
   /** A replica has just applied an entry that changed the run. The first such entry began it. */

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
+import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
@@ -136,7 +137,7 @@ final class WorkerNode {
     if (events.chance(cluster.network.noise)) {
       throw new IOException("A chunk did not come");
     }
-    return new Subject(cluster.commit(commit).spec(), List.of());
+    return new Subject(Cluster.nameOf(cluster.commit(commit)), List.of());
   }
 
   private void acknowledged(Report report, Receipt receipt) {
@@ -154,6 +155,7 @@ final class WorkerNode {
     private @Nullable Runnable unpark;
     private boolean lastWasShared;
     private int lastProcess;
+    private @Nullable Reads lastReads;
     private long spentMillis;
     private int takesMillis;
     private boolean killed;
@@ -207,6 +209,7 @@ final class WorkerNode {
               ? Verdict.inconclusive(seed, "the JVM crashed on " + host.name)
               : pipeline.run(seed, heapMebibytes(), events.random);
       Verdict verdict = spoilt(pipeline, right);
+      lastReads = crashes ? null : pipeline.reads(seed);
       unacknowledged++;
       cluster.promises.executed(
           new Execution(
@@ -262,6 +265,11 @@ final class WorkerNode {
     @Override
     public int lastProcess() {
       return lastProcess;
+    }
+
+    @Override
+    public @Nullable Reads lastReads() {
+      return lastReads;
     }
 
     @Override

@@ -47,6 +47,11 @@ class PlantedMistakesTest {
         "coordinator/state/GateRule",
         "String alarm =",
         "if (run.echoOf != null) return Optional.empty(); String alarm ="),
+    REUSING_BY_WHAT_THE_FIRST_TRIAL_READ(
+        Promise.REPLAY_IS_EXACT,
+        "coordinator/state/Readings",
+        "row == null || !known || !all.equals(had)",
+        "row == null"),
     ENDING_A_RUN_BEFORE_ITS_RECHECKS(
         Promise.NO_FALSE_PASS,
         "coordinator/state/Run",
@@ -104,7 +109,9 @@ class PlantedMistakesTest {
     }
 
     long firstSeed() {
-      return name().startsWith("SHARING") ? Sharers.FIRST_SEED : 0;
+      return name().startsWith("SHARING")
+          ? Sharers.FIRST_SEED
+          : name().startsWith("REUSING") ? Rebuilder.FIRST_SEED : 0;
     }
 
     Path source() {
