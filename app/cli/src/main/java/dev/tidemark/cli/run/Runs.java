@@ -6,6 +6,7 @@ import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.support.RunnerOptions;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.http.Threads;
 import dev.tidemark.protocol.message.ApiException;
 import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Problem;
@@ -26,7 +27,9 @@ import dev.tidemark.worker.runner.ReadsSoFar;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -46,23 +49,26 @@ public final class Runs {
       Submission.@Nullable Build build,
       RunOptions options,
       boolean reuses) {
+    FutureTask<Optional<String>> hosts =
+        new FutureTask<>(() -> reuses ? hostsOf(subject) : Optional.empty());
+    Threads.named("hosts").newThread(hosts).start();
     client.requireUpgraded();
     String id = UUID.randomUUID().toString();
     return client.submit(
         new Submission(
                 pipeline, null, Harness.version(), subject.specJson(), List.of(), options, 0, id)
             .withLabel(label)
-            .withBuild(build)
-            .withHosts(reuses ? hostsOf(subject) : null),
-        subject.paths());
+            .withBuild(build),
+        subject.paths(),
+        () -> Threads.await(hosts));
   }
 
   /** If no Flink can be chosen here, the run reuses nothing, and the workers say what is wrong. */
-  private static @Nullable String hostsOf(Subject subject) {
+  private static Optional<String> hostsOf(Subject subject) {
     try {
-      return ReadsSoFar.hostsOf(SpecJson.read(subject.specJson()), subject.paths());
+      return Optional.of(ReadsSoFar.hostsOf(SpecJson.read(subject.specJson()), subject.paths()));
     } catch (BadInputException unchosen) {
-      return null;
+      return Optional.empty();
     }
   }
 

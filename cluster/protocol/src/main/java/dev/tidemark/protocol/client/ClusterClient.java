@@ -43,6 +43,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +108,12 @@ public final class ClusterClient implements AutoCloseable {
 
   /** The same, for a submission that lacks only its jars. */
   public RunStatus submit(Submission draft, List<Path> jars) {
-    return upload.submit(jars, draft);
+    return submit(draft, jars, () -> Optional.ofNullable(draft.hosts()));
+  }
+
+  /** The same, if its {@link Submission#hosts} are being worked out while the jars are sent. */
+  public RunStatus submit(Submission draft, List<Path> jars, Supplier<Optional<String>> hosts) {
+    return upload.submit(jars, draft, hosts);
   }
 
   /** Throws, with the way out, unless every coordinator can save this release's verdicts. */

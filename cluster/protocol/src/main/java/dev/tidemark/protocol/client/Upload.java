@@ -24,9 +24,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -48,15 +50,16 @@ final class Upload {
     this.failover = failover;
   }
 
-  RunStatus submit(List<Path> paths, Submission draft) {
+  RunStatus submit(List<Path> paths, Submission draft, Supplier<Optional<String>> hosts) {
     long startNanos = System.nanoTime();
     SubmissionRules.checkRequest(draft);
     Function<List<Jar>, Call> request =
         jars ->
             Call.post(
                 "/v1/runs",
-                draft.withJars(
-                    jars, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
+                draft
+                    .withHosts(hosts.get().orElse(null))
+                    .withJars(jars, TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos)));
     JsonNode spec = treeOf(draft.spec());
     BuildStamps stamps = new BuildStamps(keptBy(spec).collect(Collectors.toSet()));
     return send(paths, spec.at("/pipeline/entryPoint").textValue(), stamps, request)
@@ -88,8 +91,8 @@ final class Upload {
   }
 
   /**
-   * @param stamps null unless the jars are a run's. The leader digests those itself, so the ones
-   *     that it has are not unpacked here
+   * @param stamps null unless the jars are a run's. The leader digests those itself, so they are
+   *     not unpacked here
    */
   private Answer send(
       List<Path> paths,
@@ -102,10 +105,12 @@ final class Upload {
       paths.forEach(path -> jars.add(SplitJar.open(path, stamps)));
       List<Jar> outlines = jars.stream().map(SplitJar::outline).toList();
       SubmissionRules.checkJars(outlines);
+      if (stamps == null) {
+        jars.forEach(SplitJar::unpackMeanwhile);
+      }
       for (int attempt = 1; ; attempt++) {
-        boolean isNew = sendMissing(jars, outlines, entryPoint);
-        List<Jar> described =
-            isNew || stamps == null ? jars.stream().map(SplitJar::jar).toList() : outlines;
+        sendMissing(jars, outlines, entryPoint);
+        List<Jar> described = stamps == null ? jars.stream().map(SplitJar::jar).toList() : outlines;
         try {
           return failover.call(request.apply(described).within(SUBMIT_MILLIS));
         } catch (ApiException e) {
@@ -129,9 +134,7 @@ final class Upload {
     }
   }
 
-  /** Returns whether the leader lacked any. */
-  private boolean sendMissing(
-      List<SplitJar> jars, List<Jar> outlines, @Nullable String entryPoint) {
+  private void sendMissing(List<SplitJar> jars, List<Jar> outlines, @Nullable String entryPoint) {
     Map<String, SplitJar> holders = new HashMap<>();
     jars.forEach(jar -> jar.outline().chunks().forEach(chunk -> holders.put(chunk.sha256(), jar)));
     Call ask =
@@ -140,9 +143,8 @@ final class Upload {
     List<String> missing = failover.call(ask).as(Chunks.class).sha256();
     Function<String, byte[]> chunks = sha256 -> requireNonNull(holders.get(sha256)).chunk(sha256);
     if (missing.isEmpty()) {
-      return false;
+      return;
     }
-    jars.forEach(SplitJar::unpackMeanwhile);
     if (entryPoint != null) {
       Threads.named("announce")
           .newThread(new Announcement(failover, jars, entryPoint, missing, chunks))
@@ -165,6 +167,5 @@ final class Upload {
               sha256,
               () -> failover.call(Call.put("/v1/chunks/" + sha256, chunks.apply(sha256))));
         });
-    return true;
   }
 }
