@@ -9,6 +9,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [A draft took tables for logs, and replaced JDBC sinks](draft-ignores-what-connectors-know.md)
 - [A right job fails if it relies on each key's life cycle](keys-have-no-life-cycle.md)
 - [A list of known problems hid a failure that waited for a witness](known-ignores-unconfirmed.md)
+- [A run passed with no clean recheck after a cancel](late-warm-copy-ends-the-clean-recheck.md)
 - [A job that reads a manifest's stamp as of a map passes](manifest-get-is-not-refused.md)
 - [A script that mishandles nulls passes if its query tests an expression for them](null-test-on-an-expression-draws-no-null.md)
 - [A worker whose data folder is wiped confirms its own failure](wiped-worker-is-its-own-witness.md)

@@ -140,6 +140,8 @@ final class Judge {
     boolean recheck = hold != null && hold.recheck();
     boolean confirmed = false;
     boolean locating = decision != null && decision.erratic();
+    // With no run to say whether the seed is owed a clean recheck, the next one must decide.
+    locating |= runsOf(new TrialId(result.commit(), seed)).isEmpty() && result.sharedRunner();
     Set<String> fellShort = new HashSet<>();
     for (RunQueue queue : runsOf(new TrialId(result.commit(), seed))) {
       queue.timed(
