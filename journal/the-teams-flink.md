@@ -29,6 +29,8 @@ It is a gap in the verdict, and `HostsBugs` turns a failure with that gap into a
 
 **A name with no patch** differs only where all its patches do. Taking `1.20` for 1.20.0 would guess, and would bar every job with an idleness timeout. The assumed line names the patch that ran.
 
+**A bug that both have** fails the job in production too, so the failure counts. But a right `LEFT JOIN` then failed with only `lost`, on every host. Such a finding now names Flink's bug, if the job has SQL.
+
 **Idleness alone is FLINK-35886's feature,** though the real run had alignment too. Backpressure stops a partition's records in the same way, and no graph shows whether it will come.
 
 **Left out.**

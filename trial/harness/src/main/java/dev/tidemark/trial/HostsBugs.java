@@ -16,21 +16,32 @@ final class HostsBugs {
 
   static Verdict review(Verdict verdict) {
     if (!mayExplain(verdict)) {
-      return verdict;
+      return verdict.outcome() == Outcome.FAIL ? namingSharedBugs(verdict) : verdict;
     }
     Ending.Kind kind = verdict.ending().repeatable() ? Ending.Kind.UNDECIDED : verdict.ending();
-    Ending ending = new Ending(kind, reason(verdict.findings(), in(verdict)));
+    Ending ending =
+        new Ending(kind, reason(verdict.findings(), in(verdict, Subject.Kind.HOSTS_BUG)));
     return Answers.revised(verdict, List.of(), ending, false, verdict.faults());
   }
 
   static boolean mayExplain(Verdict verdict) {
-    return verdict.outcome() == Outcome.FAIL && !in(verdict).isEmpty();
+    return verdict.outcome() == Outcome.FAIL && !in(verdict, Subject.Kind.HOSTS_BUG).isEmpty();
   }
 
-  private static List<Gap> in(Verdict verdict) {
-    return verdict.notChecked().stream()
-        .filter(gap -> gap.subject().kind() == Subject.Kind.HOSTS_BUG)
-        .toList();
+  /** Such a bug fails the job in production too, but its author would look for it in vain. */
+  private static Verdict namingSharedBugs(Verdict failed) {
+    Verdict named = failed;
+    for (Gap bug : in(failed, Subject.Kind.FLINKS_BUG)) {
+      named =
+          named.withSentence(
+              "The cause may be %s: %s. If production has the fix, name its patch in pipeline.flink-version."
+                  .formatted(bug.subject().name(), bug.why()));
+    }
+    return named;
+  }
+
+  private static List<Gap> in(Verdict verdict, Subject.Kind kind) {
+    return verdict.notChecked().stream().filter(gap -> gap.subject().kind() == kind).toList();
   }
 
   private static String reason(List<Finding> found, List<Gap> bugs) {

@@ -69,6 +69,7 @@ public enum GapKind {
   THREADS(Effect.LIMIT, "a trial has one thread, and no trial looks into a library"),
   ROWS_ACROSS_UPGRADE(Effect.LIMIT, "no contract holds for both releases"),
   HOSTS_OWN_BUG(Effect.LIMIT, "a bug that only the host has makes no wrong job pass"),
+  FLINKS_OWN_BUG(Effect.LIMIT, "it is in Flink, and a trial that meets it fails"),
   OLD_CASE(Effect.LIMIT, "only the release that saved a case has its timing");
 
   /** What a gap does to a run in which every trial has it. */

@@ -19,6 +19,8 @@ public record Subject(Kind kind, String name) {
      * A bug that the hosted Flink has and the deployed one lacks, by its key in Flink's tracker.
      */
     HOSTS_BUG("the fix of "),
+    /** A bug that the hosted Flink has, and the deployed one may have too. */
+    FLINKS_BUG("every case of "),
     /** A {@link Check}, or anything that only people tell apart. */
     OTHER("");
 

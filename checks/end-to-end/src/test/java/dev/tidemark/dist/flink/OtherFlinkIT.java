@@ -9,6 +9,7 @@ import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.RestoreCells;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.Subject;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -67,10 +68,10 @@ class OtherFlinkIT {
 
     assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
     assertThat(verdict.assumed())
-        .filteredOn(line -> line.key().equals("flink-version"))
+        .filteredOn(line -> line.key().contains(" acts as "))
         .hasSize(lines)
-        .map(Scope.Assumed::value)
-        .allSatisfy(value -> assertThat(value).contains(release, "Flink 1.20.5"));
+        .map(Scope.Assumed::key)
+        .allMatch(("Flink " + release + " acts as 1.20.5")::equals);
   }
 
   @Test
@@ -83,8 +84,9 @@ class OtherFlinkIT {
 
     assertThat(mended.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
     assertThat(mended.reason()).contains("lost", "FLINK-40809", "cure");
-    assertThat(script("2.3.0", "INSERT INTO rows_out " + LEFT_JOIN, sets).outcome())
-        .isEqualTo(Outcome.FAIL);
+    assertThat(script("2.3.0", "INSERT INTO rows_out " + LEFT_JOIN, sets).findings())
+        .isNotEmpty()
+        .allMatch(finding -> finding.message().contains("FLINK-40809"));
   }
 
   @ParameterizedTest
@@ -122,10 +124,15 @@ class OtherFlinkIT {
                 + "INSERT INTO rows_out "
                 + select.replace("BATCHES", ""));
 
+    List<Scope.Gap> apart =
+        verdict.notChecked().stream()
+            .filter(gap -> gap.subject().kind() != Subject.Kind.FLINKS_BUG)
+            .toList();
+
     assertThat(verdict.size()).as(verdict.reason()).isNotNull();
     assertThat(
             Pattern.compile("(?<=FLINK-)\\d+")
-                .matcher(verdict.notChecked().toString())
+                .matcher(apart.toString())
                 .results()
                 .map(MatchResult::group)
                 .distinct())
@@ -140,7 +147,7 @@ class OtherFlinkIT {
     try (Harness harness = Examples.open("flink-json", "workload.events=2000 " + sets + "1.18")) {
       assertThat(Examples.verdicts(harness, 3))
           .allMatch(each -> each.outcome() == Outcome.PASS)
-          .allMatch(each -> each.assumed().toString().contains("production's 1.18 saves"))
+          .allMatch(each -> each.assumed().toString().contains("Flink 1.18 saves"))
           .anyMatch(each -> each.coverage().contains(RestoreCells.UPGRADE_FROM_PREVIOUS));
     }
     assertThatThrownBy(() -> example(sets + "2.0")).hasMessageContaining("two major versions");
@@ -166,7 +173,7 @@ class OtherFlinkIT {
 
       assertThat(own.describe().get(0)).isEqualTo("Host: Flink 2.2.1, from pipeline.flink-jars.");
       assertThat(verdict.outcome()).isEqualTo(Outcome.PASS);
-      assertThat(verdict.assumed()).noneMatch(line -> line.key().equals("flink-version"));
+      assertThat(verdict.assumed()).noneMatch(line -> line.key().contains(" acts as "));
     }
     assertThatThrownBy(() -> Examples.open("flink-risk", jars + "pipeline.flink-version=2.2.2"))
         .hasMessageContaining("pipeline.flink-jars has Flink 2.2.1");

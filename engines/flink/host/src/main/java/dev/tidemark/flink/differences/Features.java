@@ -3,6 +3,8 @@ package dev.tidemark.flink.differences;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.TableInternals;
 import java.util.Collection;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
@@ -19,12 +21,13 @@ import org.apache.flink.streaming.util.retryable.AsyncRetryStrategies;
  * each step, so it holds for the Table API too.
  *
  * @param steps all that the job has added to its environment
+ * @param watermarks calls the job's code, so it is asked only for a bug that needs it
  * @param inputEnds whether some source ends in production
  */
 public record Features(
     StreamGraph graph,
     Collection<Transformation<?>> steps,
-    Collection<Watermarks> watermarks,
+    Supplier<List<Watermarks>> watermarks,
     boolean inputEnds) {
   /** A strategy of the job's, with what it is known to do. */
   public record Watermarks(
@@ -36,15 +39,15 @@ public record Features(
   private static final String EQUALITY = "\\(+[^ ()]+ = [^ ()]+\\)+";
 
   boolean goesIdle() {
-    return watermarks.stream().anyMatch(Watermarks::goesIdle);
+    return watermarks.get().stream().anyMatch(Watermarks::goesIdle);
   }
 
   boolean makesWatermarksInASource() {
-    return watermarks.stream().anyMatch(each -> each.inASource && !each.silent);
+    return watermarks.get().stream().anyMatch(each -> each.inASource && !each.silent);
   }
 
   boolean alignsWatermarks() {
-    return watermarks.stream()
+    return watermarks.get().stream()
         .anyMatch(each -> each.inASource && each.strategy.getAlignmentParameters().isEnabled());
   }
 

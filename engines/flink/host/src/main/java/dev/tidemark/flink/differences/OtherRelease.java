@@ -6,7 +6,6 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Subject;
 import java.util.List;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,23 +22,26 @@ public final class OtherRelease {
   private final boolean hasSql;
   private final List<Difference> differences;
 
+  /** The host's bugs that the job can meet, and that production may have too. */
+  private final List<Difference> shared;
+
   /**
    * @param deployed as the spec names it
    * @param hasSql whether a planner made some of the job's operators
-   * @param job is asked only if the releases are known to differ
    */
-  public OtherRelease(
-      @Nullable String deployed, String host, boolean hasSql, Supplier<Features> job) {
+  public OtherRelease(@Nullable String deployed, String host, boolean hasSql, Features job) {
     this.deployed = deployed;
     this.host = host;
     this.hasSql = hasSql;
-    List<Difference> all = deployed == null ? List.of() : between(deployed, host);
-    if (all.isEmpty()) {
-      differences = all;
-    } else {
-      Features features = job.get();
-      differences = all.stream().filter(each -> each.bearsOn(features)).toList();
-    }
+    List<Difference> apart = deployed == null ? List.of() : between(deployed, host);
+    Patch running = Patch.first(host);
+    differences = apart.stream().filter(each -> each.bearsOn(job)).toList();
+    // A script's author did not write the operators, and would not think of blaming them.
+    shared =
+        Stream.of(Difference.values())
+            .filter(each -> hasSql && !each.isMendedIn(running) && !apart.contains(each))
+            .filter(each -> each.bearsOn(job))
+            .toList();
   }
 
   static List<Difference> between(String deployed, String host) {
@@ -58,8 +60,8 @@ public final class OtherRelease {
   public void reportAsPrevious(String then, Hazards hazards) {
     if (!host.equals(then)) {
       hazards.trusted(
-          "previous.flink-version",
-          "production's %s saves and restores state as Flink %s does".formatted(then, host));
+          "Flink %s saves and restores state as %s".formatted(then, host),
+          "the previous release ran on Flink " + host);
     }
     if (hasSql && isAnotherMinor(then)) {
       hazards.notModelled(
@@ -72,9 +74,14 @@ public final class OtherRelease {
   public void report(Assume assume, Hazards hazards) {
     if (!host.equals(deployed)) {
       hazards.trusted(
-          "flink-version",
-          "%s acts as Flink %s does"
-              .formatted(deployed == null ? "production's" : "production's " + deployed, host));
+          "%s acts as %s".formatted(deployed == null ? "your Flink" : "Flink " + deployed, host),
+          "trials ran on Flink " + host);
+    }
+    for (Difference each : shared) {
+      hazards.untested(
+          GapKind.FLINKS_OWN_BUG.of(
+              new Subject(Subject.Kind.FLINKS_BUG, each.toString()),
+              "Flink %s %s".formatted(host, each.bug())));
     }
     if (deployed != null && hasSql && isAnotherMinor(deployed)) {
       hazards.notModelled(

@@ -86,6 +86,11 @@ final class Connectors {
   }
 
   Features featuresIn(StreamGraph graph) {
+    boolean inputEnds = sources.values().stream().anyMatch(BoundSource::endsInProduction);
+    return new Features(graph, steps.values(), () -> watermarksIn(graph), inputEnds);
+  }
+
+  private List<Features.Watermarks> watermarksIn(StreamGraph graph) {
     List<Features.Watermarks> watermarks = new ArrayList<>();
     strategies.forEach(
         (id, strategy) -> {
@@ -94,8 +99,7 @@ final class Connectors {
           watermarks.add(
               new Features.Watermarks(strategy, inASource, traits.silent(), traits.goesIdle()));
         });
-    boolean inputEnds = sources.values().stream().anyMatch(BoundSource::endsInProduction);
-    return new Features(graph, steps.values(), watermarks, inputEnds);
+    return watermarks;
   }
 
   /** Whether Flink added a node as it expanded a sink: a committer, or a step before or after. */

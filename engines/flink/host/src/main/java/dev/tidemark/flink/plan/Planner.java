@@ -114,7 +114,7 @@ public final class Planner {
             spec.pipeline().flinkVersion(),
             EnvironmentInformation.getVersion(),
             operators.getStreamNodes().stream().anyMatch(TableOperators::isPlanned),
-            () -> connectors.featuresIn(operators));
+            connectors.featuresIn(operators));
     OwnSettings own;
     try {
       own = OwnSettings.of(capture.ownOptions(), operators, stubs.replaced(), release);
