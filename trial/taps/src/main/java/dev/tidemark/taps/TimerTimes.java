@@ -30,14 +30,22 @@ public final class TimerTimes {
     if (time == Long.MAX_VALUE || time == previous) {
       return;
     }
-    for (long rest = previous == Long.MAX_VALUE ? 0 : Math.abs(time - previous); rest != 0; ) {
+    // No step is shorter than 1, so most records are spared the divisions.
+    long rest = previous == Long.MAX_VALUE || step == 1 ? 0 : Math.abs(time - previous);
+    while (rest != 0) {
       long divisor = rest;
       rest = step % divisor;
       step = divisor;
     }
     previous = time;
     last = Math.max(last, time);
-    if (time < tooLate && earliest.add(time) && earliest.size() > KEPT) {
+    if (time < tooLate) {
+      keep(time);
+    }
+  }
+
+  private void keep(long time) {
+    if (earliest.add(time) && earliest.size() > KEPT) {
       earliest.pollLast();
       tooLate = earliest.last();
     }

@@ -44,6 +44,11 @@ public final class Lineage {
     return count(lineage) == 1 ? unhash(lineage) : NOT_SINGLE;
   }
 
+  /** The id of a single event. For any other lineage it is as good as a hash. */
+  public long placeOf(long lineage) {
+    return unhash(lineage);
+  }
+
   /** Whether any is a single event of another input. A branch for each would be mispredicted. */
   public boolean anyOutside(int input, long[] lineages, int from, int to) {
     int others = 0;

@@ -69,15 +69,16 @@ final class ArrivalLog {
     System.arraycopy(lineages, from, log, at, to - from);
   }
 
-  /** Makes room for some arrivals at the end, and returns where it starts. */
-  private int extend(TaskMonitor task, long watermark, int arrivals) {
-    if (size + HEADER + arrivals > Math.max(pageLongs, log.length)) {
-      keep(log, size);
-      log = spares.take(pageLongs);
-      size = 0;
-      lastRun = NO_RUN;
+  /** The page that is being filled. */
+  long[] tail() {
+    return log;
+  }
+
+  /** Makes room for some arrivals at the end of the {@link #tail}, and returns where it starts. */
+  int extend(TaskMonitor task, long watermark, int arrivals) {
+    if (size + HEADER + arrivals > log.length) {
+      makeRoom(arrivals);
     }
-    log = LongArrays.grow(log, size + HEADER + arrivals, size);
     long taskAndCuts = (long) task.number << 32 | task.cutsMade;
     if (lastRun == NO_RUN
         || log[lastRun + TASK_AND_CUTS] != taskAndCuts
@@ -91,6 +92,16 @@ final class ArrivalLog {
     log[lastRun + LENGTH] += arrivals;
     size += arrivals;
     return size - arrivals;
+  }
+
+  private void makeRoom(int arrivals) {
+    if (size + HEADER + arrivals > pageLongs) {
+      keep(log, size);
+      log = spares.take(pageLongs);
+      size = 0;
+      lastRun = NO_RUN;
+    }
+    log = LongArrays.grow(log, size + HEADER + arrivals, size);
   }
 
   private void keep(long[] page, int used) {

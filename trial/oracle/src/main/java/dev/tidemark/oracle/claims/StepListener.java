@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.claims;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.taps.Step;
 import dev.tidemark.taps.TaskView;
 
@@ -9,6 +10,7 @@ public interface StepListener {
 
   /** One step of a stage's operator, as a cursor. */
   final class Seen {
+    @Nullable TaskView task;
     public Step step = Step.ARRIVED;
     public int stage;
     public long lineage;

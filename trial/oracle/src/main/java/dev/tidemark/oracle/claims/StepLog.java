@@ -76,12 +76,13 @@ public final class StepLog {
 
   private void add(
       TaskMonitor task, int what, int stage, long a, long b, long c, long d, long watermark) {
-    entry[0] = (long) what << Integer.SIZE | stage;
-    entry[1] = a;
-    entry[2] = b;
-    entry[3] = c;
-    entry[4] = d;
-    log.add(task, entry, 0, WIDTH, watermark);
+    int at = log.extend(task, watermark, WIDTH);
+    long[] page = log.tail();
+    page[at] = (long) what << Integer.SIZE | stage;
+    page[at + 1] = a;
+    page[at + 2] = b;
+    page[at + 3] = c;
+    page[at + 4] = d;
   }
 
   /** From now on, it can {@link #replay}. */
@@ -132,27 +133,41 @@ public final class StepLog {
   private static final class Batch implements ArrivalLog.RunVisitor {
     private static final int MOST = StepListener.MOST_AHEAD;
 
+    /** A read or a shown field, which comes before one of the steps. */
+    private static final class Other {
+      @Nullable TaskView task;
+      long head;
+      long first;
+      long second;
+      int beforeStep;
+    }
+
     private final StepListener listener;
-    private final TaskView[] tasks = new TaskView[MOST];
     private final Seen[] steps = new Seen[MOST];
-
-    /** The first three longs of each entry. */
-    private final long[] heads = new long[3 * MOST];
-
-    private int size;
+    private final Other[] others = new Other[MOST];
     private int stepCount;
+    private int otherCount;
 
     Batch(StepListener listener) {
       this.listener = listener;
       Arrays.setAll(steps, each -> new Seen());
+      Arrays.setAll(others, each -> new Other());
     }
 
     @Override
     public void arrived(TaskView task, long[] entries, int from, int to, long watermark) {
       for (int at = from; at < to; at += WIDTH) {
         int what = (int) (entries[at] >> Integer.SIZE);
-        if (what != READ && what != SHOWN) {
+        if (what == READ || what == SHOWN) {
+          Other other = others[otherCount++];
+          other.task = task;
+          other.head = entries[at];
+          other.first = entries[at + 1];
+          other.second = entries[at + 2];
+          other.beforeStep = stepCount;
+        } else {
           Seen seen = steps[stepCount++];
+          seen.task = task;
           seen.step = STEPS[what];
           seen.stage = (int) entries[at];
           seen.lineage = entries[at + 1];
@@ -161,9 +176,7 @@ public final class StepLog {
           seen.passed = entries[at + 4];
           seen.watermark = watermark;
         }
-        System.arraycopy(entries, at, heads, 3 * size, 3);
-        tasks[size++] = task;
-        if (size == MOST) {
+        if (stepCount + otherCount == MOST) {
           play();
         }
       }
@@ -171,16 +184,25 @@ public final class StepLog {
 
     void play() {
       listener.foresee(steps, stepCount);
-      for (int index = 0, step = 0; index < size; index++) {
-        int at = 3 * index;
-        switch ((int) (heads[at] >> Integer.SIZE)) {
-          case READ -> listener.read(tasks[index], heads[at + 1], (int) heads[at + 2]);
-          case SHOWN -> listener.showed((int) heads[at], (int) heads[at + 1], heads[at + 2]);
-          default -> listener.stepped(tasks[index], steps[step++]);
+      int step = 0;
+      for (int index = 0; index <= otherCount; index++) {
+        for (int end = index < otherCount ? others[index].beforeStep : stepCount; step < end; step++) {
+          listener.stepped(Objects.requireNonNull(steps[step].task), steps[step]);
+        }
+        if (index < otherCount) {
+          play(others[index]);
         }
       }
-      size = 0;
       stepCount = 0;
+      otherCount = 0;
+    }
+
+    private void play(Other other) {
+      if ((int) (other.head >> Integer.SIZE) == READ) {
+        listener.read(Objects.requireNonNull(other.task), other.first, (int) other.second);
+      } else {
+        listener.showed((int) other.head, (int) other.first, other.second);
+      }
     }
   }
 

@@ -4,7 +4,7 @@ import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.ledger.Need;
-import dev.tidemark.oracle.model.KeyedRows;
+import dev.tidemark.oracle.model.PagedSet;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.StageCode;
@@ -14,41 +14,34 @@ import java.util.Objects;
 /** The first record with each id goes on, and every other goes to the stream of duplicates. */
 final class DeduplicationRule extends HoldingRule {
   private final int[] id;
-  private final KeyedRows seen;
+  private final PagedSet seen;
   private final Readers duplicates;
 
   DeduplicationRule(StageCode code, Wiring wiring) {
     super(code, wiring);
     id = Objects.requireNonNull(code.key());
-    seen = new KeyedRows(1, 1, wiring.spill);
+    seen = new PagedSet(wiring.spill);
     duplicates = wiring.stream(name + Graph.DUPLICATES);
   }
 
   @Override
-  void foreseeByValues(Seen next) {
-    if (next.step == Step.ARRIVED) {
-      seen.foresee(inlet.awaited.likelyKey(next.lineage, id), 0);
+  void foresee(Seen next, InFlight.Waiting likely) {
+    long[] values = likely.record.values();
+    if (next.step == Step.ARRIVED && likely.is(inlet.awaited, next.lineage) && values != null) {
+      seen.foresee(Keys.of(values, id));
     }
   }
 
   @Override
   Route arrived(Seen arrival) {
     TrueRecord record = inlet.take(arrival, any -> true);
-    if (!inlet.allowed() || record.values() == null || isFirst(Keys.of(record.values(), id))) {
+    if (!inlet.allowed() || record.values() == null || seen.add(Keys.of(record.values(), id))) {
       hold(record, arrival);
       return inlet.allowed() ? Route.TAKEN : Route.FILTERED;
     }
     duplicates.offer(record, Need.OWED, name);
     drop(record, arrival);
     return Route.FILTERED;
-  }
-
-  private boolean isFirst(long key) {
-    boolean first = seen.find(key) == KeyedRows.NONE;
-    if (first) {
-      seen.insert(key);
-    }
-    return first;
   }
 
   @Override

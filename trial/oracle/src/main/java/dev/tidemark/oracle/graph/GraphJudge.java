@@ -203,6 +203,7 @@ public final class GraphJudge implements Judge {
     run.beginEpoch(forgetBefore);
     outputs.values().forEach(output -> output.open.entries.beginEpoch(forgetBefore));
 
+    ledger.timeline.beginPlaying();
     long passed = monitor.checkpointCompleted(checkpoint, run).passed();
     ledger.checkpointCompleted(checkpoint, eventTime(passed), Long.MIN_VALUE);
     for (int stage = 0; stage < run.stages(); stage++) {

@@ -30,7 +30,10 @@ final class GraphRun implements StepListener {
 
   private final Rule[] rules;
   private final boolean[] takesEvents;
-  private final @Nullable String[] chains;
+
+  /** By stage, the task that took its last step. */
+  private final @Nullable TaskView[] lastTasks;
+
   private final Map<String, Readers> deadLetters = new HashMap<>();
   private final Sources sources;
 
@@ -54,7 +57,7 @@ final class GraphRun implements StepListener {
             spill,
             contract.outputs().keySet().stream().anyMatch(contract::upsertsSessions));
     rules = wiring.rules.toArray(Rule[]::new);
-    chains = new String[rules.length];
+    lastTasks = new TaskView[rules.length];
     takesEvents = new boolean[rules.length];
     for (int stage = 0; stage < rules.length; stage++) {
       takesEvents[stage] =
@@ -90,6 +93,7 @@ final class GraphRun implements StepListener {
   void addOutput(String name, Reader reader) {
     String stream = wiring.graph.outputs().get(name);
     (stream == null ? deadLetters(name) : wiring.stream(stream)).add(reader);
+    wiring.rules.forEach(Rule::findOutputs);
   }
 
   @Override
@@ -97,15 +101,7 @@ final class GraphRun implements StepListener {
     for (int index = 0; index < count; index++) {
       rules[steps[index].stage].foresee(steps[index]);
     }
-    for (int index = 0; index < count; index++) {
-      rules[steps[index].stage].foreseeRecord(steps[index]);
-    }
-    wiring.ahead.fetch();
-    for (int index = 0; index < count; index++) {
-      if (rules[steps[index].stage] instanceof HoldingRule rule) {
-        rule.foreseeByValues(steps[index]);
-      }
-    }
+    wiring.atHand.foresee(steps, count, rules);
     wiring.spill.foresight.fetch();
   }
 
@@ -115,9 +111,12 @@ final class GraphRun implements StepListener {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public void stepped(TaskView task, Seen seen) {
     Rule rule = rules[seen.stage];
-    chains[seen.stage] = task.stageName();
+    if (lastTasks[seen.stage] != task) {
+      lastTasks[seen.stage] = task;
+    }
     wiring.step.stepped(task, seen);
     if (seen.step.isArrival()) {
       copies.arrived(seen.lineage);
@@ -151,7 +150,8 @@ final class GraphRun implements StepListener {
 
   /** The name of the tasks that run a stage, once it has taken a step. */
   @Nullable String chainOf(int stage) {
-    return chains[stage];
+    TaskView task = lastTasks[stage];
+    return task == null ? null : task.stageName();
   }
 
   void beginEpoch(int forgetBefore) {

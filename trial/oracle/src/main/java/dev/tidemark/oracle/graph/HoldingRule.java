@@ -47,21 +47,10 @@ abstract class HoldingRule extends Rule {
   @Override
   final void foresee(Seen next) {
     super.foresee(next);
-    if (next.step == Step.ARRIVED || next.step == Step.EMITTED) {
+    if (next.step == Step.EMITTED) {
       held.foresee(next.lineage);
     }
   }
-
-  @Override
-  final void foreseeRecord(Seen next) {
-    super.foreseeRecord(next);
-    if (next.step == Step.EMITTED) {
-      held.foreseeTaking(next.lineage);
-    }
-  }
-
-  /** The same once that is fetched, for what the step's record will be looked up by. */
-  abstract void foreseeByValues(Seen next);
 
   /** The operator emits a record that it must. */
   abstract void released(TrueRecord record, Seen emission);

@@ -3,7 +3,6 @@ package dev.tidemark.oracle.graph;
 import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.Need;
-import dev.tidemark.oracle.model.ByLineage;
 import dev.tidemark.taps.Invariant;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -14,96 +13,85 @@ import org.jspecify.annotations.Nullable;
  * many, are put down as {@link Awaited} rows, which spill.
  */
 final class InFlight {
-  private static final int MOST_AT_HAND = 1 << 15;
-
   /** A record with its {@link Expected} terms, and what {@link Awaited#put} takes. */
   static final class Waiting {
+    final InFlight owner;
+    final long lineage;
     final TrueRecord record;
     final Need need;
     final String stage;
     final int note;
     final long due;
     final long rank;
+    final long serial;
     private final int epoch;
-    private final long serial;
 
     /** The one with the same lineage that was made next. */
     @Nullable Waiting next;
 
+    /** The next in its bucket of the {@link RecordsAtHand}. */
+    @Nullable Waiting below;
+
     private Waiting(
-        TrueRecord record, Need need, Expected terms, String stage, int note, long serial) {
+        InFlight owner,
+        TrueRecord record,
+        Need need,
+        Expected terms,
+        String stage,
+        int note,
+        long serial) {
+      this.owner = owner;
       this.record = record;
       this.need = need;
       this.stage = stage;
       this.note = note;
       this.serial = serial;
+      lineage = record.lineage();
       due = need.hasADeadline() ? terms.due : Expected.NEVER_DUE;
       rank = terms.rank;
       epoch = terms.epoch;
     }
+
+    @SuppressWarnings("ReferenceEquality")
+    boolean is(InFlight someones, long wanted) {
+      return lineage == wanted && owner == someones;
+    }
+
+    Waiting last() {
+      Waiting last = this;
+      while (last.next != null) {
+        last = last.next;
+      }
+      return last;
+    }
   }
 
   final RecordColumns columns;
-  private final ByLineage<Waiting> atHand;
-
-  /** The one that was added last, and is not yet at hand. A chained operator takes it at once. */
-  private @Nullable Waiting newest;
-
-  private int size;
-  private final int mostAtHand;
-  private final RecordsAhead ahead;
+  private final RecordsAtHand atHand;
   private final Awaited rows;
   private final Entries entries;
   private final Expected cursor = new Expected();
 
+  /** Those at hand and those that were put down. */
+  private int size;
+
   InFlight(RecordColumns columns, Wiring wiring) {
     this.columns = columns;
-    ahead = wiring.ahead;
-    atHand = new ByLineage<>(wiring.inputs, !columns.hasTotals());
-    mostAtHand = Math.min(MOST_AT_HAND, wiring.spill.recentRows);
+    atHand = wiring.atHand;
     rows = new Awaited(columns, wiring.spill);
     entries = rows.entries;
   }
 
   void add(TrueRecord record, Need need, Expected terms, String stage, int note) {
-    shelveNewest();
-    if (atHand.size() >= mostAtHand) {
-      putDown();
-    }
+    atHand.makeRoom();
     size++;
-    newest = new Waiting(record, need, terms, stage, note, entries.nextSerial());
-  }
-
-  private void shelveNewest() {
-    Waiting added = newest;
-    newest = null;
-    Waiting earlier = added == null ? null : atHand.swap(added.record.lineage(), added);
-    if (earlier != null) {
-      lastAfter(earlier).next = added;
-      atHand.swap(earlier.record.lineage(), earlier);
-    }
-  }
-
-  private static Waiting lastAfter(Waiting first) {
-    Waiting last = first;
-    while (last.next != null) {
-      last = last.next;
-    }
-    return last;
+    atHand.add(new Waiting(this, record, need, terms, stage, note, entries.nextSerial()));
   }
 
   /** Takes all that have a lineage, and gives the first. {@link #keepAllBut} returns the others. */
   @Nullable Waiting take(long lineage) {
-    Waiting newer = atHand.size() == 0 ? null : atHand.swap(lineage, null);
-    if (newest != null && newest.record.lineage() == lineage) {
-      if (newer == null) {
-        newer = newest;
-      } else {
-        lastAfter(newer).next = newest;
-      }
-      newest = null;
-    }
-    int entry = entries.first(lineage);
+    Waiting newer = atHand.take(this, lineage);
+    int entry = entries.size() == 0 ? Entries.NONE : entries.first(lineage);
     return entry == Entries.NONE ? newer : pickUp(entry, newer);
   }
 
@@ -125,6 +113,7 @@ final class InFlight {
 
   private Waiting read(int entry) {
     return new Waiting(
+        this,
         rows.record(entry),
         entries.need(entry),
         entries.terms(entry),
@@ -135,6 +124,12 @@ final class InFlight {
 
   void keepAllBut(Waiting first, Waiting chosen) {
     size--;
+    if (first.next != null) {
+      keepOthers(first, chosen);
+    }
+  }
+
+  private void keepOthers(Waiting first, Waiting chosen) {
     for (Waiting each = first; each.next != null; each = each.next) {
       if (each.next.equals(chosen)) {
         each.next = chosen.next;
@@ -143,7 +138,7 @@ final class InFlight {
     }
     Waiting rest = first.equals(chosen) ? first.next : first;
     if (rest != null) {
-      atHand.swap(rest.record.lineage(), rest);
+      atHand.add(rest);
     }
   }
 
@@ -153,39 +148,29 @@ final class InFlight {
     return cursor;
   }
 
-  /** A guess, for the cache, at the key of the record with a lineage. */
-  long likelyKey(long lineage, int[] places) {
-    Waiting waiting = atHand.get(lineage);
-    long[] values = waiting == null ? null : waiting.record.values();
-    return values == null ? 0 : Keys.of(values, places);
-  }
-
-  /** Says that a record will be added or taken. */
+  /** Says that a record will be taken, as a hint for the cache. */
   void foresee(long lineage) {
-    atHand.fetch(lineage);
-  }
-
-  /** The same once that is fetched, for one that will be taken. */
-  void foreseeTaking(long lineage) {
-    ahead.add(atHand, lineage);
     entries.foresee(lineage);
   }
 
-  private void putDown() {
-    shelveNewest();
-    atHand.drain(
-        first -> {
-          for (Waiting each = first; each != null; each = each.next) {
-            int entry = entries.add(each.record.lineage(), each.need, termsOf(each), each.serial);
-            rows.put(entry, each.record, each.stage, each.note);
-          }
-        });
+  /** Keeps as rows a record that was at hand, and those that follow it. */
+  void putDown(Waiting first) {
+    for (Waiting each = first; each != null; each = each.next) {
+      int entry = entries.add(each.lineage, each.need, termsOf(each), each.serial);
+      rows.put(entry, each.record, each.stage, each.note);
+    }
+  }
+
+  private void putDownAll() {
+    if (entries.size() < size) {
+      atHand.putDown(this::equals);
+    }
     Invariant.check(entries.size() == size, "a record waits until it is taken", size);
   }
 
   /** As {@link Entries#beginEpoch}. */
   void beginEpoch(int forgetBefore) {
-    putDown();
+    putDownAll();
     entries.beginEpoch(forgetBefore);
     size = entries.size();
   }
@@ -196,7 +181,7 @@ final class InFlight {
 
   /** In the order in which they were made. */
   Iterable<Waiting> owed() {
-    putDown();
+    putDownAll();
     return () -> IntStream.of(entries.owed()).mapToObj(this::read).iterator();
   }
 }

@@ -62,13 +62,8 @@ final class Inlet {
       }
 
       @Override
-      public void foresee(long lineage) {
-        awaited.foresee(lineage);
-      }
-
-      @Override
       public void offer(TrueRecord record, Need wanted, String stage) {
-        awaited.add(record, wanted, step.predict(record), stage, place);
+        awaited.add(record, wanted, step.predictUnordered(record), stage, place);
         deadline.expects(record.time());
       }
     };

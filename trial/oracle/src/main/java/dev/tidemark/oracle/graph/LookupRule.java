@@ -47,9 +47,10 @@ final class LookupRule extends HoldingRule {
   }
 
   @Override
-  void foreseeByValues(Seen next) {
-    if (next.step == Step.EMITTED) {
-      partners.lists.foresee(held.likelyKey(next.lineage, key));
+  void foresee(Seen next, InFlight.Waiting likely) {
+    long[] values = likely.record.values();
+    if (next.step == Step.EMITTED && likely.is(held, next.lineage) && values != null) {
+      partners.lists.foresee(Keys.of(values, key));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
+import java.util.List;
 import dev.tidemark.oracle.ledger.Need;
 
 /** A stage or an output, as a stream that it reads sees it. */
@@ -17,8 +19,8 @@ interface Reader {
    */
   default void withdraw(TrueRecord.Total update, Need need, long lineage) {}
 
-  /** Says that it will be offered a record, as a hint for the cache. */
-  default void foresee(long lineage) {}
+  /** Adds the tables in which an offered record may wait for its row, for hints to the cache. */
+  default void listOutputs(List<Entries> outputs) {}
 
   /** Whether this record, if it were offered, would be owed to some operator or output. */
   default boolean wants(TrueRecord record) {

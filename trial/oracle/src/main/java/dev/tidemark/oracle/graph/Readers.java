@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
+import java.util.List;
 import dev.tidemark.oracle.ledger.Need;
 import java.util.stream.Stream;
 
@@ -16,9 +18,9 @@ final class Readers implements Reader {
   }
 
   @Override
-  public void foresee(long lineage) {
+  public void listOutputs(List<Entries> outputs) {
     for (Reader reader : all) {
-      reader.foresee(lineage);
+      reader.listOutputs(outputs);
     }
   }
 

@@ -1,5 +1,8 @@
 package dev.tidemark.oracle.graph;
 
+import java.util.ArrayList;
+import dev.tidemark.oracle.ledger.Entries;
+import java.util.List;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.graph.TrueRecord.Suspect;
 import dev.tidemark.oracle.ledger.Need;
@@ -25,6 +28,7 @@ abstract class Rule {
   final StageOutlet outlet;
   final JobFields jobFields;
   private final Readers stream;
+  private Entries[] outputs = {};
 
   Rule(StageCode code, Wiring wiring) {
     this.code = code;
@@ -37,21 +41,26 @@ abstract class Rule {
     jobFields = new JobFields(this, wiring.values);
   }
 
+  /** Call it whenever an output has been added. */
+  final void findOutputs() {
+    List<Entries> all = new ArrayList<>();
+    stream.listOutputs(all);
+    outputs = all.toArray(Entries[]::new);
+  }
+
   /** Says what a step will look up, as a hint for the cache. */
   void foresee(Seen next) {
     if (next.step == Step.ARRIVED) {
       inlet.awaited.foresee(next.lineage);
     } else if (next.step == Step.EMITTED) {
-      stream.foresee(next.lineage);
+      for (Entries output : outputs) {
+        output.foresee(next.lineage);
+      }
     }
   }
 
-  /** The same once that is fetched, for the record that it will take. */
-  void foreseeRecord(Seen next) {
-    if (next.step == Step.ARRIVED) {
-      inlet.awaited.foreseeTaking(next.lineage);
-    }
-  }
+  /** The same for what goes by the values of its record, which may or may not be this one. */
+  void foresee(Seen next, InFlight.Waiting likely) {}
 
   abstract Route arrived(Seen arrival);
 

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
+import java.util.List;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.Projection;
@@ -68,8 +70,8 @@ final class StageOutlet implements Reader {
   }
 
   @Override
-  public void foresee(long lineage) {
-    stream.foresee(lineage);
+  public void listOutputs(List<Entries> outputs) {
+    stream.listOutputs(outputs);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.Timeline;
@@ -14,7 +15,16 @@ import dev.tidemark.workload.EventIds;
 final class StepInHand {
   private final Timeline timeline;
   private final Expected terms = new Expected();
-  private long lane;
+
+  // What its lane is made of. Few steps make a row, so that is mixed only when it is needed.
+  private @Nullable TaskView task;
+  private int stage;
+  private long key;
+
+  /** Whether the lane is that of the step. Otherwise it is {@link #otherLane}. */
+  private boolean onOwnLane = true;
+
+  private long otherLane;
   private long rank;
   private long watermark;
 
@@ -27,7 +37,9 @@ final class StepInHand {
 
   void read(long id, long time) {
     newestRead = Math.max(newestRead, time);
-    next(Keys.mix(-1, id - EventIds.offset(id)), newestRead);
+    task = null;
+    key = id - EventIds.offset(id);
+    next(newestRead);
   }
 
   /** Of the operator that takes the step. No later operator's is higher. */
@@ -39,18 +51,28 @@ final class StepInHand {
     return newestRead;
   }
 
-  void stepped(TaskView task, Seen seen) {
-    next(Keys.mix(Keys.mix(seen.stage, task.subtask()), seen.key), seen.watermark);
+  void stepped(TaskView taker, Seen seen) {
+    task = taker;
+    stage = seen.stage;
+    key = seen.key;
+    next(seen.watermark);
   }
 
-  private void next(long way, long met) {
-    lane = way;
+  private void next(long met) {
     watermark = met;
     rank++;
   }
 
+  private long lane() {
+    if (!onOwnLane) {
+      return otherLane;
+    }
+    return Keys.mix(task == null ? -1 : Keys.mix(stage, task.subtask()), key);
+  }
+
   /** The streams of a union are ways of their own. */
   void onBranch(int branch, Runnable offer) {
+    long lane = lane();
     on(lane == Expected.UNORDERED ? lane : Keys.mix(Keys.mix(lane, branch), 0), watermark, offer);
   }
 
@@ -60,19 +82,27 @@ final class StepInHand {
   }
 
   private void on(long way, long met, Runnable offer) {
-    long ownLane = lane;
+    boolean wasOnOwnLane = onOwnLane;
+    long laneBefore = otherLane;
     long ownWatermark = watermark;
-    lane = way;
+    onOwnLane = false;
+    otherLane = way;
     watermark = met;
     offer.run();
-    lane = ownLane;
+    onOwnLane = wasOnOwnLane;
+    otherLane = laneBefore;
     watermark = ownWatermark;
   }
 
   /** For a record that this step makes. It is valid until the next call. */
   Expected predict(TrueRecord record) {
+    predictUnordered(record).lane = lane();
+    return terms;
+  }
+
+  /** The same for a record that goes to an operator, where no order is checked. */
+  Expected predictUnordered(TrueRecord record) {
     terms.of(record.time(), Math.max(record.time(), watermark), timeline.playing());
-    terms.lane = lane;
     terms.rank = rank;
     return terms;
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
+import java.util.List;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Account;
 import dev.tidemark.oracle.ledger.Expected;
@@ -134,8 +136,8 @@ final class StreamCheck implements Predictions, Reader {
   }
 
   @Override
-  public void foresee(long lineage) {
-    open.entries.foresee(lineage);
+  public void listOutputs(List<Entries> outputs) {
+    outputs.add(open.entries);
   }
 
   @Override

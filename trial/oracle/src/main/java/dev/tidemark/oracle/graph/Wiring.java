@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import dev.tidemark.oracle.ledger.Entries;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
 import dev.tidemark.oracle.ledger.Ledger;
@@ -32,7 +33,7 @@ final class Wiring {
   final Inputs inputs;
   final Ledger ledger;
   final StepInHand step;
-  final RecordsAhead ahead = new RecordsAhead();
+  final RecordsAtHand atHand;
 
   /** Whether an upsert must remove merged sessions, so that records say which they stand for. */
   final boolean followsSessions;
@@ -57,6 +58,7 @@ final class Wiring {
     this.followsSessions = followsSessions;
     this.ledger = ledger;
     step = new StepInHand(ledger.timeline);
+    atHand = new RecordsAtHand(inputs, spill);
     this.spill = spill;
     this.inputs = inputs;
     this.values = values;
@@ -172,8 +174,8 @@ final class Wiring {
     }
 
     @Override
-    public void foresee(long lineage) {
-      next.foresee(lineage);
+    public void listOutputs(List<Entries> outputs) {
+      next.listOutputs(outputs);
     }
 
     private long[] picked(long[] all) {

@@ -7,8 +7,8 @@ import dev.tidemark.oracle.findings.Words;
 import dev.tidemark.spec.text.Quantities;
 import dev.tidemark.taps.Stretch;
 import dev.tidemark.taps.TimerTimes;
-import it.unimi.dsi.fastutil.ints.Int2LongMap;
-import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -68,7 +68,7 @@ public final class Deadline {
   private long graceMillis = Long.MAX_VALUE;
 
   /** By the last checkpoint that they missed, the latest time of any rows. */
-  private final Int2LongMap newest = new Int2LongOpenHashMap();
+  private long[] newest = LongArrays.EMPTY_ARRAY;
 
   /** Of the rows that came after the end: by their epoch, the earliest that one was due. */
   private final NavigableMap<Integer, Long> afterTheEnd = new TreeMap<>();
@@ -108,7 +108,7 @@ public final class Deadline {
 
   /** A stage has taken or emitted the record, in the steps that are being played. */
   public void met(Expected record) {
-    met(record, timeline.epoch(), timeline.epoch() - 1, timeline.isEnding());
+    met(record, timeline.epoch(), timeline.epoch() - 1, timeline.playsTheEnd());
   }
 
   private boolean met(Expected row, int missed, int checkpoints, boolean ended) {
@@ -116,10 +116,21 @@ public final class Deadline {
     if (row.due == Expected.NEVER_DUE) {
       return false;
     }
+    if (missed >= newest.length) {
+      int known = newest.length;
+      newest = LongArrays.grow(newest, missed + 1);
+      Arrays.fill(newest, known, newest.length, Long.MIN_VALUE);
+    }
+    newest[missed] = Math.max(newest[missed], row.time);
+    // Most records go on before any checkpoint has come.
+    return (ended || row.epoch <= missed || row.epoch < firstInTime(checkpoints))
+        && metLate(row, missed, checkpoints, ended);
+  }
+
+  private boolean metLate(Expected row, int missed, int checkpoints, boolean ended) {
     if (ended) {
       afterTheEnd.merge(row.epoch, row.due, Math::min);
     }
-    newest.mergeLong(missed, row.time, Math::max);
     long waited = missed < row.epoch ? 0 : waited(row.due, missed);
     if (waited > longestWaitMillis) {
       longestWaitMillis = waited;
@@ -275,11 +286,11 @@ public final class Deadline {
   private boolean allHaveWaited(long millis) {
     return longestWaitMillis >= millis
         && (knowsAllTimes
-            || newest.int2LongEntrySet().stream()
+            || IntStream.range(0, newest.length)
                 .noneMatch(
-                    rows -> {
-                      long then = timeline.passedInTime(rows.getIntKey() + 1);
-                      return then != Long.MIN_VALUE && then - millis < rows.getLongValue();
+                    missed -> {
+                      long then = timeline.passedInTime(missed + 1);
+                      return then != Long.MIN_VALUE && then - millis < newest[missed];
                     }));
   }
 

@@ -35,6 +35,8 @@ public final class Timeline {
   private final BitSet rescaledAfter = new BitSet();
 
   private LongSupplier clock = () -> 0;
+  private boolean playsTheEnd;
+  private int completed;
 
   Timeline(long endMillis) {
     this.endMillis = endMillis;
@@ -52,6 +54,7 @@ public final class Timeline {
     Invariant.check(at(epoch()).id != Long.MAX_VALUE, "no checkpoint follows the last", id);
     Invariant.check(at(epoch()).atMillis <= nowMillis(), "checkpoints complete in order", id);
     checkpoints.add(new Checkpoint(id, clock.getAsLong(), passed, highest));
+    completed++;
   }
 
   public long nowMillis() {
@@ -64,8 +67,14 @@ public final class Timeline {
     clock = () -> nowMillis;
   }
 
-  boolean isEnding() {
-    return clock.getAsLong() >= endMillis;
+  /** The steps that a checkpoint covers are played next, all at this one moment. */
+  public void beginPlaying() {
+    playsTheEnd = clock.getAsLong() >= endMillis;
+  }
+
+  /** Whether the input had begun to end by then. */
+  boolean playsTheEnd() {
+    return playsTheEnd;
   }
 
   /** The epoch of the steps that are being played, whose checkpoint is added after them. */
@@ -75,7 +84,7 @@ public final class Timeline {
 
   /** How many checkpoints are complete. */
   public int epoch() {
-    return checkpoints.size() - 1;
+    return completed;
   }
 
   Checkpoint at(int epoch) {
