@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Style;
 import dev.tidemark.workload.format.Row;
@@ -36,7 +37,11 @@ final class RowCells {
       return false;
     }
     for (int cell : recordCells) {
-      row.setFromRecord(cell, envelope == null ? null : envelope.field(cells.get(cell).name()));
+      String name = cells.get(cell).name();
+      byte[] key = envelope == null || envelope.isTableRow() ? null : envelope.key();
+      if (key == null || !name.equals(RecordFields.KEY) || !row.setFromAscii(cell, key)) {
+        row.setFromRecord(cell, envelope == null ? null : envelope.field(name));
+      }
     }
     row.unspell();
     return true;

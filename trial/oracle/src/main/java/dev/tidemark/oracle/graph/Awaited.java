@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.model.Spill;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -57,6 +58,11 @@ final class Awaited {
     return kept != null
         ? kept
         : columns.read(entries.read(entry), entries.valuesAt(entry) + RECORD);
+  }
+
+  /** Those of its {@link #record}. */
+  long @Nullable [] values(int entry) {
+    return columns.values(entries.read(entry), entries.valuesAt(entry) + RECORD);
   }
 
   String stage(int entry) {

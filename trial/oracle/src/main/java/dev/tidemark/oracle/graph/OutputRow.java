@@ -66,7 +66,11 @@ final class OutputRow {
   }
 
   boolean agrees(TrueRecord record) {
-    return fields == null || record.values() == null || fields.firstDifference(record.values()) < 0;
+    return agrees(record.values());
+  }
+
+  boolean agrees(long @Nullable [] values) {
+    return fields == null || values == null || fields.firstDifference(values) < 0;
   }
 
   /** In how many fields it differs. A total with its updates added counts as none. */

@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.graph;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Layout;
@@ -87,14 +88,17 @@ final class RecordColumns {
   }
 
   TrueRecord read(long[] page, int at) {
-    long shape = page[at + SHAPE];
-    int window = (int) (shape >> 1) - 1;
+    int window = (int) (page[at + SHAPE] >> 1) - 1;
     return new TrueRecord(
         page[at + LINEAGE],
         page[at + TIME],
-        (shape & 1) == 0 ? null : Arrays.copyOfRange(page, at + VALUES, at + totalAt),
+        values(page, at),
         window < 0 ? null : total((WindowRule) rules.get(window), page, at + totalAt),
         null);
+  }
+
+  long @Nullable [] values(long[] page, int at) {
+    return (page[at + SHAPE] & 1) == 0 ? null : Arrays.copyOfRange(page, at + VALUES, at + totalAt);
   }
 
   private static Total total(WindowRule window, long[] page, int at) {

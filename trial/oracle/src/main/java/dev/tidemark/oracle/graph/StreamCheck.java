@@ -179,7 +179,7 @@ final class StreamCheck implements Predictions, Reader {
 
   @Override
   public boolean agrees(int entry, Rows rows) {
-    return row.agrees(awaited.record(entry));
+    return row.agrees(awaited.values(entry));
   }
 
   @Override

@@ -225,8 +225,26 @@ public final class Program {
     return result;
   }
 
-  private static long divide(long dividend, long divisor, RoundingMode mode) {
-    return BigDecimal.valueOf(dividend).divide(BigDecimal.valueOf(divisor), mode).longValueExact();
+  /** Neither number is the least long, so nothing here can overflow. */
+  static long divide(long dividend, long divisor, RoundingMode mode) {
+    long quotient = dividend / divisor;
+    long rest = Math.abs(dividend - quotient * divisor);
+    long lacking = Math.abs(divisor) - rest;
+    long sign = (dividend ^ divisor) >> (Long.SIZE - 1) | 1;
+    // The quotient moves away from zero if the rest is above this.
+    long limit =
+        switch (mode) {
+          case UP -> 0;
+          case DOWN -> rest;
+          case CEILING -> sign > 0 ? 0 : rest;
+          case FLOOR -> sign < 0 ? 0 : rest;
+          case HALF_UP -> lacking - 1;
+          case HALF_DOWN -> lacking;
+          case HALF_EVEN -> lacking - (quotient & 1);
+          case UNNECESSARY -> throw new IllegalArgumentException("no formula rounds by " + mode);
+        };
+    // A branch here would be mispredicted for every other record.
+    return quotient + (sign & (limit - rest) >> (Long.SIZE - 1));
   }
 
   static RoundingMode modeOf(long ordinal) {

@@ -24,6 +24,9 @@ final class AvroWriter implements RecordWriter {
   /** For a decimal, which is the product of two longs. */
   private static final int DECIMAL_BYTES = 16;
 
+  /** Avro doubles a length, and has seven bits of it in a byte. */
+  private static final int LEAST_OF_TWO_BYTES = 64;
+
   private static final int NULL_ODDS = 8;
 
   /**
@@ -178,7 +181,7 @@ final class AvroWriter implements RecordWriter {
       case TIMESTAMP ->
           Varints.write(
               source.unscaled(value) + source.fineUnits(values, source.mapping.scale()), into, at);
-      case DECIMAL -> writeDecimal(source.digits(value), column, into, at);
+      case DECIMAL -> writeDecimal(source, value, column, into, at);
       case FLOAT ->
           writeWord(Float.floatToIntBits((float) source.floating(value)), Float.BYTES, into, at);
       case DOUBLE ->
@@ -195,12 +198,28 @@ final class AvroWriter implements RecordWriter {
     return at + bytes;
   }
 
-  /** The length comes first, so the text is written further on and then moved up to it. */
+  /** The length comes first, and mostly takes one byte. If not, the text is moved on. */
   private static int writeString(Source source, long value, byte[] into, int at) {
-    int length = source.writeText(value, into, at + Varints.ROOM) - (at + Varints.ROOM);
+    int end = source.writeText(value, into, at + 1);
+    int length = end - (at + 1);
+    if (length < LEAST_OF_TWO_BYTES) {
+      into[at] = (byte) (2 * length);
+      return end;
+    }
+    System.arraycopy(into, at + 1, into, at + Varints.ROOM, length);
     int start = Varints.write(length, into, at);
     System.arraycopy(into, at + Varints.ROOM, into, start, length);
     return start + length;
+  }
+
+  private static int writeDecimal(Source source, long value, Column column, byte[] into, int at) {
+    if (!source.keepsDigits() || column.schema().getType() == Schema.Type.FIXED) {
+      return writeDecimal(source.digits(value), column, into, at);
+    }
+    // As in BigInteger, it has the fewest bytes that also hold its sign.
+    int length = (Long.SIZE - Long.numberOfLeadingZeros(value ^ value >> (Long.SIZE - 1))) / Byte.SIZE + 1;
+    into[at] = (byte) (2 * length);
+    return writeWord(Long.reverseBytes(value << (Long.SIZE - length * Byte.SIZE)), length, into, at + 1);
   }
 
   private static int writeDecimal(BigInteger unscaled, Column column, byte[] into, int at) {

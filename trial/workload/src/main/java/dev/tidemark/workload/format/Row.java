@@ -122,9 +122,25 @@ public final class Row {
     }
   }
 
+  /** The same from the bytes of a key. It returns false, and does nothing, unless they are ASCII. */
+  public boolean setFromAscii(int cell, byte[] key) {
+    int bits = 0;
+    for (byte each : key) {
+      bits |= each;
+    }
+    if (bits < 0 || inSeconds[cell]) {
+      return false;
+    }
+    setText(cell, key, 0, key.length);
+    return true;
+  }
+
   /** Turns the cells that are spelled as text or seconds into the values that they stand for. */
   public void unspell() {
     for (Spelling spelling : spellings) {
+      if (spelling.keepsText() && forms[first + spelling.cell()] == TEXT) {
+        continue;
+      }
       Object actual = actual(spelling.cell());
       if (actual != null) {
         set(spelling.cell(), spelling.read(actual));
@@ -277,6 +293,10 @@ public final class Row {
 
   /** Sets a cell from an object. One that no form holds is kept as text, and equals no number. */
   void set(int cell, @Nullable Object value) {
+    if (value instanceof Long whole && whole != NULL) {
+      setExact(cell, whole, 0);
+      return;
+    }
     BigDecimal decimal = Boxing.decimal(value);
     int scale = decimal == null ? 0 : Math.max(0, decimal.stripTrailingZeros().scale());
     long unscaled =

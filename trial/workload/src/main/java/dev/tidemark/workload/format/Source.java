@@ -80,6 +80,11 @@ final class Source {
     return BigInteger.valueOf(value / mapping.per()).multiply(BigInteger.valueOf(mapping.times()));
   }
 
+  /** Whether its {@link #digits} are the value itself. */
+  boolean keepsDigits() {
+    return mapping.per() == 1 && mapping.times() == 1;
+  }
+
   long unscaled(long value) {
     if (isDouble) {
       return (long) floating(value);

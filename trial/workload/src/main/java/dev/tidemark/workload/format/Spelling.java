@@ -36,6 +36,11 @@ final class Spelling {
     return form;
   }
 
+  /** Whether a text means just itself. */
+  boolean keepsText() {
+    return kind == Kind.TEXT && formatter == null && form != Style.Form.SECONDS;
+  }
+
   /** The value that is meant. A misspelled one stays text, which equals no number. */
   Object read(Object written) {
     if (!written.equals(lastWritten)) {
