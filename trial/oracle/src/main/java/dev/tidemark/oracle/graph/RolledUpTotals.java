@@ -36,6 +36,11 @@ final class RolledUpTotals {
     totals = new KeyedRows(1, KEPT_UNTIL + 1, spill);
   }
 
+  /** As {@link KeyedRows#foresee}. */
+  void foresee(Total total) {
+    totals.foresee(total.id(), 0);
+  }
+
   /**
    * A total was added to some windows of the roll-up.
    *

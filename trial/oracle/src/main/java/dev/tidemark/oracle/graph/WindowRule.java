@@ -110,6 +110,13 @@ final class WindowRule extends Rule {
   }
 
   @Override
+  void foresee(Seen next, InFlight.Waiting likely) {
+    if (rolledUp != null && next.step == Step.ARRIVED && likely.record.total() != null) {
+      rolledUp.foresee(likely.record.total());
+    }
+  }
+
+  @Override
   Route arrived(Seen arrival) {
     settle();
     long jobKey = arrival.key;

@@ -31,9 +31,17 @@ public final class WriteLog {
   /** The batch knows each row by its number in this log. */
   public void add(Batch batch, Rows rows, int index) {
     Write write = cursor.of(batch, size(), rows, index);
-    inTable.set(size(), write.inTable);
-    afterTheEnd.set(size(), !write.beforeTheEnd);
-    columns.append(write.sequence, write.key, write.partition);
+    if (write.inTable) {
+      inTable.set(size());
+    }
+    if (!write.beforeTheEnd) {
+      afterTheEnd.set(size());
+    }
+    int row = columns.add();
+    long[] page = columns.edit(row);
+    page[columns.start(row) + SEQUENCE] = write.sequence;
+    page[columns.start(row) + KEY] = write.key;
+    page[columns.start(row) + PARTITION] = write.partition;
     batches.add(batch);
   }
 

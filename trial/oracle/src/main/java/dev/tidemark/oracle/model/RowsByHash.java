@@ -38,6 +38,10 @@ public final class RowsByHash {
   private final LongArrayList recent = new LongArrayList();
   private final List<Generation> older = new ArrayList<>();
 
+  // A row is mostly written just after it was read, and need not be looked up again.
+  private long lastRead;
+  private int lastStart = ABSENT;
+
   public RowsByHash(int width, Spill spill) {
     this.width = width;
     this.spill = spill;
@@ -52,8 +56,13 @@ public final class RowsByHash {
   /** Copies the hash's row, or says that it has none. */
   public boolean read(long hash, long[] into) {
     int start = startsByHash.get(hash);
+    lastRead = hash;
+    lastStart = start;
     if (start != ABSENT) {
-      recent.getElements(start, into, 0, width);
+      long[] rows = recent.elements();
+      for (int column = 0; column < width; column++) {
+        into[column] = rows[start + column];
+      }
       return true;
     }
     for (int age = older.size() - 1; age >= 0; age--) {
@@ -80,9 +89,13 @@ public final class RowsByHash {
   }
 
   public void write(long hash, long[] row) {
-    int start = startsByHash.putIfAbsent(hash, recent.size());
+    boolean justRead = lastStart != ABSENT && lastRead == hash;
+    int start = justRead ? lastStart : startsByHash.putIfAbsent(hash, recent.size());
     if (start != ABSENT) {
-      recent.setElements(start, row);
+      long[] rows = recent.elements();
+      for (int column = 0; column < width; column++) {
+        rows[start + column] = row[column];
+      }
       return;
     }
     recent.addElements(recent.size(), row);
@@ -113,6 +126,7 @@ public final class RowsByHash {
     older.add(new Generation(kept, pages.length, LongArrayList.wrap(filter)));
     startsByHash.clear();
     recent.clear();
+    lastStart = ABSENT;
   }
 
   private static int placeOf(long hash, int places) {

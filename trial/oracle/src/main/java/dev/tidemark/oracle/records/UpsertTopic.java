@@ -1,5 +1,8 @@
 package dev.tidemark.oracle.records;
 
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static dev.tidemark.verdict.FindingKind.LOST;
 import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
@@ -47,6 +50,9 @@ public final class UpsertTopic {
     /** Each stands for several rows, one for each partner of an interval join. */
     SHARED
   }
+
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   /** An owner is a row of an identity's three numbers, and then this: 0 after a tombstone. */
   private static final int IS_OWNED = 3;
@@ -207,10 +213,18 @@ public final class UpsertTopic {
 
   public static long hash(byte[] bytes) {
     long hash = bytes.length + 1L;
-    for (byte each : bytes) {
-      hash = HashCommon.mix(hash + each);
+    int last = bytes.length - Long.BYTES;
+    if (last < 0) {
+      for (byte each : bytes) {
+        hash = hash << Byte.SIZE | Byte.toUnsignedInt(each);
+      }
+      return HashCommon.murmurHash3(hash);
     }
-    return HashCommon.murmurHash3(hash);
+    hash = HashCommon.mix(hash);
+    for (int at = 0; at < last; at += Long.BYTES) {
+      hash = HashCommon.murmurHash3(hash + (long) WORDS.get(bytes, at));
+    }
+    return HashCommon.murmurHash3(hash + (long) WORDS.get(bytes, last));
   }
 
   /** A row with the record that it came in, for evidence. */

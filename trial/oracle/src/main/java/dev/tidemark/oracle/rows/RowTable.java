@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowTable {
   /** What is known of a field by its name: its number among the texts, and its hash. */
-  private record Name(String text, int number, long hash, boolean inKey, Floats.Field floats) {}
+  private record Name(String text, int number, long hash, boolean inKey, boolean marksTombstone, Floats.Field floats) {}
 
   /** That of a tombstone whose record key has never had a row. */
   static final long NO_KEY = 0;
@@ -125,20 +125,22 @@ public final class RowTable {
   void add(Map<String, Object> fields, long deleted, long sequence, @Nullable Batch origin) {
     long identity = deleted;
     long key = deleted;
+    boolean isTombstone = false;
     int place = 0;
     positions.add(texts.begin());
     for (Map.Entry<String, Object> field : naming.of(fields).entrySet()) {
-      if (leftOut.contains(field.getKey())) {
+      if (!leftOut.isEmpty() && leftOut.contains(field.getKey())) {
         continue;
       }
       Name name = nameAt(place++, field.getKey());
+      isTombstone |= name.marksTombstone;
       if (name.inKey && deleted != NO_KEY) {
         continue;
       }
       texts.add(name.number, field.getValue());
       long hash = addField(name, field.getValue());
       identity += hash;
-      if (optional.containsKey(name.text)) {
+      if (!optional.isEmpty() && optional.containsKey(name.text)) {
         optional.get(name.text).put(size(), hash);
       }
       key += name.inKey ? hash : 0;
@@ -150,7 +152,9 @@ public final class RowTable {
     if (!keyFields.isEmpty()) {
       keys.add(key);
       sequences.add(sequence);
-      tombstones.set(size() - 1, fields.containsKey(SequentialModel.Outputs.TOMBSTONE));
+      if (isTombstone) {
+        tombstones.set(size() - 1);
+      }
     }
   }
 
@@ -195,6 +199,7 @@ public final class RowTable {
               texts.register(field),
               FieldHashes.ofName(field),
               isKey(field),
+              field.equals(SequentialModel.Outputs.TOMBSTONE),
               floats.field(field));
       names.put(field, name);
     }

@@ -5,8 +5,8 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Writes decimal digits eight at a time, as the bytes of one long. A loop over digits would
- * mispredict each number's length. Each method needs room for eight digits, however few it keeps,
+ * Writes and reads decimal digits eight at a time, as the bytes of one long. A loop over digits would
+ * mispredict each number's length. Each method that writes needs room for eight digits, however few it keeps,
  * and returns where they end.
  */
 public final class Digits {
@@ -41,6 +41,21 @@ public final class Digits {
     long second = spread(places % GROUP);
     LONGS.set(into, at + Long.BYTES, second + ASCII_ZEROS);
     return at + 2 * Long.BYTES - Long.numberOfLeadingZeros(second) / Byte.SIZE;
+  }
+
+  /** How many of a word's bytes are digits, from its lowest up to the first that is none. */
+  public static int countIn(long word) {
+    long values = word ^ ASCII_ZEROS;
+    long aboveNine = (values + 0x7676_7676_7676_7676L | values) & 0x8080_8080_8080_8080L;
+    return Long.numberOfTrailingZeros(aboveNine) / Byte.SIZE;
+  }
+
+  /** The number that a word's lowest bytes spell. There are 1 to 8 of them, and all are digits. */
+  public static long valueOf(long word, int count) {
+    long digits = (word ^ ASCII_ZEROS) << (Long.SIZE - count * Byte.SIZE);
+    long twos = (digits * 10 + (digits >>> 8)) & 0x00FF_00FF_00FF_00FFL;
+    long fours = (twos * 100 + (twos >>> 16)) & 0x0000_FFFF_0000_FFFFL;
+    return (fours * 10_000 + (fours >>> 32)) & 0xFFFF_FFFFL;
   }
 
   /** A digit a byte, the first in the lowest. Each step divides all parts with one product. */

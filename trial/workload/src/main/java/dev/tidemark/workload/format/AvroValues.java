@@ -115,9 +115,15 @@ final class AvroValues {
   }
 
   private String text() throws IOException {
-    return in instanceof ResolvingDecoder
-        ? in.readString()
-        : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes())).toString();
+    if (in instanceof ResolvingDecoder) {
+      return in.readString();
+    }
+    byte[] bytes = bytes();
+    String lenient = new String(bytes, UTF_8);
+    // Only the strict decoder, which is dear, tells this mark from bytes that are no UTF-8.
+    return lenient.indexOf(0xFFFD) < 0
+        ? lenient
+        : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
   }
 
   /** A job's row may claim any length, so that is checked before room is made for it. */

@@ -1,5 +1,7 @@
 package dev.tidemark.workload.format;
 
+import dev.tidemark.spec.text.Digits;
+import dev.tidemark.spec.expression.Type;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -22,6 +24,10 @@ final class JsonScalar {
   }
 
   private static final long LEAST_OF_18_DIGITS = 100_000_000_000_000_000L;
+
+  /** Below this, eight more digits leave it with fewer than 18. */
+  private static final long ROOM_FOR_A_WORD = 1_000_000_000;
+
   private static final int LONGEST_NUMBER = 40;
 
   /** Well below the longest that the parser takes. */
@@ -178,6 +184,16 @@ final class JsonScalar {
   private boolean scanDigits(byte[] bytes, int from, int limit) {
     long value = unscaled;
     int at = from;
+    // A loop over single digits would mispredict each number's length.
+    while (value < ROOM_FOR_A_WORD && at <= bytes.length - Long.BYTES && at < limit) {
+      long word = (long) Varints.WORD.get(bytes, at);
+      int count = Math.min(Digits.countIn(word), limit - at);
+      value = count == 0 ? value : value * Type.powerOfTen(count) + Digits.valueOf(word, count);
+      at += count;
+      if (count < Long.BYTES) {
+        break;
+      }
+    }
     for (; at < limit && bytes[at] >= '0' && bytes[at] <= '9'; at++) {
       if (value >= LEAST_OF_18_DIGITS) {
         return false;

@@ -41,7 +41,30 @@ final class JsonTemplate {
   final JsonScalar[] values;
 
   /** The text before each value, and after the last. */
-  private final byte[][] between;
+  private final Text[] between;
+
+  /** Some bytes, and the same as words. The JDK's comparison costs more than so few bytes do. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Text(byte[] bytes, long[] words, long lastMask) {
+    static Text of(byte[] bytes) {
+      long[] words = new long[bytes.length / Long.BYTES + 1];
+      byte[] padded = Arrays.copyOf(bytes, words.length * Long.BYTES);
+      Arrays.setAll(words, word -> (long) Varints.WORD.get(padded, word * Long.BYTES));
+      return new Text(bytes, words, (1L << bytes.length % Long.BYTES * Byte.SIZE) - 1);
+    }
+
+    boolean isAt(byte[] row, int at) {
+      if (at + words.length * Long.BYTES > row.length) {
+        return Arrays.equals(row, at, at + bytes.length, bytes, 0, bytes.length);
+      }
+      int last = words.length - 1;
+      long differences = ((long) Varints.WORD.get(row, at + last * Long.BYTES) & lastMask) ^ words[last];
+      for (int word = 0; word < last; word++) {
+        differences |= (long) Varints.WORD.get(row, at + word * Long.BYTES) ^ words[word];
+      }
+      return differences == 0;
+    }
+  }
 
   private JsonTemplate(byte[] row, JsonParser parser) throws IOException {
     List<byte[]> texts = new ArrayList<>();
@@ -70,7 +93,7 @@ final class JsonTemplate {
       }
     }
     texts.add(Arrays.copyOfRange(row, from, row.length));
-    between = texts.toArray(byte[][]::new);
+    between = texts.stream().map(Text::of).toArray(Text[]::new);
     values = new JsonScalar[paths.size()];
     Arrays.setAll(values, index -> new JsonScalar());
   }
@@ -98,15 +121,15 @@ final class JsonTemplate {
     int end = offset + length;
     int at = offset;
     for (int index = 0; index < values.length; index++) {
-      byte[] text = between[index];
-      if (end - at < text.length
-          || !Arrays.equals(bytes, at, at + text.length, text, 0, text.length)
-          || !values[index].scan(bytes, at + text.length, end)) {
+      Text text = between[index];
+      if (end - at < text.bytes.length
+          || !text.isAt(bytes, at)
+          || !values[index].scan(bytes, at + text.bytes.length, end)) {
         return false;
       }
       at = values[index].end;
     }
-    byte[] closing = between[values.length];
-    return Arrays.equals(bytes, at, end, closing, 0, closing.length);
+    Text closing = between[values.length];
+    return end - at == closing.bytes.length && closing.isAt(bytes, at);
   }
 }
