@@ -266,18 +266,20 @@ final class SeededWorkload implements Workload {
     int input = EventIds.input(firstId);
     sources[input].make(firstId, count, into);
     Contract.Input rules = models.get(input).input();
+    boolean mayChangeAny =
+        userEvents != null || filters[input] != null || rules.maxAheadMillis() != null;
     boolean asDrawn =
-        userEvents == null
-            && filters[input] == null
-            && rules.maxAheadMillis() == null
+        !mayChangeAny
             && models.get(input).feed().resends() == null
             && !rules.fromDebezium();
     for (int index = 0; !asDrawn && index < count; index++) {
       if (loadOriginalOf(firstId + index)) {
         finishing.duplicate = rules.deduplicateBy() != null || rules.changelog() != null;
-      } else {
+      } else if (mayChangeAny) {
         into.get(index, finishing);
         finish(null);
+      } else {
+        continue;
       }
       into.set(index, finishing, !admits(finishing));
     }

@@ -1,5 +1,7 @@
 package dev.tidemark.spec.text;
 
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -30,6 +32,24 @@ class DigitsTest {
                         places == 0
                             ? "0.0"
                             : BigDecimal.valueOf(places, 16).stripTrailingZeros().toPlainString()));
+  }
+
+  @Test
+  void aWordIsReadUpToItsFirstByteThatIsNoDigit() {
+    numbers()
+        .forEach(
+            value -> {
+              String digits = Long.toString(value);
+              int count = Math.min(digits.length(), Long.BYTES);
+              byte[] bytes = (digits + "?9999999").getBytes(US_ASCII);
+              int other = (int) (value % 246);
+              bytes[digits.length()] = (byte) (other < '0' ? other : other + 10);
+              long word = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getLong();
+
+              assertThat(Digits.countIn(word)).isEqualTo(count);
+              assertThat(Digits.valueOf(word, count))
+                  .isEqualTo(Long.parseLong(digits.substring(0, count)));
+            });
   }
 
   /** Every group of four digits in every place, and numbers of every length. */
