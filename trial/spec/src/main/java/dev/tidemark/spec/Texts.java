@@ -186,6 +186,12 @@ public final class Texts {
     return new String(bytes, 0, write(number, bytes, 0), UTF_8);
   }
 
+  /** A string as UTF-8. */
+  public byte[] bytes(long number) {
+    byte[] bytes = new byte[maxLength(number)];
+    return Arrays.copyOf(bytes, write(number, bytes, 0));
+  }
+
   /** A string must have one number, so {@code a#} cannot stand beside {@code a1#}. */
   private void requireDistinct(Family family) {
     byte[] sample = family.pattern.replace('#', '1').getBytes(UTF_8);
@@ -231,7 +237,7 @@ public final class Texts {
     if (end <= start
         || end - start > MAX_DIGITS
         || (bytes[start] == '0' && end - start > 1)
-        || !Arrays.equals(bytes, from, start, family.prefix, 0, family.prefix.length)) {
+        || !holdsAt(bytes, from, family.prefix)) {
       return -1;
     }
     long place = 0;
@@ -242,9 +248,18 @@ public final class Texts {
       place = place * 10 + bytes[i] - '0';
     }
     byte[] ending = family.ending((int) place);
-    return place <= Integer.MAX_VALUE && Arrays.equals(bytes, end, to, ending, 0, ending.length)
+    return place <= Integer.MAX_VALUE && to - end == ending.length && holdsAt(bytes, end, ending)
         ? place
         : -1;
+  }
+
+  /** For a few bytes, which the JDK's comparison would take longer to set out for. */
+  private static boolean holdsAt(byte[] bytes, int at, byte[] part) {
+    int index = 0;
+    while (index < part.length && bytes[at + index] == part[index]) {
+      index++;
+    }
+    return index == part.length;
   }
 
   /** A version 4 UUID whose first eight digits give back its place. */

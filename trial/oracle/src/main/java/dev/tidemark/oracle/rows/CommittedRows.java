@@ -1,5 +1,6 @@
 package dev.tidemark.oracle.rows;
 
+import dev.tidemark.oracle.model.Lookups;
 import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
 
 import dev.tidemark.oracle.findings.Evidence;
@@ -78,6 +79,9 @@ public final class CommittedRows {
     SummedRows parts = log == null ? null : sums.get(rows.output());
     Batch origin = Batch.of(rows, table::fields);
     for (int row = 0; row < rows.size(); row++) {
+      if (row % Lookups.MOST == 0) {
+        rows.fetchEnvelopes(row, row + Lookups.MOST);
+      }
       Envelope record = rows.envelope(row);
       boolean tombstone = record != null && record.tombstone();
       if (!tombstone && !rows.read(row, shape) && rows.isCommitted()) {

@@ -27,7 +27,7 @@ final class Absences {
 
   /** Whether a field is in a record that is left out. */
   boolean excuses(int slot, long[] values) {
-    return Arrays.stream(records)
+    return records.length > 0 && Arrays.stream(records)
         .anyMatch(
             record ->
                 Arrays.stream(record).anyMatch(member -> member == slot)

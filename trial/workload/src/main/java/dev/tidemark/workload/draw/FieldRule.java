@@ -262,7 +262,12 @@ final class FieldRule {
           "the generator set '" + field.name() + "' outside the range that the spec gives it");
     }
     if (enumerated) {
-      return Arrays.stream(symbols).anyMatch(symbol -> symbol == value) ? value : symbols[0];
+      for (long symbol : symbols) {
+        if (symbol == value) {
+          return value;
+        }
+      }
+      return symbols[0];
     }
     if (single != null) {
       float written = (float) (Double.longBitsToDouble(value) * single.times() / single.per());

@@ -1,6 +1,5 @@
 package dev.tidemark.workload.format;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Texts;
@@ -51,6 +50,6 @@ public final class EnvelopeWriter implements Envelopes {
 
   private static byte @Nullable [] write(Source source, long[] values) {
     long value = values[source.slot];
-    return value == Type.NULL ? null : source.text(value).getBytes(UTF_8);
+    return value == Type.NULL ? null : source.bytes(value);
   }
 }

@@ -59,6 +59,9 @@ public final class FlatRow {
       if (text != null) {
         fields.put(name, text);
       }
+    } else if (isPlain(value)) {
+      // It comes first, as the JVM is slow to find that a class lacks an interface.
+      fields.put(name, value);
     } else if (value instanceof Map<?, ?> map) {
       map.forEach((inner, each) -> put(name + "." + inner, each, depth + 1));
     } else if (value instanceof Collection<?> items) {
@@ -111,11 +114,14 @@ public final class FlatRow {
     if (value instanceof byte[] bytes) {
       return HexFormat.of().formatHex(bytes);
     }
-    boolean plain =
-        value instanceof Long
-            || value instanceof Double
-            || value instanceof BigDecimal
-            || value instanceof Boolean;
-    return plain ? value : value.toString();
+    return value.toString();
+  }
+
+  private static boolean isPlain(Object value) {
+    return value instanceof Long
+        || value instanceof String
+        || value instanceof Double
+        || value instanceof BigDecimal
+        || value instanceof Boolean;
   }
 }

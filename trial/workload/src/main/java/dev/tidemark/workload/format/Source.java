@@ -120,6 +120,11 @@ final class Source {
     };
   }
 
+  /** Its {@link #text} as UTF-8. */
+  byte[] bytes(long value) {
+    return isText ? texts.bytes(value) : text(value).getBytes(UTF_8);
+  }
+
   /** The place of a value's text among the symbols of the one enum that it is written as. */
   int ordinalIn(Schema symbols, long value) {
     int known = (int) value & (ordinals.length - 1);
