@@ -180,6 +180,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A trial waits for memory](waiting-for-memory.md)
 - [What a trial spends before and around the job](around-the-job.md)
 - [Records in flight stay objects](records-in-flight.md)
+- [What a record pays for in the oracle](the-oracles-path.md)
 - [The speed of SQL trials](sql-speed.md)
 
 ## The speed of a commit

@@ -5,7 +5,7 @@ An allocation profile put a sixth of all the trial's bytes down to that.
 
 **Roofline.** `flink-risk` has nearly 5 million steps. A ratio of 1.1 leaves 130 ns for each, with the host's report. On the machine that we used, a load that misses its 1 MiB of cache takes about as long, and a window's step needs up to four.
 
-**Decision.** A record that is on its way, or held by a join, stays the object that it is, and is found by its event's place in the log (`InFlight`, `ByLineage`). At each checkpoint, or past 32,768 in one place, such records become rows that spill.
+**Decision.** A record that is on its way, or held by a join, stays the object that it is, and is found by its event's place in the log (`InFlight`). At each checkpoint, or past 32,768 in one place, such records become rows that spill. [All places now share one table](the-oracles-path.md#one-table).
 **The judge costs a quarter less on `exposure` and `flink-desks`, and about the same on `flink-risk`.** So the ratio of 1.1 is still missed, and `window` keeps its own judge.
 
 ## What each step gains

@@ -1,7 +1,7 @@
 package dev.tidemark.workload;
 
-import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.Cell;
+import dev.tidemark.spec.RecordFields;
 import dev.tidemark.spec.Style;
 import dev.tidemark.workload.format.Row;
 import dev.tidemark.workload.format.RowReader;

@@ -269,9 +269,7 @@ final class SeededWorkload implements Workload {
     boolean mayChangeAny =
         userEvents != null || filters[input] != null || rules.maxAheadMillis() != null;
     boolean asDrawn =
-        !mayChangeAny
-            && models.get(input).feed().resends() == null
-            && !rules.fromDebezium();
+        !mayChangeAny && models.get(input).feed().resends() == null && !rules.fromDebezium();
     for (int index = 0; !asDrawn && index < count; index++) {
       if (loadOriginalOf(firstId + index)) {
         finishing.duplicate = rules.deduplicateBy() != null || rules.changelog() != null;

@@ -1,8 +1,8 @@
 package dev.tidemark.oracle.claims;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.taps.Step;
 import dev.tidemark.taps.TaskView;
+import org.jspecify.annotations.Nullable;
 
 /** Receives what has survived under a contract of stages, in the order in which it happened. */
 public interface StepListener {

@@ -186,7 +186,9 @@ public final class StepLog {
       listener.foresee(steps, stepCount);
       int step = 0;
       for (int index = 0; index <= otherCount; index++) {
-        for (int end = index < otherCount ? others[index].beforeStep : stepCount; step < end; step++) {
+        for (int end = index < otherCount ? others[index].beforeStep : stepCount;
+            step < end;
+            step++) {
           listener.stepped(Objects.requireNonNull(steps[step].task), steps[step]);
         }
         if (index < otherCount) {

@@ -1,11 +1,11 @@
 package dev.tidemark.oracle.graph;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.model.Spill;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Records as {@link Entries}: those that an output has yet to get, or that were {@link InFlight}.

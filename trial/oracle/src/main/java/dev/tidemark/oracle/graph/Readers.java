@@ -1,8 +1,8 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.ledger.Entries;
-import java.util.List;
 import dev.tidemark.oracle.ledger.Need;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** A stream: all that read it. */

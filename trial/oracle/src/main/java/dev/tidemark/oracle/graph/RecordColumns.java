@@ -1,6 +1,5 @@
 package dev.tidemark.oracle.graph;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.graph.TrueRecord.Total;
 import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Layout;
@@ -8,6 +7,7 @@ import dev.tidemark.taps.Invariant;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How the records of one stream lie in a row of longs. Every value is a long already: a text is its

@@ -1,15 +1,15 @@
 package dev.tidemark.oracle.graph;
 
-import java.util.ArrayList;
-import dev.tidemark.oracle.ledger.Entries;
-import java.util.List;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.graph.TrueRecord.Suspect;
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Route;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.taps.Step;
 import dev.tidemark.verdict.FindingKind;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**

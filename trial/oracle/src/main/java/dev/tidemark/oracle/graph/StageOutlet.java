@@ -1,13 +1,13 @@
 package dev.tidemark.oracle.graph;
 
 import dev.tidemark.oracle.ledger.Entries;
-import java.util.List;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.spec.expression.BoundaryWatch;
 import dev.tidemark.spec.stages.Projection;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The end of every stage: its fields, its filter, and then its stream. */

@@ -1,11 +1,11 @@
 package dev.tidemark.oracle.graph;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.oracle.claims.StepListener.Seen;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.Timeline;
 import dev.tidemark.taps.TaskView;
 import dev.tidemark.workload.EventIds;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The step that is being played, and what follows from it for each record that it makes. Flink

@@ -1,9 +1,8 @@
 package dev.tidemark.oracle.graph;
 
-import dev.tidemark.oracle.ledger.Entries;
-import java.util.List;
 import dev.tidemark.oracle.findings.Evidence;
 import dev.tidemark.oracle.ledger.Account;
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Expected;
 import dev.tidemark.oracle.ledger.LastRows;
 import dev.tidemark.oracle.ledger.Need;
@@ -16,6 +15,7 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.stages.Layout;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.taps.Stretch;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Supplier;

@@ -1,8 +1,8 @@
 package dev.tidemark.oracle.graph;
 
-import dev.tidemark.oracle.ledger.Entries;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 
+import dev.tidemark.oracle.ledger.Entries;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.Need;
 import dev.tidemark.oracle.model.Inputs;

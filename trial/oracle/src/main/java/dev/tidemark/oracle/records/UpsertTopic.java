@@ -1,8 +1,5 @@
 package dev.tidemark.oracle.records;
 
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import static dev.tidemark.verdict.FindingKind.DUPLICATE;
 import static dev.tidemark.verdict.FindingKind.LOST;
 import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
@@ -17,6 +14,9 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.workload.Envelope;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

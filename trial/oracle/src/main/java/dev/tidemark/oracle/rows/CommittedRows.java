@@ -1,6 +1,5 @@
 package dev.tidemark.oracle.rows;
 
-import dev.tidemark.oracle.model.Lookups;
 import static dev.tidemark.verdict.FindingKind.MALFORMED_OUTPUT;
 
 import dev.tidemark.oracle.findings.Evidence;
@@ -8,6 +7,7 @@ import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Batch;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.WriteLog;
+import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Rows;

@@ -35,7 +35,13 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowTable {
   /** What is known of a field by its name: its number among the texts, and its hash. */
-  private record Name(String text, int number, long hash, boolean inKey, boolean marksTombstone, Floats.Field floats) {}
+  private record Name(
+      String text,
+      int number,
+      long hash,
+      boolean inKey,
+      boolean marksTombstone,
+      Floats.Field floats) {}
 
   /** That of a tombstone whose record key has never had a row. */
   static final long NO_KEY = 0;

@@ -5,9 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * Writes and reads decimal digits eight at a time, as the bytes of one long. A loop over digits would
- * mispredict each number's length. Each method that writes needs room for eight digits, however few it keeps,
- * and returns where they end.
+ * Writes and reads decimal digits eight at a time, as the bytes of one long. A loop over digits
+ * would mispredict each number's length. Each method that writes needs room for eight digits,
+ * however few it keeps, and returns where they end.
  */
 public final class Digits {
   private static final VarHandle LONGS =

@@ -18,7 +18,8 @@ class RoundedDivisionTest {
         LongStream.concat(
                 LongStream.concat(
                     LongStream.rangeClosed(0, 12),
-                    LongStream.of(Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MAX_VALUE / 2, 1L << 62)),
+                    LongStream.of(
+                        Long.MAX_VALUE, Long.MAX_VALUE - 1, Long.MAX_VALUE / 2, 1L << 62)),
                 random.longs(40).map(bits -> bits >>> 1 + random.nextInt(63)))
             .flatMap(number -> LongStream.of(number, -number))
             .toArray();

@@ -27,11 +27,12 @@ final class Absences {
 
   /** Whether a field is in a record that is left out. */
   boolean excuses(int slot, long[] values) {
-    return records.length > 0 && Arrays.stream(records)
-        .anyMatch(
-            record ->
-                Arrays.stream(record).anyMatch(member -> member == slot)
-                    && Arrays.stream(record).allMatch(member -> values[member] == Type.NULL));
+    return records.length > 0
+        && Arrays.stream(records)
+            .anyMatch(
+                record ->
+                    Arrays.stream(record).anyMatch(member -> member == slot)
+                        && Arrays.stream(record).allMatch(member -> values[member] == Type.NULL));
   }
 
   /** Whether a column elsewhere needs a value of one of its fields. */

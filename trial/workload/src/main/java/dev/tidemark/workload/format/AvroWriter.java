@@ -217,9 +217,11 @@ final class AvroWriter implements RecordWriter {
       return writeDecimal(source.digits(value), column, into, at);
     }
     // As in BigInteger, it has the fewest bytes that also hold its sign.
-    int length = (Long.SIZE - Long.numberOfLeadingZeros(value ^ value >> (Long.SIZE - 1))) / Byte.SIZE + 1;
+    int length =
+        (Long.SIZE - Long.numberOfLeadingZeros(value ^ value >> (Long.SIZE - 1))) / Byte.SIZE + 1;
     into[at] = (byte) (2 * length);
-    return writeWord(Long.reverseBytes(value << (Long.SIZE - length * Byte.SIZE)), length, into, at + 1);
+    return writeWord(
+        Long.reverseBytes(value << (Long.SIZE - length * Byte.SIZE)), length, into, at + 1);
   }
 
   private static int writeDecimal(BigInteger unscaled, Column column, byte[] into, int at) {

@@ -1,6 +1,5 @@
 package dev.tidemark.workload.format;
 
-
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.expression.Type;

@@ -1,11 +1,11 @@
 package dev.tidemark.workload.format;
 
-import dev.tidemark.spec.text.Digits;
-import dev.tidemark.spec.expression.Type;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberInput;
+import dev.tidemark.spec.expression.Type;
+import dev.tidemark.spec.text.Digits;
 import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 

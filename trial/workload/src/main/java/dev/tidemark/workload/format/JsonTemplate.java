@@ -58,7 +58,8 @@ final class JsonTemplate {
         return Arrays.equals(row, at, at + bytes.length, bytes, 0, bytes.length);
       }
       int last = words.length - 1;
-      long differences = ((long) Varints.WORD.get(row, at + last * Long.BYTES) & lastMask) ^ words[last];
+      long differences =
+          ((long) Varints.WORD.get(row, at + last * Long.BYTES) & lastMask) ^ words[last];
       for (int word = 0; word < last; word++) {
         differences |= (long) Varints.WORD.get(row, at + word * Long.BYTES) ^ words[word];
       }

@@ -122,7 +122,9 @@ public final class Row {
     }
   }
 
-  /** The same from the bytes of a key. It returns false, and does nothing, unless they are ASCII. */
+  /**
+   * The same from the bytes of a key. It returns false, and does nothing, unless they are ASCII.
+   */
   public boolean setFromAscii(int cell, byte[] key) {
     int bits = 0;
     for (byte each : key) {
