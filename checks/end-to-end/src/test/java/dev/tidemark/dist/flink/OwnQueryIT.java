@@ -136,7 +136,7 @@ class OwnQueryIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"1.20", "2.1", "2.2", "2.3"})
+  @ValueSource(strings = {"1.20", "2.1", "2.2", "2.3", "2.4"})
   void timesOfDayAndBackslashesMeanWhatTheScriptsReleaseMeans(String release) throws IOException {
     String script =
         scriptOf(
