@@ -101,6 +101,12 @@ record Host(
   }
 
   @Override
+  public long producersNowMillis() {
+    Workload workload = world.scenario.workload();
+    return workload.epochMillis() + workload.writtenByMillis(nowMillis());
+  }
+
+  @Override
   public InputReach reach() {
     Workload workload = world.scenario.workload();
     return new InputReach(workload.endBeginsAtMillis(), workload.horizon());

@@ -20,6 +20,11 @@ abstract class DerivedWorkload implements Workload {
   }
 
   @Override
+  public long writtenByMillis(long atMillis) {
+    return whole.writtenByMillis(atMillis);
+  }
+
+  @Override
   public long horizon() {
     return whole.horizon();
   }

@@ -49,6 +49,18 @@ public final class Retimed extends DerivedWorkload {
   }
 
   @Override
+  public long writtenByMillis(long atMillis) {
+    long latest = atMillis;
+    for (int input = 0; input < batches.size(); input++) {
+      for (int partition = 0; partition < partitions(input); partition++) {
+        int last = appendedBy(input, partition, atMillis) - 1;
+        latest = last < 0 ? latest : Math.max(latest, whole.appendedAtMillis(input, partition, last));
+      }
+    }
+    return whole.writtenByMillis(latest);
+  }
+
+  @Override
   public long durationMillis() {
     return durationMillis;
   }

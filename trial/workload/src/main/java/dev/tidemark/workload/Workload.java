@@ -19,6 +19,14 @@ public interface Workload {
   /** The simulated time by which every partition has ended. */
   long durationMillis();
 
+  /**
+   * How far the inputs have come by a simulated time, by the clock of their producers. That is
+   * further only where a log is played faster than it was written.
+   */
+  default long writtenByMillis(long atMillis) {
+    return atMillis;
+  }
+
   default Traffic traffic() {
     return Traffic.EVEN;
   }

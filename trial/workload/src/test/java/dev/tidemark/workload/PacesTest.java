@@ -32,4 +32,19 @@ class PacesTest {
     assertThat(paced.appendedAtMillis(0, 0, length - 1)).isEqualTo(10_000);
     assertThat(paced.appendedAtMillis(0, 0, length)).isLessThan(310_000);
   }
+
+  @Test
+  void aLogThatIsPlayedFaster_stillTellsTheTimeOfItsProducers() {
+    Spec spec = SpecFile.parse(SPEC, Path.of("."), List.of());
+    Workload drawn = Fixtures.scenario(Scenarios.of(spec), 0).workload();
+    long hours = 6 * 3_600_000L;
+    var batches = new Retimed.Batches(new int[] {1, 100}, new long[] {hours / 2, hours}, hours);
+
+    Workload paced =
+        Paces.neverIdle(new Retimed(drawn, List.of(List.of(batches))), spec.contract());
+
+    assertThat(paced.durationMillis()).isLessThan(hours / 10);
+    assertThat(paced.writtenByMillis(paced.appendedAtMillis(0, 0, 0))).isEqualTo(hours / 2);
+    assertThat(paced.writtenByMillis(paced.durationMillis())).isEqualTo(hours);
+  }
 }

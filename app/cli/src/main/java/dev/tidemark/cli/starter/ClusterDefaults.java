@@ -1,5 +1,6 @@
 package dev.tidemark.cli.starter;
 
+import org.jspecify.annotations.Nullable;
 import dev.tidemark.cli.support.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -17,6 +18,9 @@ import java.util.stream.Stream;
  * do.
  */
 final class ClusterDefaults {
+  /** How a runner's refusal ends, if the main method has failed. */
+  static final String ADVICE = " Check pipeline.arguments and pipeline.options.";
+
   private static final Pattern REQUIRED = Pattern.compile("No data for required key '([^']+)'");
 
   private static final Pattern UNLINKED =
@@ -44,6 +48,23 @@ final class ClusterDefaults {
           Map.entry("(?s).*", "%s"));
 
   private ClusterDefaults() {}
+
+  /** Whether a failure says itself what was missing. After any other, an option is only a guess. */
+  static boolean namesWhatItLacks(String failure) {
+    return REQUIRED.matcher(failure).find() || UNLINKED.matcher(failure).find();
+  }
+
+  /** The job's own failure comes first, and then any other that it had with guessed options. */
+  static String told(Deployment job, @Nullable String beforeGuesses, String last) {
+    if (beforeGuesses == null || beforeGuesses.equals(last)) {
+      return last;
+    }
+    return "%s\nWith made-up values for %s, it got another error:\n%s"
+        .formatted(
+            beforeGuesses,
+            String.join(", ", job.guessedOptions.keySet()),
+            last.substring(last.indexOf('\n') + 1).replace(ADVICE, ""));
+  }
 
   /** False unless the main method failed for want of something that has not been tried yet. */
   static boolean supplyWhatFailed(Deployment job, JobJars jars, String failure) throws IOException {

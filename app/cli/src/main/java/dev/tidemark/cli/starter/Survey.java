@@ -155,17 +155,22 @@ record Survey(JobSketch job, List<DraftedInput> inputs) {
   private static JobSketch sketch(
       Deployment job, JobJars jars, Slot slot, List<JobSketch.Sample> samples)
       throws IOException, InterruptedException {
+    // A guessed option may cause a failure of its own, which must not hide the job's.
+    String beforeGuesses = null;
     while (true) {
       Spec bare = SpecFile.parse(BareSpec.unbound(job), job.folder, List.of());
       try {
         return slot.sketch(Subject.of(new LoadedSpec(bare, job.jars)), samples);
       } catch (BadInputException e) {
         String why = String.valueOf(e.getMessage());
+        if (beforeGuesses == null && !ClusterDefaults.namesWhatItLacks(why)) {
+          beforeGuesses = why;
+        }
         if (!ClusterDefaults.supplyWhatFailed(job, jars, why)) {
           throw new BadInputException(
-              why.replaceFirst("\n.*takes no checkpoints.*", "")
+              ClusterDefaults.told(job, beforeGuesses, why).replaceFirst("\n.*takes no checkpoints.*", "")
                   .replace(
-                      " Check pipeline.arguments and pipeline.options.",
+                      ClusterDefaults.ADVICE,
                       "\nGive init the job's arguments after --, its environment with --env, its files with --file, and another class with --entry-point."),
               e);
         }

@@ -52,6 +52,11 @@ public interface TaskHost extends TaskView {
   /** Processing time: {@link #nowMillis()} in epoch milliseconds. */
   long epochNowMillis();
 
+  /** The same by the producers' clock, which is ahead where a log is played faster than it was. */
+  default long producersNowMillis() {
+    return epochNowMillis();
+  }
+
   /**
    * The time by which an outside system times transactions out. It counts the job's own checkpoint
    * period for each of the trial's, and outages as they are.

@@ -26,6 +26,10 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
 
   @Override
   public Properties connects(Properties settings, Class<?> driver) {
+    // The main method has no database. It looks for the job's own address, and finds no server.
+    if (RunningTask.currentOrNull() == null) {
+      return settings;
+    }
     Properties used = new Properties();
     for (String key : settings.stringPropertyNames()) {
       if (!ADDRESS.contains(key) && !isDefault(key, settings.getProperty(key), driver)) {

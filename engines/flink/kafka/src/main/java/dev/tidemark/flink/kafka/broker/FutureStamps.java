@@ -28,7 +28,10 @@ public final class FutureStamps {
 
   public void add(OutgoingRecord record, TaskHost sender) {
     if (sender.nowMillis() < spanMillis) {
-      boolean ahead = record.timestamp() > sender.epochNowMillis() + MOST_AHEAD_MILLIS;
+      // The first clock is never ahead of the second, and is cheaper to read.
+      boolean ahead =
+          record.timestamp() > sender.epochNowMillis() + MOST_AHEAD_MILLIS
+              && record.timestamp() > sender.producersNowMillis() + MOST_AHEAD_MILLIS;
       surplus.computeIfAbsent(record.topic(), first -> new long[1])[0] += ahead ? 1 : -1;
     }
   }
