@@ -38,6 +38,13 @@ Five bytes are kept for each event: its step, and the last earlier event that it
 - **Limits are hit by choice, and not by moving times.** At 20,000 events in 2 hours, one start in 360 has an event exactly 10 minutes later. The draw looks that up for each start until it has eight, and the same for 1 ms more and less.
 - **The aiming leaves alone what a life decides:** the time, the key, the step and the fields in `same`. Letting it change a `same` field for a whole life was dropped, since it works out a total from one changed event, and would claim a boundary that the trial does not have.
 
+## Lives in two topics
+
+One list of steps over several inputs was ruled out. Each input has its number of events before any is dealt, so a payment that no life wants would be left over, and no event can be dropped.
+So each input has lives of its own, and `after` ties each to one earlier life of the other input. The same lengths and exact limits serve, looking backwards.
+A life that finds none gets a key that the other input lacks, which a job that starts in mid-stream meets too. The default shares give the follower three lives for every four at most, to keep those rare.
+Only the two first events are in order. That an order closes only after its payment cannot be said.
+
 ## What went wrong
 
 - `[START, END?]`, as the first design spelled it, is not valid to SnakeYAML, which follows YAML 1.1 there. The reader now hides such question marks from the library.

@@ -29,8 +29,11 @@ final class ContractDefinition {
   private static final Shape FORMAT = choice(Wire.Format.class);
   private static final Section LIFE =
       section(
-          required("field", TEXT, "The field that says which step an event is."),
-          required(
+          optional(
+              "field",
+              TEXT,
+              "The field that says which step an event is. Without it and `steps`, a life has one event."),
+          optional(
               "steps",
               new ListOf(TEXT),
               "Its values, in the order of event time, as in `[PLACED, FILLED*, PAID|CANCELLED?]`. `?` is at most once, `*` any number of times, and `+` at least once."),
@@ -47,7 +50,15 @@ final class ContractDefinition {
               "in-order",
               FLAG,
               "false",
-              "Whether a life's events also arrive in their order, in one partition."));
+              "Whether a life's events also arrive in their order, in one partition."),
+          optional(
+              "after",
+              TEXT,
+              "Another input with lives. Each life of this one has the key of one of those, and begins after it."),
+          optional(
+              "within",
+              Scalars.of("duration or range", LifeReader::lasts),
+              "With `after`: the longest time between the first events of the two lives, or a range."));
   private static final Section SAMPLE =
       shortSection(
           required(

@@ -248,7 +248,7 @@ final class InputReader {
     return !key.contains(name)
         && !ownKeys.contains(name)
         && !name.equals(time)
-        && !(node.at("life").given() && name.equals(node.at("life").at("field").text()))
+        && !(node.at("life").given() && name.equals(node.at("life").at("field").textOrNull()))
         && !name.equals(node.at("deduplicate-by").textOrNull());
   }
 

@@ -38,10 +38,20 @@ final class LifeChecks {
           && !Objects.requireNonNull(workload.inputs().get(entry.getKey())).byKey()) {
         throw node.at("in-order").error("only one partition has an order, so 'by-key' is true");
       }
+      if (life.after() != null) {
+        Contract.Input first = contract.inputs().get(life.after().input());
+        if (first == null
+            || !first.hasAKeyForEachLife()
+            || SampleChecks.isLogged(root, life.after().input())) {
+          throw node.at("after")
+              .error(
+                  "name another input that is generated, and whose 'life' has no 'of' or 'after'");
+        }
+      }
       if (life.ownsKey()) {
         if (owner != null) {
           throw node.error(
-              "the inputs share their keys, and those of '%s' have a life already"
+              "the inputs share their keys, and those of '%s' have a life already. Say 'after: %<s'"
                   .formatted(owner));
         }
         owner = entry.getKey();

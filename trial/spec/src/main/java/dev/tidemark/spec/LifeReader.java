@@ -27,6 +27,13 @@ final class LifeReader {
     this.input = input;
     this.fields = fields;
     node = input.at("life");
+    if (node.at("field").given() != node.at("steps").given()) {
+      throw node.error("give both 'field' and 'steps', or neither for a life of one event");
+    }
+    if (!node.at("field").given()) {
+      steps = List.of(new Life.Step(List.of(), false, false));
+      return;
+    }
     steps = node.at("steps").list(step -> step.attempt(() -> step(step.text())));
     if (steps.isEmpty() || steps.size() > MAX_STEPS) {
       throw node.at("steps").error("a life has from 1 to " + MAX_STEPS + " steps");
@@ -46,7 +53,7 @@ final class LifeReader {
     long most = Quantities.durationMillis(bounds[bounds.length - 1].strip());
     long least = bounds.length == 1 ? 0 : Quantities.durationMillis(bounds[0].strip());
     if (least < 0 || most <= least) {
-      throw new Mistake("give the longest that a life lasts, or a range such as 1s..30m");
+      throw new Mistake("give the longest time, or a range such as 1s..30m");
     }
     return new Life.Lasts(least, most);
   }
@@ -71,8 +78,9 @@ final class LifeReader {
     if (input.at("changelog").given()) {
       throw node.error("the keys of a changelog have its inserts, updates and deletes for a life");
     }
-    Field stepped = fieldAt(node.at("field"));
-    requireSteps(stepped, key);
+    if (node.at("field").given()) {
+      requireSteps(fieldAt(node.at("field")), key);
+    }
     Node named = node.at("of");
     boolean ownsKey = !named.given() || key.equals(List.of(named.text()));
     if (ownsKey && key.isEmpty()) {
@@ -96,12 +104,28 @@ final class LifeReader {
       throw node.at("same").error("it has all the fields of the key, or none");
     }
     return new Life(
-        stepped.name(),
+        node.at("field").textOrNull(),
         steps,
         ownsKey ? null : named.text(),
         same.stream().filter(name -> !ownsKey || !key.contains(name)).distinct().toList(),
         node.at("lasts").given() ? node.at("lasts").as(Life.Lasts.class) : null,
-        node.at("in-order").asBoolean());
+        node.at("in-order").asBoolean(),
+        after(ownsKey));
+  }
+
+  private Life.@Nullable After after(boolean byKey) {
+    Node within = node.at("within");
+    if (!node.at("after").given()) {
+      if (within.given()) {
+        throw within.error("name the input whose lives come first, with 'after'");
+      }
+      return null;
+    }
+    if (!byKey) {
+      throw node.at("of").error("a life that comes 'after' another has that one's key for its id");
+    }
+    return new Life.After(
+        node.at("after").text(), within.given() ? within.as(Life.Lasts.class) : null);
   }
 
   private void requireSteps(Field stepped, List<String> key) {
@@ -135,7 +159,7 @@ final class LifeReader {
     Field field = fieldAt(named);
     String name = field.name();
     if (name.equals(time)
-        || name.equals(node.at("field").text())
+        || name.equals(node.at("field").textOrNull())
         || name.equals(input.at("deduplicate-by").textOrNull())) {
       throw named.error("'%s' differs between the events of a life".formatted(name));
     }

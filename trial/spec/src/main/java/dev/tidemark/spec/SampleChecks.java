@@ -78,7 +78,7 @@ final class SampleChecks {
             });
   }
 
-  private static boolean isLogged(Node root, String name) {
+  static boolean isLogged(Node root, String name) {
     Node feed = root.at("workload").at("inputs").entries().get(name);
     return root.at("contract").at("inputs").at(name).at("from").given()
         || (feed != null && feed.at("recorded").given());

@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads the {@code workload} section, many of whose defaults follow from the contract. */
 final class WorkloadReader {
   private static final double PARTNER_SHARE = 0.025;
+  private static final double FOLLOWED_SHARE = 0.75;
   private static final double CORRUPT_SHARE = 0.0002;
   private static final double RESENT_SHARE = 0.02;
   private static final double FAR_AHEAD_SHARE_IF_SET_ASIDE = 0.5;
@@ -305,6 +306,17 @@ final class WorkloadReader {
         int all = contract.inputs().keySet().stream().mapToInt(this::sampledRows).sum();
         return Math.max(0, 1 - unsampled) * sampledRows(name) / all;
       }
+      if (eventsPerLifeOfTheFirst(name) > 0) {
+        double all =
+            contract.inputs().keySet().stream().mapToDouble(this::eventsPerLifeOfTheFirst).sum();
+        double others =
+            PARTNER_SHARE
+                * contract.inputs().keySet().stream()
+                    .filter(other -> eventsPerLifeOfTheFirst(other) == 0)
+                    .count();
+        return setting(
+            name, "share", Node::asDouble, (1 - others) * eventsPerLifeOfTheFirst(name) / all);
+      }
       // A sparse input holds a window's watermark so far back that no event is late.
       long windowed =
           contract.inputs().keySet().stream()
@@ -325,6 +337,23 @@ final class WorkloadReader {
             .mapToDouble(this::share)
             .sum();
     return setting(name, "share", Node::asDouble, Math.max(0, 1 - others));
+  }
+
+  /**
+   * How many events an input needs for each life of the first, or 0 if its own are not tied to
+   * those. One that follows them gets too few in every seed, so that it seldom lacks a life to
+   * follow.
+   */
+  private double eventsPerLifeOfTheFirst(String name) {
+    Life life = Objects.requireNonNull(contract.inputs().get(name)).life();
+    if (life == null) {
+      return 0;
+    }
+    if (name.equals(contract.mainInput())) {
+      return life.usualEvents(true);
+    }
+    boolean follows = life.after() != null && life.after().input().equals(contract.mainInput());
+    return follows ? FOLLOWED_SHARE * life.usualEvents(false) : 0;
   }
 
   /**

@@ -2,6 +2,7 @@ package dev.tidemark.workload;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Life;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Resends;
@@ -157,6 +158,17 @@ final class EventSource {
         input.hasHistories()
             ? historiesOf(model, spec.workload().spanMillis(), limitsMillis, timeline)
             : null;
+    Life life = input.life();
+    if (life != null
+        && life.after() != null
+        && histories instanceof Lives own
+        && keyOwner instanceof Lives others) {
+      own.follow(
+          others,
+          spec.workload().spanMillis(),
+          limitsMillis.get(),
+          timeline.dice(1_600 + model.index()));
+    }
   }
 
   private Histories historiesOf(

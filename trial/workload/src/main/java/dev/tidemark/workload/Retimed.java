@@ -54,7 +54,8 @@ public final class Retimed extends DerivedWorkload {
     for (int input = 0; input < batches.size(); input++) {
       for (int partition = 0; partition < partitions(input); partition++) {
         int last = appendedBy(input, partition, atMillis) - 1;
-        latest = last < 0 ? latest : Math.max(latest, whole.appendedAtMillis(input, partition, last));
+        latest =
+            last < 0 ? latest : Math.max(latest, whole.appendedAtMillis(input, partition, last));
       }
     }
     return whole.writtenByMillis(latest);

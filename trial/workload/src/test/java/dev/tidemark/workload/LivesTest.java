@@ -202,6 +202,44 @@ class LivesTest {
                     .isBetween(-LASTS_MILLIS, 3 * LASTS_MILLIS));
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", field: state, steps: [SENT, SETTLED?]"})
+  void aLifeThatComesAfterAnother_hasItsKeyOnceAndInTime(String steps) {
+    for (long seed = 0; seed < 6; seed++) {
+      Workload workload =
+          workload(
+              seed, "contract.inputs.notes.life={after: orders, within: 1s..10m" + steps + "}");
+      Map<String, Step> firsts =
+          lives(workload, "order").stream()
+              .collect(Collectors.toMap(life -> life.get(0).get("order"), life -> life.get(0)));
+      Collection<List<Step>> notes =
+          steps(workload, 1).stream().collect(groupingBy(step -> step.get("order"))).values();
+
+      assertThat(notes)
+          .hasSizeGreaterThan(firsts.size() / 8)
+          .allMatch(life -> life.size() == 1 || life.get(1).get("state").equals("SETTLED"))
+          .allMatch(life -> life.size() <= (steps.isEmpty() ? 1 : 2))
+          .map(life -> life.get(0))
+          .filteredOn(note -> firsts.containsKey(note.get("order")))
+          .hasSizeGreaterThan(notes.size() * 8 / 10)
+          .allSatisfy(
+              note -> {
+                Step first = Objects.requireNonNull(firsts.get(note.get("order")));
+                assertThat(note.time - first.time).isBetween(1_000L, 600_000L);
+                assertThat(Relations.needs(workload, List.of(note.id)))
+                    .containsEntry(note.id, List.of(first.id));
+              });
+    }
+  }
+
+  @Test
+  void aLifeWithNoSteps_isTheOnlyEventOfItsKey() {
+    Spec spec = SpecFile.parse(SPEC.replaceFirst("life: .*", "life: {}"), Path.of("."), List.of());
+
+    assertThat(lives(Fixtures.scenario(Scenarios.of(spec), 0).workload(), "order"))
+        .allMatch(life -> life.size() == 1);
+  }
+
   @Test
   void theEventsThatAreLeftAfterShrinking_stillMakeLawfulLives() {
     Workload whole = workload(6);
@@ -240,7 +278,7 @@ class LivesTest {
           fields.order=long 1..1000; 3,000 events need as many values, and it has 1,000
           life.steps=[P?, A]; every life has its first step
           life.steps=[P, A**]; is no step
-          life.lasts=5m..1m; give the longest that a life lasts
+          life.lasts=5m..1m; give the longest time
           life.same=[ts]; differs between the events of a life
           life.same=[acount]; account
           life.of=cents; it must tell all lives apart
@@ -250,6 +288,8 @@ class LivesTest {
           fields.kind=[P, A, F, C, X, Z]; no step has
           versions={v1: {defaults: {account: x}}, v2: {}}; do not hold the same values
           versions={v1: {defaults: {kind: P}}, v2: {}}; version v1 cannot write
+          life.after=notes; name another input
+          life.within=5m; with 'after'
           changelog=upsert; for a life
           """)
   void whatALifeCannotKeep_isRefusedByName(String set, String reason) {

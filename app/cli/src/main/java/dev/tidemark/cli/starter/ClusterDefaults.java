@@ -1,6 +1,5 @@
 package dev.tidemark.cli.starter;
 
-import org.jspecify.annotations.Nullable;
 import dev.tidemark.cli.support.Installation;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +11,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Supplies what a job's main method gets from its platform. A trial reaches no address, so any will

@@ -168,7 +168,8 @@ record Survey(JobSketch job, List<DraftedInput> inputs) {
         }
         if (!ClusterDefaults.supplyWhatFailed(job, jars, why)) {
           throw new BadInputException(
-              ClusterDefaults.told(job, beforeGuesses, why).replaceFirst("\n.*takes no checkpoints.*", "")
+              ClusterDefaults.told(job, beforeGuesses, why)
+                  .replaceFirst("\n.*takes no checkpoints.*", "")
                   .replace(
                       ClusterDefaults.ADVICE,
                       "\nGive init the job's arguments after --, its environment with --env, its files with --file, and another class with --entry-point."),

@@ -14,7 +14,7 @@ public final class LifeFields {
   private LifeFields() {}
 
   /**
-   * By step, the values that it may have. It is empty for an input with no life.
+   * By step, the values that it may have. It is empty for an input with no steps.
    *
    * @throws Mistake if some version cannot write a value that a life may give it
    */
@@ -24,6 +24,9 @@ public final class LifeFields {
       return new long[0][];
     }
     life.inherited().forEach(name -> requireAlike(input, fields, name));
+    if (life.field() == null) {
+      return new long[0][];
+    }
     requireAlwaysThere(input, fields, life.field());
     return life.steps().stream()
         .map(

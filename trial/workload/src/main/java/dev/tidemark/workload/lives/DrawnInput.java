@@ -58,6 +58,10 @@ public final class DrawnInput {
     }
   }
 
+  Pool emptyPool() {
+    return new Pool(0, lanes[0].startTime());
+  }
+
   int events() {
     return firstPlaces[lanes.length];
   }

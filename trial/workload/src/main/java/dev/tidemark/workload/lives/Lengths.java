@@ -4,6 +4,7 @@ import dev.tidemark.spec.Life;
 import dev.tidemark.workload.draw.Dice;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How long the lives of one input last. Half are spread evenly over their range, and in the other
@@ -32,8 +33,7 @@ final class Lengths {
   /**
    * @param limitsMillis the durations that the contract measures between events
    */
-  Lengths(Life life, long spanMillis, List<Long> limitsMillis) {
-    Life.Lasts lasts = life.lasts();
+  Lengths(Life.@Nullable Lasts lasts, long spanMillis, List<Long> limitsMillis) {
     leastMillis = Math.max(1, lasts == null ? 0 : lasts.leastMillis());
     mostMillis = lasts == null ? spanMillis : lasts.mostMillis();
     usuallyMostMillis = Math.min(mostMillis, leastMillis + spanMillis / 3);
@@ -57,10 +57,14 @@ final class Lengths {
     return millis >= leastMillis && millis <= mostMillis;
   }
 
-  /** For a life that begins at a time. It is an exact one if the pool has a free event there. */
-  long drawMillis(Pool pool, long start, Dice dice) {
+  /**
+   * It is an exact one if the pool has a free event that far from a time.
+   *
+   * @param direction 1 to look after that time, or -1 to look before it
+   */
+  long drawMillis(Pool pool, long time, int direction, Dice dice) {
     for (int each = 0; each < exact.length; each++) {
-      long end = start + exact[each];
+      long end = time + direction * exact[each];
       if (exactFound[each] < EXACT_LIVES && pool.freeBetween(end, end) != Pool.NONE) {
         exactFound[each]++;
         return exact[each];

@@ -52,9 +52,11 @@ final class LifeDraw {
     counts = new int[steps.size()];
   }
 
-  void deal(Pool pool) {
+  /** Adds the first event of each life to {@code firsts}. */
+  void deal(Pool pool, Pool firsts) {
     for (int first = pool.freeFromRank(0); first != NONE; first = pool.freeFromRank(first)) {
       pool.take(first);
+      firsts.add(pool.place(first), pool.time(first));
       ranks.clear();
       ranks.add(first);
       int wanted = drawSteps();
@@ -86,7 +88,7 @@ final class LifeDraw {
   private void takeEvents(Pool pool, int wanted) {
     long start = pool.time(ranks.getInt(0));
     long limit = start + lengths.mostMillis;
-    long end = start + lengths.drawMillis(pool, start, dice);
+    long end = start + lengths.drawMillis(pool, start, 1, dice);
     if (!take(pool, end, limit) && !take(pool, start + lengths.leastMillis, limit)) {
       return;
     }

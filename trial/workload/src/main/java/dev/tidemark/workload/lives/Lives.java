@@ -5,6 +5,7 @@ import dev.tidemark.spec.Life;
 import dev.tidemark.workload.draw.Dice;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The lives of one input in one trial. {@link LifeDraw} goes through its events once. After that,
@@ -22,6 +23,11 @@ public final class Lives implements Histories {
   private final boolean inheritsKey;
   private final long salt;
 
+  /** The first event of each life. */
+  private final Pool firsts;
+
+  private @Nullable Followed followed;
+
   /**
    * @param stepValues by step, the values that it may have
    * @param limitsMillis the durations that the contract measures between events
@@ -36,8 +42,9 @@ public final class Lives implements Histories {
     inheritedSlots = life.inherited().stream().mapToInt(rules::indexOf).toArray();
     inheritsKey = rules.keyFields().stream().anyMatch(field -> life.decides(field.name()));
     salt = dice.nextLong();
-    lengths = new Lengths(life, spanMillis, limitsMillis);
+    lengths = new Lengths(life.lasts(), spanMillis, limitsMillis);
     links = new Links(input.events());
+    firsts = input.emptyPool();
     LifeDraw draw = new LifeDraw(life, lengths, links, dice);
     for (Pool pool : input.pools(true)) {
       // A job may set such an event aside, and over a long span it would lie among the others.
@@ -46,8 +53,15 @@ public final class Lives implements Histories {
           pool.take(rank);
         }
       }
-      draw.deal(pool);
+      draw.deal(pool, firsts);
     }
+  }
+
+  /** Gives each life the key of one of another input's lives, which began before it. */
+  public void follow(Lives others, long spanMillis, List<Long> limitsMillis, Dice dice) {
+    Lengths delays =
+        new Lengths(Objects.requireNonNull(life.after()).within(), spanMillis, limitsMillis);
+    followed = new Followed(input, firsts, others.input, others.firsts, delays, dice);
   }
 
   @Override
@@ -55,11 +69,15 @@ public final class Lives implements Histories {
     int firstPlace = input.placeOf(run.firstId());
     for (int index = 0; index < run.size(); index++) {
       int place = firstPlace + index;
-      long[] values = stepValues[links.step(place)];
-      run.values()[stepSlot][index] =
-          values[(int) Dice.below(values.length, Dice.mix(salt + place * Dice.GAMMA))];
+      if (stepSlot >= 0) {
+        long[] values = stepValues[links.step(place)];
+        run.values()[stepSlot][index] =
+            values[(int) Dice.below(values.length, Dice.mix(salt + place * Dice.GAMMA))];
+      }
       int first = links.first(place);
-      if (life.ownsKey()) {
+      if (followed != null) {
+        run.keys()[index] = followed.keyOf(first);
+      } else if (life.ownsKey()) {
         run.keys()[index] = input.serial(first);
       }
       if (first != place && inheritedSlots.length > 0) {
@@ -86,7 +104,10 @@ public final class Lives implements Histories {
 
   @Override
   public long neededBy(long id) {
-    return input.idAt(links.needed(input.placeOf(id)));
+    int place = input.placeOf(id);
+    return followed != null && links.needed(place) == place
+        ? followed.neededBy(place)
+        : input.idAt(links.needed(place));
   }
 
   /** Whether some life has come as far as a step. */

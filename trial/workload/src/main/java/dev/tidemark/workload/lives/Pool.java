@@ -1,5 +1,6 @@
 package dev.tidemark.workload.lives;
 
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.Arrays;
 
 /**
@@ -13,7 +14,7 @@ final class Pool {
   private static final int PLACE_BITS = 22;
 
   private final long originMillis;
-  private final long[] events;
+  private long[] events;
   private int size;
 
   /** By rank, itself if it is free, and otherwise a later rank with no free one between. */
@@ -28,10 +29,11 @@ final class Pool {
   }
 
   void add(int place, long time) {
+    events = LongArrays.grow(events, size + 1);
     events[size++] = (time - originMillis) << PLACE_BITS | place;
   }
 
-  /** Call it once, after the last {@link #add}. All its events are then free. */
+  /** Call it after the last {@link #add}. All its events are then free, or free again. */
   void sort() {
     Arrays.sort(events, 0, size);
     onward = new int[size + 1];
