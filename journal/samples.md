@@ -35,6 +35,18 @@ A JSON record is written from its own bytes, with holes for what a copy changes.
 - **`init` did not find the field `emitted`,** which differs between any two runs. The sink is at-least-once, so the first trial failed with a duplicate before the rows were compared. The trials of a draft now take the sinks as they are.
 - **`init` took Flink 1.20 for `exposure`,** from the POM of the guard in its jar. It now reads only a POM of the job's own group or name.
 
+One more came later. A script implies a key, and for one with no `GROUP BY` that was `quantity`, which it multiplies by. Renaming that made nonsense of the records, and the run still passed. A script now keeps its keys unless the spec says otherwise.
+
+## Results
+
+Each job was drafted by `init` from its jar and a made-up dump of 300 records a topic (30 for `limits`), with no edit but the marks. The mistakes ran at 20,000 events.
+
+| Job | At 2 million events | Sink at-least-once | State in a field |
+|---|---|---|---|
+| `flink-json`, with its sink exactly-once | 3 of 3 pass | 4 of 4 fail | 4 of 4 fail |
+| `breach-alerts` | 3 of 3 pass | 8 of 8 fail | 7 of 8 fail, and one is inconclusive |
+| `exposure` | 3 of 3 pass | 8 of 8 fail | Its limits: 4 of 4 fail. Its seen ids need `deduplicate-by`, and then 4 of 4 fail |
+
 ## Not done
 
 - The guesses of `Layouts` and `FieldFlow` stay, since a draft without a sample still needs them.

@@ -73,7 +73,7 @@ final class ContractDefinition {
               "keep-keys",
               FLAG,
               "false",
-              "Whether every copy has the sample's own keys, and not new ones."),
+              "Whether every copy has the sample's own keys, and not new ones. For a SQL script it is true."),
           optional(
               "drawn",
               new ListOf(TEXT),

@@ -14,13 +14,19 @@ import java.util.stream.Stream;
 final class SampledFields {
   private SampledFields() {}
 
-  /** A script's DDL names all the fields that its job can read. */
   static void complete(Node root, SpecFolder folder) {
     Draft inputs = new Draft(root).at("contract").at("inputs");
     for (String name : inputs.keys()) {
       Draft input = inputs.at(name);
       Draft file = input.at("sample").spelledOut("file").at("file");
-      if (!file.text().isEmpty() && !input.top().at("pipeline").at("sql").given()) {
+      if (file.text().isEmpty()) {
+        continue;
+      }
+      if (input.top().at("pipeline").at("sql").given()) {
+        // Its DDL names all fields. It also implies a key, which may be a column that it computes
+        // with.
+        input.at("sample").at("keep-keys").fill("true");
+      } else {
         List<Dumps.Glance> records =
             file.attempt(() -> Dumps.reader().glance(pathOf(file, folder)));
         if (isPlainJson(input)) {

@@ -57,8 +57,8 @@ public final class FormulaScope {
             model.formulas().uncompared().stream().map(FormulaScope::targetOf),
             aimsOf(model).stream()
                 .filter(this::isOwed)
-                .map(aim -> targetOf(aim, isMet(aim) || isExcused(aim))),
-            inModels().filter(each -> each.state() != State.UNCERTAIN).map(FormulaScope::targetOf),
+                .map(aim -> targetOf(model, aim, isMet(aim) || isExcused(aim))),
+            inModels().filter(each -> each.state() != State.UNCERTAIN).map(each -> targetOf(each)),
             histories.stream())
         .flatMap(some -> some)
         .toList();
@@ -132,9 +132,10 @@ public final class FormulaScope {
         : "";
   }
 
-  private static Target targetOf(ModelBoundary limit) {
+  private Target targetOf(ModelBoundary limit) {
     if (limit.state() == State.MET || limit.state() == State.OWED) {
-      return targetOf(limit.name(), limit.kind(), "keys", limit.line(), limit.state() == State.MET);
+      return targetOf(
+          model, limit.name(), limit.kind(), "keys", limit.line(), limit.state() == State.MET);
     }
     return GapKind.BOUNDARY.target(
         limit.name(),
@@ -143,18 +144,23 @@ public final class FormulaScope {
         limit.state() == State.SHARED_MET);
   }
 
-  private static Target targetOf(Aim aim, boolean met) {
-    return targetOf(nameOf(aim), aim.boundary().kind(), "windows", textOf(aim), met);
+  private static Target targetOf(Model model, Aim aim, boolean met) {
+    return targetOf(model, nameOf(aim), aim.boundary().kind(), "windows", textOf(aim), met);
   }
 
   private static Target targetOf(
-      String name, Boundary.Kind kind, String groups, String assumed, boolean met) {
+      Model model, String name, Boundary.Kind kind, String groups, String assumed, boolean met) {
+    // No event is aimed by a field that a sample decides, whatever its range.
+    String fields =
+        model.inputs().stream().anyMatch(input -> input.sample() != null)
+            ? "list its fields under the sample's 'drawn'"
+            : "give the fields ranges that reach it";
     return GapKind.BOUNDARY.target(
         name,
         missed(kind)
-            + (" (give the fields ranges that reach it, give its %s more or fewer events with workload.events, or have your generator"
+            + (" (%s, give its %s more or fewer events with workload.events, or have your generator"
                     + " make it; if production never does, say assume: {%s: [\"%s\"]})")
-                .formatted(groups, Assumption.UNREACHED_BOUNDARIES, assumed),
+                .formatted(fields, groups, Assumption.UNREACHED_BOUNDARIES, assumed),
         met);
   }
 
@@ -182,7 +188,7 @@ public final class FormulaScope {
   static Set<Subject> besideLogs(Model model) {
     return Stream.of(
             model.formulas().uncompared().stream().map(FormulaScope::targetOf),
-            aimsOf(model).stream().filter(model::canAim).map(aim -> targetOf(aim, false)),
+            aimsOf(model).stream().filter(model::canAim).map(aim -> targetOf(model, aim, false)),
             model.inputs().stream().map(input -> deletesIn(input, false)),
             model.inputs().stream().flatMap(input -> stepsIn(input, any -> false).stream()))
         .flatMap(some -> some.map(Target::subject))
@@ -192,7 +198,7 @@ public final class FormulaScope {
   static Set<Subject> behindLogs(Model model) {
     return aimsOf(model).stream()
         .filter(aim -> aim.reach() == Aim.Reach.EXPECTED && !model.canAim(aim))
-        .map(aim -> targetOf(aim, false).subject())
+        .map(aim -> targetOf(model, aim, false).subject())
         .collect(Collectors.toSet());
   }
 

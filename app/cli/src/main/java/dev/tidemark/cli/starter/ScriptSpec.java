@@ -89,7 +89,9 @@ final class ScriptSpec {
   private static String terms(Contract.Input input, @Nullable String sample) {
     StringJoiner terms = new StringJoiner(", ", "{", "}");
     if (!input.keyFields().isEmpty()) {
-      terms.add("key: " + names(input.keyFields().stream().map(Field::name).toList()));
+      // A sample has a key of one field.
+      List<Field> key = sample == null ? input.keyFields() : input.keyFields().subList(0, 1);
+      terms.add("key: " + names(key.stream().map(Field::name).toList()));
     }
     if (input.time() != null) {
       terms.add("time: " + quoted(input.time()));
@@ -102,7 +104,9 @@ final class ScriptSpec {
               .formatted(duration(interval), duration(rule.idlenessMillis())));
     }
     if (sample != null) {
-      return terms.add("sample: {file: %s, ids: []}".formatted(quoted(sample))).toString();
+      return terms
+          .add("sample: {file: %s, ids: [], keep-keys: true}".formatted(quoted(sample)))
+          .toString();
     }
     StringJoiner fields = new StringJoiner(", ", "fields: {", "}").setEmptyValue("");
     for (Field field : input.fields()) {

@@ -292,6 +292,26 @@ class SampleTest {
   }
 
   @Test
+  void aScriptKeepsTheKeyThatItImplies() throws IOException {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        CREATE TABLE orders (quantity INT) WITH ('connector' = 'kafka', 'topic' = 'orders', 'format' = 'json');
+        CREATE TABLE twice (n INT) WITH ('connector' = 'kafka', 'topic' = 'twice', 'format' = 'json');
+        INSERT INTO twice SELECT 2 * quantity FROM orders;
+        """);
+    String yaml =
+        "pipeline: {sql: job.sql}\nworkload: {events: 500}\ncontract: {inputs: {orders: {sample: orders.jsonl}}}";
+    Scenario scenario =
+        Scenarios.of(SpecFile.parse(yaml, folder, List.of()))
+            .create(0, getClass().getClassLoader());
+
+    assertThat(sent(scenario, 0))
+        .extracting(each -> each.get("quantity"))
+        .isSubsetOf("2", "4", "6");
+  }
+
+  @Test
   void aSampleInAvroHasItsValuesToo() {
     Scenario scenario = scenario(6, "contract.inputs.payments.schema=payment.avsc");
 
