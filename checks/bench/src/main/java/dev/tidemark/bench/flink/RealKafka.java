@@ -132,6 +132,8 @@ final class RealKafka implements AutoCloseable {
         .createTopics(List.of(new NewTopic(topic, count, (short) 1).configs(settings)))
         .all()
         .get();
+    // The controller answers before the broker has heard of the topic.
+    Polling.until(() -> admin.listTopics().names().get().contains(topic));
     for (int partition = 0; partition < count; partition++) {
       partitions.add(new TopicPartition(topic, partition));
     }
