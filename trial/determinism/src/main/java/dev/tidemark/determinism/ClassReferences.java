@@ -8,6 +8,7 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 
 /** Follows the classes that a job's own class files name. It loads none of them. */
@@ -32,20 +33,27 @@ public final class ClassReferences {
   }
 
   private static Set<String> namedBy(String className, ClassLoader loader) {
-    Set<String> names = new HashSet<>();
+    byte[] file = fileOf(className, loader);
+    return file == null ? Set.of() : namedIn(file);
+  }
+
+  static byte @Nullable [] fileOf(String className, ClassLoader loader) {
     try (InputStream in = loader.getResourceAsStream(className.replace('.', '/') + ".class")) {
-      if (in != null) {
-        ClassReader file = new ClassReader(in);
-        char[] buffer = new char[file.getMaxStringLength()];
-        for (int i = 1; i < file.getItemCount(); i++) {
-          int at = file.getItem(i);
-          if (at > 0 && file.readByte(at - 1) == CLASS_TAG) {
-            names.add(file.readUTF8(at, buffer).replace('/', '.'));
-          }
-        }
-      }
+      return in == null ? null : in.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException("Cannot read the class " + className, e);
+    }
+  }
+
+  static Set<String> namedIn(byte[] classFile) {
+    Set<String> names = new HashSet<>();
+    ClassReader file = new ClassReader(classFile);
+    char[] buffer = new char[file.getMaxStringLength()];
+    for (int i = 1; i < file.getItemCount(); i++) {
+      int at = file.getItem(i);
+      if (at > 0 && file.readByte(at - 1) == CLASS_TAG) {
+        names.add(file.readUTF8(at, buffer).replace('/', '.'));
+      }
     }
     return names;
   }

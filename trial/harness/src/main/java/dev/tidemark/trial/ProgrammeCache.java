@@ -2,6 +2,9 @@ package dev.tidemark.trial;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.tidemark.determinism.ClosedCode;
+import dev.tidemark.spec.JvmOptions;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.workload.durations.Stated;
@@ -13,10 +16,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,16 +46,13 @@ public final class ProgrammeCache {
     this.folder = folder;
   }
 
-  Programme of(Spec spec, Queries queries, Supplier<Programme> search) {
-    // The spec does not show what the user's own classes compute.
-    if (folder == null
-        || queries.callTheJob()
-        || spec.workload().generator() != null
-        || spec.contract().logic() != null
-        || !Stated.models(spec.contract()).isEmpty()) {
+  Programme of(Commit commit, Supplier<Programme> search) {
+    Optional<List<Object>> code =
+        folder == null || commit.queries().callTheJob() ? Optional.empty() : codeOf(commit);
+    if (folder == null || code.isEmpty()) {
       return search.get();
     }
-    Path file = Path.of(folder, digestOf(spec, queries) + ".json");
+    Path file = Path.of(folder, digestOf(commit.spec(), commit.queries(), code.get()) + ".json");
     try {
       return Json.MAPPER.readValue(file.toFile(), Programme.class);
     } catch (IOException notYetKnown) {
@@ -56,6 +60,23 @@ public final class ProgrammeCache {
       keep(found, file);
       return found;
     }
+  }
+
+  /** All that decides what the spec's own classes compute. It is empty if that is not known. */
+  private static Optional<List<Object>> codeOf(Commit commit) {
+    Spec spec = commit.spec();
+    List<String> classes = new ArrayList<>(Stated.models(spec.contract()).values());
+    Stream.of(spec.workload().generator(), spec.contract().logic())
+        .filter(Objects::nonNull)
+        .forEach(classes::add);
+    if (classes.isEmpty()) {
+      return Optional.of(List.of());
+    }
+    PipelineSpec job = spec.pipeline();
+    return commit
+        .sandbox()
+        .runTrial(0, () -> 0, loader -> ClosedCode.filesOf(classes, loader))
+        .map(files -> List.of(files, job.environment(), JvmOptions.of(job).properties()));
   }
 
   private static void keep(Programme programme, Path file) {
@@ -68,7 +89,7 @@ public final class ProgrammeCache {
     }
   }
 
-  private static String digestOf(Spec spec, Queries queries) {
+  private static String digestOf(Spec spec, Queries queries, List<Object> code) {
     // Two builds of Tidemark may have one version, and search differently.
     List<String> build =
         Arrays.stream(CLASS_PATH.split(File.pathSeparator, -1))
@@ -83,7 +104,8 @@ public final class ProgrammeCache {
             spec.workload(),
             spec.assume(),
             spec.contract().queried().stream().map(spec.pipeline()::hasTable).toList(),
-            queries.release);
+            queries.release,
+            code);
     try {
       return HexFormat.of()
           .formatHex(

@@ -232,7 +232,7 @@ final class Scenes {
 
   private Programme programme(Progress progress) {
     if (programme == null) {
-      programme = ProgrammeCache.OF_THIS_JVM.of(spec, commit.queries(), () -> searched(progress));
+      programme = ProgrammeCache.OF_THIS_JVM.of(commit, () -> searched(progress));
     }
     return programme;
   }
