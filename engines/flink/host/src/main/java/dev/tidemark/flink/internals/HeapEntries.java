@@ -28,7 +28,7 @@ public final class HeapEntries {
   }
 
   /** While the map grows, some of its entries are elsewhere. */
-  public static @Nullable Object[] buckets(StateMap<?, ?, ?> map) {
+  private static @Nullable Object[] buckets(StateMap<?, ?, ?> map) {
     return (Object[]) UNSAFE.getObject((CopyOnWriteStateMap<?, ?, ?>) map, BUCKETS);
   }
 

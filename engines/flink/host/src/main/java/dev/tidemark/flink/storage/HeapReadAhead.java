@@ -20,18 +20,7 @@ final class HeapReadAhead {
   private int count;
 
   void expect(StateMap<?, ?, ?> map, int keyHash, int namespaceHash) {
-    expect(HeapEntries.first(map, keyHash, namespaceHash));
-  }
-
-  void expectAll(StateMap<?, ?, ?> map) {
-    @Nullable Object[] buckets = HeapEntries.buckets(map);
-    for (int at = 0; at < buckets.length; at++) {
-      expect(buckets[at]);
-    }
-  }
-
-  private void expect(@Nullable Object chain) {
-    entries[count++] = chain;
+    entries[count++] = HeapEntries.first(map, keyHash, namespaceHash);
     if (count == MOST_ENTRIES) {
       read();
     }

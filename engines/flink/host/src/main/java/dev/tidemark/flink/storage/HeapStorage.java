@@ -7,7 +7,6 @@ import dev.tidemark.flink.lineage.CellSerializer;
 import dev.tidemark.flink.release.TimerFactory;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.RunnableFuture;
 import java.util.stream.Stream;
@@ -114,30 +113,19 @@ public final class HeapStorage<K> implements Storage<K> {
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
-    CheckpointStreamFactory readingAhead =
+    CheckpointStreamFactory paged =
         new MemCheckpointStreamFactory(Integer.MAX_VALUE) {
           @Override
           public CheckpointStateOutputStream createCheckpointStateOutputStream(
               CheckpointedStateScope scope) {
-            Iterator<Integer> groups = range.iterator();
-            return new SnapshotStream(() -> readAhead(groups));
+            return new SnapshotStream();
           }
         };
-    return heap.snapshot(checkpoint, timestamp, readingAhead, options);
+    return heap.snapshot(checkpoint, timestamp, paged, options);
   }
 
   @Override
   public void close() throws IOException {
     heap.close();
-  }
-
-  private void readAhead(Iterator<Integer> groups) {
-    if (groups.hasNext()) {
-      int group = groups.next();
-      for (HeapTable<?, ?> table : tables) {
-        table.readAhead.expectAll(table.entriesOf(group));
-        table.readAhead.read();
-      }
-    }
   }
 }

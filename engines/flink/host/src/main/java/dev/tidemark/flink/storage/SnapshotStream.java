@@ -14,15 +14,10 @@ import org.apache.flink.runtime.state.memory.ByteStreamStateHandle;
 final class SnapshotStream extends CheckpointStateOutputStream {
   private static final int LARGEST_PAGE_BYTES = 1 << 16;
 
-  private final Runnable beforeKeyGroup;
   private final List<byte[]> fullPages = new ArrayList<>();
   private long fullBytes;
   private byte[] page = new byte[1_024];
   private int used;
-
-  SnapshotStream(Runnable beforeKeyGroup) {
-    this.beforeKeyGroup = beforeKeyGroup;
-  }
 
   @Override
   public void write(int next) {
@@ -52,10 +47,8 @@ final class SnapshotStream extends CheckpointStateOutputStream {
     used = 0;
   }
 
-  /** Flink asks for it as it begins to write each key group. */
   @Override
   public long getPos() {
-    beforeKeyGroup.run();
     return fullBytes + used;
   }
 

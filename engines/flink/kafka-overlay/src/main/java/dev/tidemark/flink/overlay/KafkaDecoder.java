@@ -6,12 +6,12 @@ import java.io.IOException;
 import java.lang.reflect.Field;
 import java.util.Arrays;
 import java.util.Objects;
-import org.jspecify.annotations.Nullable;
 import org.apache.flink.api.common.serialization.DeserializationSchema.InitializationContext;
 import org.apache.flink.connector.kafka.source.reader.deserializer.KafkaRecordDeserializationSchema;
 import org.apache.flink.util.Collector;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.OlderClients;
+import org.jspecify.annotations.Nullable;
 
 /** Hands the log's records to a KafkaSource's deserializer. */
 public final class KafkaDecoder<T> implements RecordDecoder<T> {
