@@ -166,6 +166,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Why a standard Flink trial stays at 0.7 of 0.4.0's](flink-memory-limit.md)
 - [What a Flink trial and a Flink commit wait for](flink-per-trial.md)
 - [The path of a record through a Flink trial](flink-record-path.md)
+- [The host's share of a warm trial](the-hosts-share-of-a-trial.md)
 - [A state backend built for simulation](flink-state-backend.md)
 - [Doing once for a group what was done for each event](groups-of-events.md)
 - [JSON records, JSON rows, and comparing them](json-rows-and-comparisons.md)
