@@ -131,6 +131,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Ratis's core, over our own connections](raft-transport.md)
 - [Report for Ratis's maintainers: two leaders in one term](ratis-election-report.md)
 - [A node distrusts its disk after every start](rejoin-gate.md)
+- [Restarting in a bare majority](a-lost-site.md)
 - [Starting and electing on a disk of 20 operations a second](slow-disks.md)
 - [Two leaders in one term: patch Ratis's election at build time, and count the votes again](two-leaders-in-one-term.md)
 - [Upgrading in any order](upgrade-order.md)

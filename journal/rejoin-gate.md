@@ -26,8 +26,8 @@ model has fixed members, and leaves out snapshots; those rest on reasoning and o
 - The newest log says who must answer, and includes members whose removal it does not know to be committed.
 - A group of one cannot grow. Its founder, wiped, would have no one to ask and would found the group again.
 - I first specified that "gone for good" is kept across restarts. That is a trap: when the name comes
-  back into use, the stale declaration quietly weakens every later rejoin. It now lasts for one start, and
-  is pushed to the members that are up.
+  back into use, the stale declaration quietly weakens every later rejoin. It then lasted for one start, until
+  [a way was found to end it safely](a-lost-site.md).
 - A member that is wrongly declared gone may return with commands that the group has replaced. Replay skips
   by index, so it would diverge in silence. It stops when asked to truncate an entry that it has applied.
 

@@ -74,12 +74,18 @@ public interface ReplicatedLog extends AutoCloseable {
   /**
    * On any node: it, and the members that it reaches, stop waiting for a member in order to rejoin.
    * The operator vouches that it never runs again; what only it remembered is lost. Logged. It
-   * holds until they restart, so remove the member next.
+   * holds across restarts, until the member is removed or answers again.
    */
   CompletableFuture<Void> declareGone(String id, String reason);
 
   /** On the leader: writes a checked copy of all that is acknowledged to a new folder. */
   CompletableFuture<Void> backup(Path folder);
+
+  /**
+   * Has {@link #close} take a few seconds more if the node leaves a bare majority, so that its next
+   * start can rejoin that without the absent members.
+   */
+  default void sealOnClose() {}
 
   /** Stops the node. The state is not called afterwards, and its owner closes it. */
   @Override

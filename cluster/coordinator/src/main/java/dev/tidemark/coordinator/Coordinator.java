@@ -404,6 +404,14 @@ public final class Coordinator implements AutoCloseable {
     }
   }
 
+  /** Closes it for a planned stop, after which it can rejoin even a bare majority. */
+  public synchronized void leave() {
+    parts.stream()
+        .filter(ReplicatedLog.class::isInstance)
+        .forEach(log -> ((ReplicatedLog) log).sealOnClose());
+    close();
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

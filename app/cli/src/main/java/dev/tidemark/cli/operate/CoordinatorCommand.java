@@ -45,7 +45,7 @@ public final class CoordinatorCommand implements Callable<Integer> {
             new Coordinator.Release(Harness.version(), Installation.home()));
     LoggerFactory.getLogger(Coordinator.class)
         .info("{} listens at {}", read.self().id(), read.bound().url());
-    Console.onExit(coordinator::close);
+    Console.onExit(coordinator::leave);
     throw new IOException(coordinator.failure().join());
   }
 }

@@ -8,6 +8,16 @@ import java.util.Set;
  * @param bootId differs on every start
  * @param voters everyone whose vote may count, by this node's log
  * @param landmark see {@link Landmarks}
+ * @param recovered whether its log holds all that it may have forgotten
+ * @param startsHeard of the node that asked; 0 from a release that does not count them
  */
 public record ProbeReport(
-    String id, long bootId, long term, Position log, Set<String> voters, Position landmark) {}
+    String id,
+    long bootId,
+    long term,
+    Position log,
+    Set<String> voters,
+    Position landmark,
+    boolean recovered,
+    int startsHeard,
+    Departures departures) {}

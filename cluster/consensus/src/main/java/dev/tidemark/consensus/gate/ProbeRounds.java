@@ -57,7 +57,11 @@ public final class ProbeRounds {
     Map<String, Long> bootIds = new HashMap<>();
     reports.forEach(report -> bootIds.put(report.id(), report.bootId()));
     Map<String, Long> before = previousBootIds;
-    previousBootIds = bootIds;
+    previousBootIds = new HashMap<>(bootIds);
+    // An answer counts only once its node knows that this one is not gone.
+    answers.stream()
+        .filter(answer -> answer.departures().isGone(own.id()))
+        .forEach(answer -> previousBootIds.remove(answer.id()));
 
     // An old disk may predate a change of members, so the newest log says who must answer.
     ProbeReport newest = reports.stream().max(NEWER).orElseThrow();
@@ -75,7 +79,8 @@ public final class ProbeRounds {
     silent = needed.stream().filter(id -> !bootIds.containsKey(id)).toList();
     boolean steady =
         needed.stream()
-            .allMatch(id -> before.containsKey(id) && before.get(id).equals(bootIds.get(id)));
+            .allMatch(
+                id -> before.containsKey(id) && before.get(id).equals(previousBootIds.get(id)));
     // A blank node that joined late knows no voters. That none is silent then proves nothing.
     boolean heardAll = steady && !newest.voters().isEmpty() && missedLandmark.isEmpty();
     allBlank = heardAll && newest.log().equals(Position.NONE);

@@ -1,107 +1,93 @@
 package dev.tidemark.consensus.node;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.SYNC;
 
-import dev.tidemark.consensus.Member;
-import dev.tidemark.consensus.net.Call;
-import dev.tidemark.consensus.net.Dialer;
-import dev.tidemark.consensus.net.Threads;
+import dev.tidemark.consensus.gate.Departures;
+import dev.tidemark.consensus.gate.Departures.Departure;
 import dev.tidemark.consensus.raft.Halt;
+import java.io.DataInputStream;
+import java.io.DataOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Supplier;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * The members that an operator has declared gone, and who has been told of it. Not kept across
- * starts: a name that comes back into use must be waited for again.
- */
+/** This node's {@link Departures}, which are synced before anyone hears of them. */
 final class Declarations {
   private static final Logger LOG = LoggerFactory.getLogger(Declarations.class);
-  private static final long CALL_MILLIS = 3_000;
-  private static final long LOOK_GAP_MILLIS = 200;
 
-  private final Path file;
-  private final Dialer dialer;
+  private final NoteFile file;
+  private final Path record;
   private final Halt halt;
-  private final Set<String> gone = ConcurrentHashMap.newKeySet();
-  private final Set<String> beingPassedOn = ConcurrentHashMap.newKeySet();
+  private volatile Departures known;
 
-  Declarations(Path folder, Dialer dialer, Halt halt) {
-    this.file = folder.resolve("declared-gone.log");
-    this.dialer = dialer;
+  Declarations(Path folder, Halt halt) throws IOException {
     this.halt = halt;
+    file = new NoteFile(folder.resolve("departures"));
+    record = folder.resolve("declared-gone.log");
+    DataInputStream in = file.read().orElse(null);
+    known = in == null ? Departures.NONE : read(in);
   }
 
-  Set<String> gone() {
-    return gone;
+  Departures known() {
+    return known;
   }
 
-  /**
-   * Tells those that are alive, and later those that start. That ends when the member that was to
-   * be gone answers, or there is a leader: from then on its name can come back into use.
-   *
-   * @param look who else is alive; empty once there is a leader
-   */
-  void make(String id, String reason, Set<Member> alive, Supplier<Optional<Set<Member>>> look)
-      throws IOException {
-    String declaration = id + " " + reason.replaceAll("\\p{Cntrl}", " ");
-    note(declaration);
-    for (Member member : alive) {
-      tell(member, declaration);
+  synchronized void update(UnaryOperator<Departures> change) {
+    Departures next = change.apply(known);
+    if (next.equals(known) || halt.isSet()) {
+      return;
     }
-    if (beingPassedOn.add(id)) {
-      Threads.start("log-declaration", () -> passOn(id, declaration, new HashSet<>(alive), look));
-    }
-  }
-
-  private void passOn(
-      String id, String declaration, Set<Member> told, Supplier<Optional<Set<Member>>> look) {
     try {
-      while (halt.rest(LOOK_GAP_MILLIS)) {
-        Set<Member> alive = look.get().orElse(null);
-        if (alive == null || alive.stream().anyMatch(member -> member.id().equals(id))) {
-          return;
-        }
-        for (Member member : alive) {
-          try {
-            if (!told.contains(member)) {
-              tell(member, declaration);
-              told.add(member);
-            }
-          } catch (IOException e) {
-            LOG.debug("{} could not be told who is gone", member.id(), e);
-          }
+      for (Map.Entry<String, Departure> each : next.byId().entrySet()) {
+        String id = each.getKey();
+        if (next.isGone(id) && !known.isGone(id)) {
+          note(id, each.getValue().reason());
+        } else if (known.isGone(id) && !next.isGone(id)) {
+          LOG.info("{} has answered or was removed, and no longer counts as gone", id);
         }
       }
-    } finally {
-      beingPassedOn.remove(id);
+      file.write(out -> write(next, out));
+      known = next;
+    } catch (IOException e) {
+      halt.diskFailed(e);
     }
   }
 
-  private void tell(Member member, String declaration) throws IOException {
-    dialer.call(member, Call.DECLARE_GONE, declaration.getBytes(UTF_8), CALL_MILLIS);
-  }
-
-  /** Takes a member's id, a space and the operator's reason. */
-  void note(String declaration) throws IOException {
-    int space = declaration.indexOf(' ');
-    String id = declaration.substring(0, space);
-    Files.writeString(file, Instant.now() + " " + declaration + "\n", CREATE, APPEND, SYNC);
+  private void note(String id, String reason) throws IOException {
+    Files.writeString(record, Instant.now() + " " + id + " " + reason + "\n", CREATE, APPEND, SYNC);
     LOG.warn(
         "An operator declared {} gone for good ({}). Whatever only it remembered is lost.",
         id,
-        declaration.substring(space + 1));
-    gone.add(id);
+        reason);
+  }
+
+  /** Once the node is halted, returns when no write is left that could reach its next start. */
+  void awaitIdle() {
+    update(UnaryOperator.identity());
+  }
+
+  static void write(Departures departures, DataOutputStream out) throws IOException {
+    out.writeInt(departures.byId().size());
+    for (Map.Entry<String, Departure> each : departures.byId().entrySet()) {
+      out.writeUTF(each.getKey());
+      out.writeInt(each.getValue().step());
+      out.writeUTF(each.getValue().reason());
+    }
+  }
+
+  static Departures read(DataInputStream in) throws IOException {
+    Map<String, Departure> byId = new HashMap<>();
+    for (int left = in.readInt(); left > 0; left--) {
+      byId.put(in.readUTF(), new Departure(in.readInt(), in.readUTF()));
+    }
+    return new Departures(byId);
   }
 }

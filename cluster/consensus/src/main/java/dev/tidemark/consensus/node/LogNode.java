@@ -9,6 +9,8 @@ import dev.tidemark.consensus.ReplicatedLog;
 import dev.tidemark.consensus.ReplicatedState;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.consensus.gate.RejoinGate;
+import dev.tidemark.consensus.gate.Seal;
+import dev.tidemark.consensus.gate.StartsHeard;
 import dev.tidemark.consensus.net.Call;
 import dev.tidemark.consensus.net.Connection;
 import dev.tidemark.consensus.net.Dialer;
@@ -45,7 +47,12 @@ final class LogNode implements ReplicatedLog {
   private final Halt halt = new Halt();
   private final Executor announcing = Proposer.pool(1, "log-leadership");
   private final Semaphore operations = new Semaphore(8);
+  private final StartsHeard startsHeard = new StartsHeard();
   private final LogConfig config;
+  private final Handshake handshake;
+  private final Declarations declarations;
+  private final Sealer sealer;
+  private final Optional<Seal> seal;
   private final LogFolder folder;
   private final Listener listener;
   private final Dialer dialer;
@@ -59,6 +66,7 @@ final class LogNode implements ReplicatedLog {
   private final LeaderHandover handover;
   private final Snapshotter snapshotter;
   private final StatusReporter reporter;
+  private volatile boolean seals;
   private boolean closed;
 
   LogNode(
@@ -71,6 +79,10 @@ final class LogNode implements ReplicatedLog {
     this.config = config;
     this.folder = folder;
     this.listener = listener;
+    this.handshake = handshake;
+    declarations = new Declarations(config.folder(), halt);
+    sealer = new Sealer(config.folder());
+    seal = sealer.take();
     RejoinGate gate = new RejoinGate();
     dialer = new Dialer(config.dialAddresses(), handshake);
     driver = new StateDriver(state, folder.snapshots(), halt);
@@ -79,7 +91,8 @@ final class LogNode implements ReplicatedLog {
     leadership = new Leadership(config.self(), raft, gate, state, halt);
     proposer = new Proposer(raft, leadership, halt);
     barrier = new ReadBarrier(proposer::noOp);
-    rejoiner = new Rejoiner(config, folder, raft, gate, dialer, halt, stateIndexAtStart);
+    rejoiner =
+        new Rejoiner(config, folder, raft, gate, dialer, declarations, halt, stateIndexAtStart);
     Prober prober = new Prober(dialer);
     membership = new Membership(raft, leadership, prober);
     handover = new LeaderHandover(config.self(), raft, leadership, prober, halt);
@@ -112,8 +125,9 @@ final class LogNode implements ReplicatedLog {
   }
 
   private void rejoin() {
-    rejoiner.run(this::ownAnswer);
+    rejoiner.run(this::ownAnswer, seal);
     leadership.announce();
+    rejoiner.watch(this::ownAnswer);
   }
 
   /** The node cannot do without this task, so it stops if the task fails. */
@@ -149,12 +163,7 @@ final class LogNode implements ReplicatedLog {
       case VOTE -> raft.follower().vote(body);
       case APPEND -> raft.follower().append(body);
       case SNAPSHOT -> raft.follower().snapshot(body, connection);
-      case PROBE -> {
-        if (body.length > 0) {
-          rejoiner.learn(ProbeReply.decode(body).voters());
-        }
-        yield ownAnswer().encode();
-      }
+      case PROBE -> (body.length == 0 ? ownAnswer() : answerTo(ProbeReply.decode(body))).encode();
       case VOUCH -> vouch();
       case DECLARE_GONE -> {
         rejoiner.noteGone(new String(body, UTF_8));
@@ -163,7 +172,17 @@ final class LogNode implements ReplicatedLog {
     };
   }
 
+  private ProbeReply answerTo(ProbeReply asker) {
+    rejoiner.learn(asker.voters());
+    declarations.update(was -> was.with(asker.departures()));
+    return ownAnswer(startsHeard.count(asker.id(), asker.bootId()));
+  }
+
   private ProbeReply ownAnswer() {
+    return ownAnswer(0);
+  }
+
+  private ProbeReply ownAnswer(int startsOfAsker) {
     // The term is read after the log, so that it is never below the log's.
     var log = folder.isUnfounded() ? Position.NONE : raft.lastPosition();
     boolean recovered = status().phase() == LogStatus.Phase.RECOVERED;
@@ -176,7 +195,9 @@ final class LogNode implements ReplicatedLog {
         isLeader(),
         recovered,
         config.landmark().get(),
-        folder.origin());
+        folder.origin(),
+        startsOfAsker,
+        declarations.known());
   }
 
   private byte[] vouch() throws PeerRefusal {
@@ -293,11 +314,17 @@ final class LogNode implements ReplicatedLog {
   }
 
   @Override
+  public void sealOnClose() {
+    seals = true;
+  }
+
+  @Override
   public synchronized void close() {
     if (closed) {
       return;
     }
     closed = true;
+    boolean maySeal = seals && raft.isAlive() && status().phase() == LogStatus.Phase.RECOVERED;
     halt.close();
     listener.close();
     dialer.close();
@@ -305,10 +332,21 @@ final class LogNode implements ReplicatedLog {
     listener.awaitIdle();
     snapshotter.awaitIdle();
     driver.awaitIdle();
+    declarations.awaitIdle();
+    ProbeReply last = maySeal && raft.isAlive() && hasSettledVoters() ? ownAnswer() : null;
     try (folder) {
       raft.close();
+      if (last != null) {
+        try (Dialer own = new Dialer(config.dialAddresses(), handshake)) {
+          sealer.seal(last, new Prober(own));
+        }
+      }
     } catch (IOException e) {
       LOG.warn("The log did not close cleanly", e);
     }
+  }
+
+  private boolean hasSettledVoters() {
+    return raft.settledMembers().map(List::size).orElse(0) == raft.possibleVoters().size();
   }
 }

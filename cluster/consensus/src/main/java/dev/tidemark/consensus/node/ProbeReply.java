@@ -1,6 +1,7 @@
 package dev.tidemark.consensus.node;
 
 import dev.tidemark.consensus.Member;
+import dev.tidemark.consensus.gate.Departures;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.consensus.gate.ProbeReport;
 import java.io.ByteArrayInputStream;
@@ -13,7 +14,8 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The reply to a probe. Releases before 0.6.0 send no landmark and no origin.
+ * The reply to a probe. Releases before 0.6.0 send no landmark and no origin, and those before
+ * 0.9.0 nothing after them.
  *
  * @param origin names the backup that the node was restored from; empty if there is none
  */
@@ -26,7 +28,9 @@ record ProbeReply(
     boolean leads,
     boolean recovered,
     Position landmark,
-    String origin) {
+    String origin,
+    int startsHeard,
+    Departures departures) {
 
   ProbeReport report() {
     return new ProbeReport(
@@ -35,7 +39,10 @@ record ProbeReply(
         term,
         log,
         voters.stream().map(Member::id).collect(Collectors.toSet()),
-        landmark);
+        landmark,
+        recovered,
+        startsHeard,
+        departures);
   }
 
   byte[] encode() throws IOException {
@@ -57,6 +64,8 @@ record ProbeReply(
     out.writeLong(landmark.term());
     out.writeLong(landmark.index());
     out.writeUTF(origin);
+    out.writeInt(startsHeard);
+    Declarations.write(departures, out);
     return bytes.toByteArray();
   }
 
@@ -75,6 +84,8 @@ record ProbeReply(
         in.readBoolean(),
         in.readBoolean(),
         in.available() > 0 ? new Position(in.readLong(), in.readLong()) : Position.NONE,
-        in.available() > 0 ? in.readUTF() : "");
+        in.available() > 0 ? in.readUTF() : "",
+        in.available() > 0 ? in.readInt() : 0,
+        in.available() > 0 ? Declarations.read(in) : Departures.NONE);
   }
 }

@@ -1,12 +1,17 @@
 package dev.tidemark.consensus.node;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.tidemark.consensus.LogConfig;
 import dev.tidemark.consensus.Member;
 import dev.tidemark.consensus.RefusedException;
+import dev.tidemark.consensus.gate.Departures;
 import dev.tidemark.consensus.gate.Floor;
 import dev.tidemark.consensus.gate.Position;
+import dev.tidemark.consensus.gate.ProbeReport;
 import dev.tidemark.consensus.gate.ProbeRounds;
 import dev.tidemark.consensus.gate.RejoinGate;
+import dev.tidemark.consensus.gate.Seal;
 import dev.tidemark.consensus.net.Call;
 import dev.tidemark.consensus.net.Dialer;
 import dev.tidemark.consensus.raft.Halt;
@@ -29,10 +34,14 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs once after each start: probes the others until the gate has a floor and is open. */
+/**
+ * After each start, probes the others until the gate has a floor and is open. From then on it
+ * probes only while some member is declared gone.
+ */
 final class Rejoiner {
   private static final Logger LOG = LoggerFactory.getLogger(Rejoiner.class);
   private static final long ROUND_GAP_MILLIS = 50;
+  private static final long WATCH_GAP_MILLIS = 500;
   private static final long CALL_MILLIS = 3_000;
 
   private final LogConfig config;
@@ -56,6 +65,7 @@ final class Rejoiner {
       Raft raft,
       RejoinGate gate,
       Dialer dialer,
+      Declarations declarations,
       Halt halt,
       long stateIndexAtStart) {
     this.config = config;
@@ -64,7 +74,7 @@ final class Rejoiner {
     this.gate = gate;
     this.dialer = dialer;
     this.prober = new Prober(dialer);
-    this.declarations = new Declarations(config.folder(), dialer, halt);
+    this.declarations = declarations;
     this.halt = halt;
     this.stateIndexAtStart = stateIndexAtStart;
   }
@@ -87,18 +97,13 @@ final class Rejoiner {
     rounds.allowFounding();
   }
 
-  void run(Supplier<ProbeReply> own) {
+  void run(Supplier<ProbeReply> own, Optional<Seal> seal) {
     do {
       learn(config.members());
       learn(raft.possibleVoters());
       learn(raft.follower().caller().stream().toList());
       Prober.Round round = probe(own.get());
-      rounds
-          .finish(
-              own.get().report(),
-              round.answers().values().stream().map(ProbeReply::report).toList(),
-              declarations.gone())
-          .or(() -> gate.floor().isEmpty() ? askLeader(round.answers()) : Optional.empty())
+      floorFrom(own.get().report(), round.answers(), seal)
           .filter(floor -> sharesHistory(own.get(), round.answers().values(), floor))
           .ifPresent(this::adopt);
       missedLandmark = rounds.missedLandmark();
@@ -115,6 +120,36 @@ final class Rejoiner {
       silent = problems;
     } while (!gate.observe(raft.lastPosition()) && halt.rest(ROUND_GAP_MILLIS));
     silent = Collections.emptySortedMap();
+  }
+
+  private Optional<Floor> floorFrom(
+      ProbeReport own, Map<Member, ProbeReply> answers, Optional<Seal> seal) {
+    List<ProbeReport> reports = answers.values().stream().map(ProbeReply::report).toList();
+    Optional<Floor> fromAll = rounds.finish(own, reports, own.departures().gone());
+    if (fromAll.isPresent()) {
+      declarations.update(was -> was.with(own.departures().withBack(own.id())));
+      return fromAll;
+    }
+    return gate.floor().isEmpty() && own.departures().mayBeVouchedFor(own.id())
+        ? seal.flatMap(kept -> kept.floor(own, reports)).or(() -> askLeader(answers))
+        : Optional.empty();
+  }
+
+  /** Spreads the declarations, and ends each as soon as its name may be in use again. */
+  void watch(Supplier<ProbeReply> own) {
+    Departures spread = Departures.NONE;
+    do {
+      Departures now = declarations.known();
+      if (!now.gone().isEmpty() || !now.equals(spread)) {
+        spread = now;
+        learn(raft.possibleVoters());
+        ProbeReply self = own.get();
+        probe(self);
+        if (self.leads() && raft.settledMembers().isPresent()) {
+          declarations.update(was -> was.withReturning(id -> !self.report().voters().contains(id)));
+        }
+      }
+    } while (halt.rest(WATCH_GAP_MILLIS));
   }
 
   /**
@@ -135,6 +170,12 @@ final class Rejoiner {
           .keySet()
           .removeIf(
               from -> from.id().equals(voter.id()) && !from.address().equals(voter.address()));
+    }
+    for (ProbeReply answer : round.answers().values()) {
+      declarations.update(was -> was.with(answer.departures()));
+    }
+    for (ProbeReply answer : round.answers().values()) {
+      declarations.update(was -> was.withReturning(answer.id()::equals));
     }
     return round;
   }
@@ -220,17 +261,20 @@ final class Rejoiner {
     if (alive.stream().anyMatch(member -> member.id().equals(id))) {
       throw new RefusedException(id + " is running, so it is not gone");
     }
-    declarations.make(id, reason, alive, () -> aliveWithoutALeader(own.get()));
+    String declaration = id + " " + reason.replaceAll("\\p{Cntrl}", " ");
+    noteGone(declaration);
+    // Probes would spread it too, but later, and not to a member of 0.8.0.
+    for (Member member : alive) {
+      dialer.call(member, Call.DECLARE_GONE, declaration.getBytes(UTF_8), CALL_MILLIS);
+    }
   }
 
-  private Optional<Set<Member>> aliveWithoutALeader(ProbeReply own) {
-    Map<Member, ProbeReply> answers = probe(own).answers();
-    return own.leads() || answers.values().stream().anyMatch(ProbeReply::leads)
-        ? Optional.empty()
-        : Optional.of(answers.keySet());
-  }
-
+  /** Takes a member's id, a space and the operator's reason. */
   void noteGone(String declaration) throws IOException {
-    declarations.note(declaration);
+    String[] parts = declaration.split(" ", 2);
+    declarations.update(was -> was.withGone(parts[0], parts[1]));
+    if (halt.isSet()) {
+      throw new IOException(halt.message());
+    }
   }
 }

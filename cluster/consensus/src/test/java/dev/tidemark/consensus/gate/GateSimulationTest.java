@@ -2,6 +2,7 @@ package dev.tidemark.consensus.gate;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.tidemark.consensus.gate.ModelGroup.Rules;
 import java.util.ArrayList;
@@ -10,6 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The same seeds that find nothing against the real rules must break each weakened one. */
@@ -61,6 +63,39 @@ class GateSimulationTest {
     assertThat(additions).as("histories add members").isGreaterThan(seeds);
     assertThat(removals).as("histories remove members").isGreaterThan(seeds / 4);
     assertThat(amnesias).as("histories lose disks").isGreaterThan(2L * seeds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "5, 5", "3, 5"})
+  void noOldDiskAbusesASealOrADeclaration(int founders, int largest) {
+    int seeds = Integer.getInteger("gate.outage.seeds", 400);
+    long sealed = 0;
+    long withoutTheGone = 0;
+    for (long seed = 0; seed < seeds; seed++) {
+      try {
+        ModelGroup world = new ModelGroup(founders, largest, Rules.REAL, seed).withOutages().run();
+        sealed += world.floorsFromSeals;
+        withoutTheGone += world.floorsWithoutTheGone;
+      } catch (ModelGroup.Violation violation) {
+        throw new AssertionError("seed " + seed, violation);
+      }
+    }
+
+    assertThat(sealed).as("histories use seals").isGreaterThan(seeds / 20);
+    if (founders == largest) {
+      assertThat(withoutTheGone).as("histories use declarations").isGreaterThan(seeds / 4);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      names = {"SEAL_IGNORES_STARTS", "SEAL_IGNORES_LOGS", "GONE_FOR_EVER", "RETURN_ON_A_VOUCH"})
+  void weakenedSealsAndDeclarationsAreAbused(Rules rules) {
+    assertThatExceptionOfType(ModelGroup.Violation.class)
+        .isThrownBy(
+            () ->
+                LongStream.range(0, 2_000)
+                    .forEach(seed -> new ModelGroup(3, rules, seed).withOutages().run()));
   }
 
   @Test

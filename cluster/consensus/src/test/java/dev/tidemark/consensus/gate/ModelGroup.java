@@ -34,6 +34,12 @@ final class ModelGroup {
     MAJORITY_ONLY,
     NO_GATE,
     NO_LANDMARKS,
+    SEAL_IGNORES_STARTS,
+    SEAL_IGNORES_LOGS,
+    /** A declaration holds though its name is in use again. */
+    GONE_FOR_EVER,
+    /** A member that was declared gone need not hear from all the others. */
+    RETURN_ON_A_VOUCH,
     /** Without landmarks too, and blank founders need no word from an operator. */
     EVERY_START_FOUNDS
   }
@@ -63,6 +69,10 @@ final class ModelGroup {
   /** Null if the members never change. */
   final @Nullable ModelOperator operator;
 
+  private @Nullable ModelOutages outages;
+
+  int floorsFromSeals;
+  int floorsWithoutTheGone;
   int amnesias;
   int lastWinnersEntries;
 
@@ -70,7 +80,7 @@ final class ModelGroup {
       new PriorityQueue<>(Comparator.comparingDouble(Event::time));
   private final Map<Long, ModelNode> leaders = new HashMap<>();
   private final double[][][] delays;
-  private final double restartChance;
+  private double restartChance;
   private final double slowShare;
   private double now;
   private long committedInTerm;
@@ -95,6 +105,13 @@ final class ModelGroup {
     }
   }
 
+  /** Adds lost sites, clean stops and, if members never change, declarations. */
+  ModelGroup withOutages() {
+    outages = new ModelOutages(this);
+    restartChance /= random.nextBoolean() ? 4 : 100;
+    return this;
+  }
+
   /** Throws a {@link Violation} if two nodes lead one term or a committed entry is lost. */
   ModelGroup run() {
     reshuffle();
@@ -102,7 +119,11 @@ final class ModelGroup {
     if (operator != null) {
       operator.disturb();
     }
-    for (int step = 0; step < (operator == null ? EVENTS : EVENTS_WITH_CHANGES); step++) {
+    if (outages != null) {
+      outages.disturb();
+    }
+    int steps = operator == null && outages == null ? EVENTS : EVENTS_WITH_CHANGES;
+    for (int step = 0; step < steps; step++) {
       Event event = events.remove();
       now = event.time();
       event.action().run();
@@ -127,15 +148,28 @@ final class ModelGroup {
 
   /** A request reaches whichever start of its target is running when it arrives. */
   void send(Kind kind, int from, int to, Consumer<ModelNode> delivery) {
-    if (random.nextDouble() > 0.02 && (operator == null || operator.connects(from, to))) {
-      double delay = delays[from][to][kind.ordinal()] * random.nextDouble(0.5, 1.5);
-      after(delay, () -> delivery.accept(nodes.get(to)));
-    }
+    carry(
+        kind,
+        from,
+        to,
+        () -> {
+          if (!nodes.get(to).stopping) {
+            delivery.accept(nodes.get(to));
+          }
+        });
   }
 
   /** A reply reaches only the start that asked, as over a connection. */
   void reply(Kind kind, ModelNode from, ModelNode asker, Runnable delivery) {
-    send(kind, from.index, asker.index, unused -> asker.ifRunning(delivery));
+    carry(kind, from.index, asker.index, () -> asker.ifRunning(delivery));
+  }
+
+  private void carry(Kind kind, int from, int to, Runnable arrival) {
+    if (random.nextDouble() > 0.02
+        && (operator == null || operator.connects(from, to))
+        && (outages == null || outages.connects(from, to))) {
+      after(delays[from][to][kind.ordinal()] * random.nextDouble(0.5, 1.5), arrival);
+    }
   }
 
   void promised(ModelNode node) {
@@ -155,7 +189,7 @@ final class ModelGroup {
     return node.index;
   }
 
-  long forgetful(ModelNode apartFrom) {
+  long forgetful(@Nullable ModelNode apartFrom) {
     return nodes.stream()
         .filter(node -> node != apartFrom && (operator == null || operator.counts(node)))
         .filter(ModelNode::isMissingMemories)
@@ -175,11 +209,22 @@ final class ModelGroup {
     return least;
   }
 
+  private boolean mayForget(ModelNode node) {
+    return forgetful(node) < minority() && (operator == null || operator.mayForget(node.index));
+  }
+
+  /** Does nothing, and returns false, if more than a minority would then be missing memories. */
+  boolean rollBack(ModelNode node, ModelNode.Disk disk) {
+    boolean may = mayForget(node);
+    if (may) {
+      amnesias++;
+      restart(node, disk, true);
+    }
+    return may;
+  }
+
   void restart(ModelNode node, boolean surely) {
-    boolean forgets =
-        forgetful(node) < minority()
-            && (operator == null || operator.mayForget(node.index))
-            && (surely || random.nextInt(5) > 0);
+    boolean forgets = mayForget(node) && (surely || random.nextInt(5) > 0);
     ModelNode.Disk disk = node.disk;
     if (forgets) {
       amnesias++;
@@ -188,6 +233,10 @@ final class ModelGroup {
               ? ModelNode.Disk.BLANK
               : node.oldDisks.get(random.nextInt(node.oldDisks.size()));
     }
+    restart(node, disk, forgets);
+  }
+
+  void restart(ModelNode node, ModelNode.Disk disk, boolean forgets) {
     ModelNode next =
         new ModelNode(this, node.index, disk, node.oldDisks, forgets || node.isMissingMemories());
     nodes.set(node.index, next);

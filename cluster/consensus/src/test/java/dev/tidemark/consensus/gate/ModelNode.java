@@ -12,6 +12,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -26,16 +28,26 @@ final class ModelNode {
   /**
    * @param committed how many entries it knows to be committed
    */
-  record Disk(long term, int votedFor, List<Entry> log, int committed) {
-    static final Disk BLANK = new Disk(0, NOBODY, List.of(), 0);
+  record Disk(
+      long term,
+      int votedFor,
+      List<Entry> log,
+      int committed,
+      Departures departures,
+      @Nullable Seal seal) {
+    static final Disk BLANK = new Disk(0, NOBODY, List.of(), 0, Departures.NONE, null);
 
     Disk voting(long newTerm, int candidate) {
-      return new Disk(newTerm, candidate, log, committed);
+      return new Disk(newTerm, candidate, log, committed, departures, seal);
     }
 
     Disk holding(List<Entry> newLog, int newCommitted) {
-      return new Disk(
-          term, votedFor, newLog, Math.min(newLog.size(), Math.max(committed, newCommitted)));
+      int known = Math.min(newLog.size(), Math.max(committed, newCommitted));
+      return new Disk(term, votedFor, newLog, known, departures, seal);
+    }
+
+    Disk noting(Departures newDepartures, @Nullable Seal newSeal) {
+      return new Disk(term, votedFor, log, committed, newDepartures, newSeal);
     }
 
     Position last() {
@@ -58,6 +70,12 @@ final class ModelNode {
   private final Set<Integer> votes = new HashSet<>();
   private final TreeMap<Integer, Runnable> onCommit = new TreeMap<>();
 
+  private final StartsHeard startsHeard = new StartsHeard();
+  private final @Nullable Seal seal;
+
+  /** It promises nothing more, and only asks for its seal. */
+  boolean stopping;
+
   private int[] matched = {};
   private int committedLength;
   private boolean leads;
@@ -66,7 +84,8 @@ final class ModelNode {
   ModelNode(ModelGroup world, int index, Disk disk, List<Disk> oldDisks, boolean forgot) {
     this.world = world;
     this.index = index;
-    this.disk = disk;
+    this.disk = disk.noting(disk.departures(), null);
+    seal = disk.seal();
     this.oldDisks = oldDisks;
     this.forgot = forgot;
     bootId = world.random.nextLong();
@@ -169,7 +188,44 @@ final class ModelNode {
         : null;
   }
 
+  void note(UnaryOperator<Departures> change) {
+    disk = disk.noting(change.apply(disk.departures()), disk.seal());
+  }
+
+  /** Stops with a seal if it can, and leaves its next start to the caller. */
+  void stopCleanly(Consumer<Disk> stopped, Runnable otherwise) {
+    if (!gate.observe(disk.last()) || !voters().equals(members().present())) {
+      otherwise.run();
+      return;
+    }
+    stopping = true;
+    leads = false;
+    votes.clear();
+    ProbeReport own = report(0);
+    List<ProbeReport> answers = new ArrayList<>();
+    world.after(
+        world.random.nextDouble(40),
+        () -> others().forEach(to -> ask(to, own, answers::add, false)));
+    world.after(
+        100,
+        () -> {
+          if (world.nodes.get(index) == this) {
+            disk = disk.noting(disk.departures(), Seal.of(own, answers).orElse(null));
+            oldDisks.add(disk);
+            stopped.accept(disk);
+          } else {
+            otherwise.run();
+          }
+        });
+  }
+
   private void tick() {
+    if (stopping) {
+      return;
+    }
+    if (!disk.departures().gone().isEmpty() && gate.observe(disk.last())) {
+      others().forEach(to -> ask(to, report(0), answer -> {}, false));
+    }
     if (!members().all().contains(index) && disk.committed() >= lengthAtLastChange(disk.log())) {
       leads = false;
       votes.clear();
@@ -291,14 +347,17 @@ final class ModelNode {
     }
   }
 
-  private ProbeReport report() {
+  private ProbeReport report(int startsOfAsker) {
     return new ProbeReport(
         name(index),
         bootId,
         disk.term(),
         disk.last(),
         voters().stream().map(ModelNode::name).collect(Collectors.toSet()),
-        world.operator == null ? Position.NONE : world.operator.landmarks[index]);
+        world.operator == null ? Position.NONE : world.operator.landmarks[index],
+        gate.observe(disk.last()),
+        startsOfAsker,
+        disk.departures());
   }
 
   private void probe() {
@@ -310,13 +369,19 @@ final class ModelNode {
     Round round = new Round(known.size());
     boolean wantsVouch = gate.floor().isEmpty() && world.random.nextInt(3) == 0;
     for (int to : known) {
-      world.send(Kind.PROBE, index, to, peer -> peer.answer(this, round, wantsVouch));
+      ask(to, report(0), round::add, wantsVouch);
     }
     world.after(150, () -> ifRunning(round::end));
   }
 
-  private void answer(ModelNode asker, Round round, boolean wantsVouch) {
-    ProbeReport report = report();
+  private void ask(int to, ProbeReport own, Consumer<ProbeReport> taker, boolean wantsVouch) {
+    world.send(Kind.PROBE, index, to, peer -> peer.answer(this, own, taker, wantsVouch));
+  }
+
+  private void answer(
+      ModelNode asker, ProbeReport asked, Consumer<ProbeReport> taker, boolean wantsVouch) {
+    note(was -> was.with(asked.departures()));
+    ProbeReport report = report(startsHeard.count(asked.id(), asked.bootId()));
     Set<Integer> voters = voters();
     world.reply(
         Kind.PROBE,
@@ -324,21 +389,49 @@ final class ModelNode {
         asker,
         () -> {
           asker.known.addAll(voters);
-          round.add(report);
+          asker.note(was -> was.with(report.departures()));
+          if (world.rules != Rules.GONE_FOR_EVER) {
+            asker.note(was -> was.withReturning(report.id()::equals));
+          }
+          taker.accept(report);
         });
     if (leads && wantsVouch) {
       propose(null);
       Floor floor = Floor.vouchedBy(disk.last());
       onCommit.put(
           disk.log().size(),
-          () -> world.reply(Kind.PROBE, this, asker, () -> asker.vouched(floor)));
+          () -> world.reply(Kind.PROBE, this, asker, () -> asker.vouched(floor, report)));
     }
   }
 
-  private void vouched(Floor floor) {
-    if (gate.floor().isEmpty()) {
+  private void vouched(Floor floor, ProbeReport leader) {
+    note(was -> was.with(leader.departures()));
+    if (mayTakeAShortWay()) {
       gate.adopt(floor);
     }
+  }
+
+  private boolean mayTakeAShortWay() {
+    return gate.floor().isEmpty()
+        && (disk.departures().mayBeVouchedFor(name(index))
+            || world.rules == Rules.RETURN_ON_A_VOUCH
+            || world.rules == Rules.GONE_FOR_EVER);
+  }
+
+  /** Hides from the seal what a weakened rule would not compare. */
+  private ProbeReport shownTo(Seal kept, ProbeReport now) {
+    ProbeReport then =
+        kept.keepers().stream().filter(each -> each.id().equals(now.id())).findAny().orElse(now);
+    return new ProbeReport(
+        now.id(),
+        now.bootId(),
+        now.term(),
+        world.rules == Rules.SEAL_IGNORES_LOGS ? then.log() : now.log(),
+        now.voters(),
+        now.landmark(),
+        now.recovered(),
+        world.rules == Rules.SEAL_IGNORES_STARTS ? then.startsHeard() + 1 : now.startsHeard(),
+        now.departures());
   }
 
   /** The weakened rules are made by misusing the real code, which has no switch for them. */
@@ -363,13 +456,20 @@ final class ModelNode {
         return;
       }
       ended = true;
-      Set<String> voters = report().voters();
+      ProbeReport own = report(0);
+      Set<String> gone = own.departures().gone();
       boolean majoritySuffices =
-          world.rules == Rules.MAJORITY_ONLY && 2 * answers.size() > voters.size();
-      Optional<Floor> floor =
-          rounds.finish(report(), answers, majoritySuffices ? voters : Set.of());
+          world.rules == Rules.MAJORITY_ONLY && 2 * answers.size() > own.voters().size();
+      Optional<Floor> floor = rounds.finish(own, answers, majoritySuffices ? own.voters() : gone);
       if (world.rules == Rules.ONE_ROUND) {
-        floor = rounds.finish(report(), answers, Set.of());
+        floor = rounds.finish(own, answers, gone);
+      }
+      if (floor.isPresent()) {
+        note(was -> was.withBack(own.id()));
+        world.floorsWithoutTheGone += answers.size() + 1 < own.voters().size() ? 1 : 0;
+      } else if (seal != null && mayTakeAShortWay()) {
+        floor = seal.floor(own, answers.stream().map(answer -> shownTo(seal, answer)).toList());
+        world.floorsFromSeals += floor.isPresent() ? 1 : 0;
       }
       floor.ifPresent(gate::adopt);
       world.after(1, () -> ifRunning(ModelNode.this::probe));

@@ -16,7 +16,7 @@ class ProbeRoundsTest {
 
   private static ProbeReport report(
       String id, long bootId, long term, Position log, Set<String> voters) {
-    return new ProbeReport(id, bootId, term, log, voters, Position.NONE);
+    return new ProbeReport(id, bootId, term, log, voters, Position.NONE, false, 0, Departures.NONE);
   }
 
   @Test

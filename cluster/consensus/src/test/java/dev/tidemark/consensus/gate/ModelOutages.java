@@ -1,0 +1,150 @@
+package dev.tidemark.consensus.gate;
+
+import dev.tidemark.consensus.gate.ModelNode.Disk;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Loses a site of a {@link ModelGroup}, and then does what hurts a seal or a declaration most. The
+ * nodes' parts and the times are drawn. Wholly random faults almost never find these stories.
+ */
+final class ModelOutages {
+  private static final double PATIENCE = 400;
+
+  private final ModelGroup world;
+  private final SplittableRandom random;
+  private BiPredicate<Integer, Integer> links = (one, other) -> true;
+
+  /** The node that the story is about, and the two halves of the others. */
+  private int hero;
+
+  private Set<Integer> near = Set.of();
+  private Set<Integer> far = Set.of();
+
+  ModelOutages(ModelGroup world) {
+    this.world = world;
+    random = world.random;
+  }
+
+  boolean connects(int from, int to) {
+    return links.test(from, to) && links.test(to, from);
+  }
+
+  void disturb() {
+    links = (one, other) -> true;
+    once(() -> !world.committed.isEmpty() && world.forgetful(null) == 0, this::begin);
+  }
+
+  private void begin() {
+    List<Integer> members =
+        new ArrayList<>(ModelNode.membersIn(world.committed, world.founders).present());
+    Collections.shuffle(members, new Random(random.nextLong()));
+    hero = members.get(0);
+    near = new HashSet<>(members.subList(1, 1 + members.size() / 2));
+    far = new HashSet<>(members.subList(1 + members.size() / 2, members.size()));
+    if (world.committed.isEmpty()) {
+      disturb();
+    } else if (world.operator == null && random.nextBoolean()) {
+      destroy();
+    } else {
+      cutOff(far);
+      later(() -> node(hero).stopCleanly(this::abuseSeal, this::disturb));
+    }
+  }
+
+  /** The node rejoins, commits with the far site alone, and comes back on its sealed disk. */
+  private void abuseSeal(Disk sealed) {
+    if (random.nextBoolean()) {
+      links = (one, other) -> one != hero || !near.contains(other);
+    }
+    world.restart(node(hero), sealed, false);
+    onceCommittedWithout(
+        near,
+        () -> {
+          cutOff(far);
+          world.rollBack(node(hero), sealed);
+          later(this::disturb);
+        });
+  }
+
+  private void destroy() {
+    cutOff(Set.of(hero));
+    if (!world.rollBack(node(hero), Disk.BLANK)) {
+      disturb();
+      return;
+    }
+    String name = ModelNode.name(hero);
+    node(near.iterator().next()).note(was -> was.withGone(name, "burnt"));
+    awaitDeclaration(name);
+  }
+
+  /** The name comes back into use only once all have heard that it is gone. */
+  private void awaitDeclaration(String name) {
+    if (world.nodes.stream()
+        .allMatch(node -> node.index == hero || node.disk.departures().isGone(name))) {
+      abuseDeclaration();
+    } else {
+      node(near.iterator().next()).note(was -> was.withGone(name, "burnt"));
+      world.after(20, () -> awaitDeclaration(name));
+    }
+  }
+
+  /** The name's new bearer commits with half of the others, who then return to their old disks. */
+  private void abuseDeclaration() {
+    List<Disk> old = world.nodes.stream().map(node -> node.disk).toList();
+    boolean hidden = random.nextBoolean();
+    links = (one, other) -> !hidden || one != hero || !far.contains(other);
+    onceCommittedWithout(
+        far,
+        () -> {
+          cutOff(Set.of(hero));
+          near.forEach(index -> world.rollBack(node(index), old.get(index)));
+          later(this::disturb);
+        });
+  }
+
+  private void onceCommittedWithout(Set<Integer> absent, Runnable next) {
+    once(
+        () -> node(hero).hasFloor(),
+        () -> {
+          cutOff(absent);
+          int most = absent.stream().mapToInt(each -> node(each).disk.log().size()).max().orElse(0);
+          once(() -> world.committed.size() > most + 1, next);
+        });
+  }
+
+  private void cutOff(Set<Integer> nodes) {
+    links = (one, other) -> nodes.contains(one) == nodes.contains(other);
+  }
+
+  private void later(Runnable next) {
+    world.after(random.nextDouble(50, PATIENCE), next);
+  }
+
+  private void once(BooleanSupplier condition, Runnable next) {
+    once(condition, PATIENCE, next);
+  }
+
+  private void once(BooleanSupplier condition, double patience, Runnable next) {
+    world.after(
+        5,
+        () -> {
+          if (patience <= 0 || condition.getAsBoolean()) {
+            next.run();
+          } else {
+            once(condition, patience - 5, next);
+          }
+        });
+  }
+
+  private ModelNode node(int index) {
+    return world.nodes.get(index);
+  }
+}
