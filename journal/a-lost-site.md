@@ -41,6 +41,8 @@ My first faults were random: lost sites, clean stops, declarations and the worst
 | A returning node may take a leader's word | 4 | 0 |
 | **The real ones** | **0 of 40,000** | **0 of 40,000** |
 
+The first long sweep broke one history, seed 38160 on three nodes, with two leaders in a term. A node had heard of term 17 in its floor, and then answered a probe with term 1. A real node syncs its floor's term before it goes on, and the model had never done that. So the model was wrong, and it now does as `Rejoiner` does. The table is from after that.
+
 Seals also held in 5,000 histories each of four members, and of groups that grow and shrink between 2 and 5, 3 and 5, and 5 and 7.
 
 The model brings a name back only once all the others have heard that it is gone. A machine that returns sooner was declared gone wrongly, and the operator has given up what only it holds. The model declares nobody while members change; `LostSiteTest` does that with real nodes.

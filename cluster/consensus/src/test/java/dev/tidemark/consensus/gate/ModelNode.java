@@ -407,8 +407,16 @@ final class ModelNode {
   private void vouched(Floor floor, ProbeReport leader) {
     note(was -> was.with(leader.departures()));
     if (mayTakeAShortWay()) {
-      gate.adopt(floor);
+      adopt(floor);
     }
+  }
+
+  /** As a real node does, it stores the term first, since the others may be the next to forget. */
+  private void adopt(Floor floor) {
+    if (gate.floor().isEmpty()) {
+      see(floor.term());
+    }
+    gate.adopt(floor);
   }
 
   private boolean mayTakeAShortWay() {
@@ -471,7 +479,7 @@ final class ModelNode {
         floor = seal.floor(own, answers.stream().map(answer -> shownTo(seal, answer)).toList());
         world.floorsFromSeals += floor.isPresent() ? 1 : 0;
       }
-      floor.ifPresent(gate::adopt);
+      floor.ifPresent(ModelNode.this::adopt);
       world.after(1, () -> ifRunning(ModelNode.this::probe));
     }
   }
