@@ -167,7 +167,7 @@ final class ModelGroup {
   private void carry(Kind kind, int from, int to, Runnable arrival) {
     if (random.nextDouble() > 0.02
         && (operator == null || operator.connects(from, to))
-        && (outages == null || outages.connects(from, to))) {
+        && (outages == null || outages.connects(kind, from, to))) {
       after(delays[from][to][kind.ordinal()] * random.nextDouble(0.5, 1.5), arrival);
     }
   }

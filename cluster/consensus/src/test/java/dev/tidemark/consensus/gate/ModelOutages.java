@@ -28,12 +28,18 @@ final class ModelOutages {
   private Set<Integer> near = Set.of();
   private Set<Integer> far = Set.of();
 
+  /** Entries reach these nodes, but probes do not. */
+  private Set<Integer> unprobed = Set.of();
+
   ModelOutages(ModelGroup world) {
     this.world = world;
     random = world.random;
   }
 
-  boolean connects(int from, int to) {
+  boolean connects(ModelGroup.Kind kind, int from, int to) {
+    if (kind == ModelGroup.Kind.PROBE && (unprobed.contains(from) || unprobed.contains(to))) {
+      return false;
+    }
     return links.test(from, to) && links.test(to, from);
   }
 
@@ -99,8 +105,8 @@ final class ModelOutages {
   /** The name's new bearer commits with half of the others, who then return to their old disks. */
   private void abuseDeclaration() {
     List<Disk> old = world.nodes.stream().map(node -> node.disk).toList();
-    boolean hidden = random.nextBoolean();
-    links = (one, other) -> !hidden || one != hero || !far.contains(other);
+    unprobed = random.nextInt(3) == 0 ? far : Set.of();
+    links = (one, other) -> true;
     onceCommittedWithout(
         far,
         () -> {
@@ -121,6 +127,7 @@ final class ModelOutages {
   }
 
   private void cutOff(Set<Integer> nodes) {
+    unprobed = Set.of();
     links = (one, other) -> nodes.contains(one) == nodes.contains(other);
   }
 
