@@ -6,7 +6,8 @@ import dev.tidemark.protocol.message.Team;
 import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.simulation.traffic.Job;
 import dev.tidemark.simulation.traffic.Playback;
-import dev.tidemark.simulation.traffic.Score;
+import dev.tidemark.simulation.traffic.Played;
+import dev.tidemark.simulation.traffic.Scenario;
 import dev.tidemark.simulation.traffic.Site;
 import dev.tidemark.simulation.traffic.Traffic;
 import dev.tidemark.worker.supervision.Machine;
@@ -16,7 +17,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Three simulated coordinators that no fault strikes. */
+/** Three simulated coordinators whose only fault is the one that a scenario asks for. */
 final class SimulatedSite implements Site {
   private static final long PATIENCE_MILLIS = 60_000;
 
@@ -26,12 +27,12 @@ final class SimulatedSite implements Site {
   private final Caller client;
   private final Map<String, String> unfinished = new TreeMap<>();
 
-  private SimulatedSite(Events events) {
+  private SimulatedSite(Events events, Scenario scenario) {
     cluster =
         new Cluster(
             events,
             3,
-            Traffic.teams().stream()
+            scenario.teams().stream()
                 .<Command>map(
                     team ->
                         new Command.SetTeam(
@@ -42,14 +43,14 @@ final class SimulatedSite implements Site {
     client = new Caller(cluster, host, loop, PATIENCE_MILLIS);
   }
 
-  static Score play(Traffic traffic) {
+  static Played play(Scenario traffic) {
     Events events = new Events(traffic.seed(), null);
-    SimulatedSite site = new SimulatedSite(events);
-    CompletableFuture<Score> score = Playback.start(traffic, site);
+    SimulatedSite site = new SimulatedSite(events, traffic);
+    CompletableFuture<Played> score = Playback.start(traffic, site);
     while (!score.isDone()) {
       events.runFor(1_000);
       History.Breach breach = site.cluster.promises.breach();
-      if (breach != null || events.nowMillis() > 3 * 60_000L * traffic.minutes()) {
+      if (breach != null || events.nowMillis() > traffic.patienceMillis()) {
         throw new IllegalStateException(
             traffic
                 + ": "
@@ -72,6 +73,11 @@ final class SimulatedSite implements Site {
     EventLoop process = machine.start();
     ModelWires wires = new ModelWires(cluster, machine, process, PATIENCE_MILLIS);
     return new Machine(process, new WorkerCalls(wires, (report, receipt) -> {}), machine::kill);
+  }
+
+  @Override
+  public void killLeader() {
+    cluster.log.leader().orElseThrow().kill();
   }
 
   @Override

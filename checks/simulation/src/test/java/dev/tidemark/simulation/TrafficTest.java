@@ -2,6 +2,7 @@ package dev.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.simulation.traffic.Played;
 import dev.tidemark.simulation.traffic.Score;
 import dev.tidemark.simulation.traffic.Traffic;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,9 +13,11 @@ class TrafficTest {
   @ParameterizedTest
   @CsvSource({"false, 1.2", "true, 1.35"})
   void tenTeamsGetTheirSharesBesideABurstASoakAndAHangingCommit(boolean churn, double factor) {
-    Score score = SimulatedSite.play(new Traffic(1, 20, 10, 12.5, churn));
+    Traffic traffic = new Traffic(1, 20, 10, 12.5, 1_500, churn);
+    Played played = SimulatedSite.play(traffic);
+    Score score = new Score(traffic, played);
 
-    assertThat(score.onlySoundRunsPassed()).isTrue();
+    assertThat(played.onlySoundRunsPassed()).isTrue();
     assertThat(score.factorOnMeanShare(0.95)).as("%s", score).isLessThan(factor);
   }
 }

@@ -31,9 +31,9 @@ final class Ideal {
   }
 
   /** Each team is served so, on the share that the other teams' real runs left it. */
-  static Map<Job, Long> onFairShares(Traffic traffic, Map<Job, Score.Seen> seen) {
+  static Map<Job, Long> onFairShares(Traffic traffic, Map<Job, Seen> seen) {
     Map<Job, Long> took = new HashMap<>();
-    for (Team team : Traffic.teams()) {
+    for (Team team : traffic.teams()) {
       took.putAll(
           millis(
               traffic.jobs().stream().filter(job -> job.team().equals(team)).toList(),
@@ -44,7 +44,7 @@ final class Ideal {
   }
 
   /** The mean part of the fleet that was the job's team's, for so long after its submit. */
-  static double meanShare(Job job, double millis, Map<Job, Score.Seen> seen) {
+  static double meanShare(Job job, double millis, Map<Job, Seen> seen) {
     LongToIntFunction others = otherWeight(job.team(), seen);
     double weight = job.team().weight();
     return IntStream.range(0, SAMPLES)
@@ -56,8 +56,8 @@ final class Ideal {
         .orElseThrow();
   }
 
-  private static LongToIntFunction otherWeight(Team team, Map<Job, Score.Seen> seen) {
-    List<Map.Entry<Job, Score.Seen>> others =
+  private static LongToIntFunction otherWeight(Team team, Map<Job, Seen> seen) {
+    List<Map.Entry<Job, Seen>> others =
         seen.entrySet().stream()
             .filter(run -> run.getKey().kind().isTimed() && !run.getKey().team().equals(team))
             .toList();

@@ -12,47 +12,51 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Plays the traffic to a site, and notes what each team's CI is shown. */
+/** Plays a scenario to a site, and notes what each team's CI is shown. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failure ends the playback.
 public final class Playback {
   private static final int MUSTER_MILLIS = 15_000;
   private static final int LOOK_MILLIS = 2_000;
   private static final int NOTICE_MILLIS = 30_000;
 
-  private final Traffic traffic;
+  private final Scenario scenario;
   private final Site site;
   private final EventLoop loop;
   private final long startMillis;
   private final SplittableRandom random;
   private final Map<String, Job> byCommit = new HashMap<>();
   private final List<StubWorker> workers = new ArrayList<>();
-  private final Map<Job, Score.Seen> ended = new LinkedHashMap<>();
-  private final CompletableFuture<Score> score = new CompletableFuture<>();
+  private final Map<Job, Seen> ended = new LinkedHashMap<>();
+  private final CompletableFuture<Played> score = new CompletableFuture<>();
+  private final Starts starts = new Starts();
+  private final long ending;
   private int started;
 
-  private Playback(Traffic traffic, Site site) {
-    this.traffic = traffic;
+  private Playback(Scenario scenario, Site site) {
+    this.scenario = scenario;
     this.site = site;
+    ending = scenario.jobs().stream().filter(job -> job.kind() != Job.Kind.SOAK).count();
     loop = site.loop();
     startMillis = loop.nowMillis() + MUSTER_MILLIS;
-    random = new SplittableRandom(traffic.seed());
+    random = new SplittableRandom(scenario.seed());
   }
 
   /** Completes once every run but the soak has ended. */
-  public static CompletableFuture<Score> start(Traffic traffic, Site site) {
-    Playback playback = new Playback(traffic, site);
+  public static CompletableFuture<Played> start(Scenario scenario, Site site) {
+    Playback playback = new Playback(scenario, site);
     site.loop().execute(playback::begin);
     return playback.score;
   }
 
   private void begin() {
-    while (started < traffic.workers()) {
+    while (started < scenario.workers()) {
       addWorker();
     }
-    if (traffic.churn()) {
+    if (scenario.churn()) {
       loop.after(MUSTER_MILLIS, this::replaceOne);
     }
-    for (Job job : traffic.jobs()) {
+    scenario.lossAtMillis().ifPresent(atMillis -> loop.after(atMillis - nowMillis(), this::lose));
+    for (Job job : scenario.jobs()) {
       loop.after(
           job.atMillis() - nowMillis(), () -> follow(job, site.submit(job), new TreeMap<>()));
     }
@@ -63,7 +67,14 @@ public final class Playback {
   }
 
   private void addWorker() {
-    workers.add(new StubWorker(++started, site, byCommit));
+    workers.add(new StubWorker(++started, site, byCommit, scenario, starts));
+  }
+
+  private void lose() {
+    site.killLeader();
+    for (int i = 0; i < scenario.workers() / 20; i++) {
+      workers.remove(random.nextInt(workers.size())).vanish();
+    }
   }
 
   private void replaceOne() {
@@ -71,7 +82,7 @@ public final class Playback {
         .remove(random.nextInt(workers.size()))
         .leave(NOTICE_MILLIS)
         .thenRunAsync(this::addWorker, loop);
-    loop.after(180_000 / traffic.workers(), this::replaceOne);
+    loop.after(180_000 / scenario.workers(), this::replaceOne);
   }
 
   private void follow(Job job, CompletableFuture<RunStatus> answer, Map<Long, Long> shownMillis) {
@@ -91,9 +102,9 @@ public final class Playback {
       shownMillis.put(nowMillis() - job.atMillis(), queue.endsInMillis());
     }
     if (run.ended()) {
-      ended.put(job, new Score.Seen(run, shownMillis));
-      if (ended.size() == traffic.jobs().size() - 1) {
-        score.complete(new Score(traffic, ended));
+      ended.put(job, new Seen(run, shownMillis));
+      if (ended.size() == ending) {
+        score.complete(new Played(scenario, ended, starts));
       }
     } else if (job.kind() != Job.Kind.SOAK) {
       loop.after(LOOK_MILLIS, () -> follow(job, site.status(run.run()), shownMillis));

@@ -14,6 +14,9 @@ import dev.tidemark.protocol.message.Token;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.worker.supervision.Machine;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -33,17 +36,19 @@ public final class RealSite implements Site {
   private final Executor thread = Executors.newSingleThreadExecutor(Threads.named("traffic"));
   private final Executor calls = Executors.newCachedThreadPool(Threads.named("traffic-call"));
   private final Map<Team, ClusterClient> clients = new HashMap<>();
+  private final Path folder;
   private final ClusterFile worker;
   private final ClusterClient admin;
 
   /**
    * @param folder of a new cluster, from {@code cluster up --workers 0}
    */
-  public RealSite(Path folder) {
+  public RealSite(Path folder, Scenario scenario) {
+    this.folder = folder;
     worker = ClusterFile.read(folder.resolve(ClusterSetup.WORKER));
     admin = connect(ClusterFile.read(folder.resolve(ClusterSetup.ADMIN)));
     AccessClient access = admin.administration().access();
-    for (Team team : Traffic.teams()) {
+    for (Team team : scenario.teams()) {
       String secret = ClusterSetup.secret();
       access.setTeam(new Team.Request(team.name(), team.weight(), List.of()));
       access.grant(
@@ -96,6 +101,25 @@ public final class RealSite implements Site {
         () -> {
           own.stopped = true;
           calls.execute(client::close);
+        });
+  }
+
+  @Override
+  public void killLeader() {
+    calls.execute(
+        () -> {
+          try {
+            String leader =
+                admin.coordinators().values().stream()
+                    .filter(node -> node.role().equals("leader"))
+                    .findAny()
+                    .orElseThrow()
+                    .id();
+            String pid = Files.readString(folder.resolve(leader).resolve("pid"));
+            ProcessHandle.of(Long.parseLong(pid.strip())).orElseThrow().destroyForcibly();
+          } catch (IOException e) {
+            throw new UncheckedIOException(e);
+          }
         });
   }
 

@@ -15,6 +15,8 @@ public interface Site {
 
   Machine startMachine();
 
+  void killLeader();
+
   CompletableFuture<RunStatus> submit(Job job);
 
   CompletableFuture<RunStatus> status(String run);

@@ -6,6 +6,7 @@ import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.Checks;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Shortcuts;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.Executions;
 import dev.tidemark.worker.HeldTrials;
@@ -23,13 +24,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's real loops, over slots that wait for a trial's time and pass it. A commit takes half a
- * second to fetch, and a slot's first trial of it 1.5 s more. A slot keeps three commits warm.
+ * second to fetch. A runner serves one commit, and no slot has the memory to park one. Of what a new
+ * runner costs, 45% is loading, 35% falls in its first trial, and 20% in its second.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each wakes a slot.
 final class StubWorker {
   private static final int FETCH_MILLIS = 500;
-  private static final int COLD_MILLIS = 1_500;
-  private static final int WARM_COMMITS = 3;
+  private static final double LOADING = 0.45;
+  private static final List<Double> WARMING = List.of(0.35, 0.2);
   private static final int WATCHDOG_MILLIS = 30_000;
 
   private final Site.Machine machine;
@@ -37,14 +39,18 @@ final class StubWorker {
   private final EventLoop loop;
   private final HeldTrials held;
   private final Map<String, Job> byCommit;
+  private final Scenario scenario;
+  private final Starts starts;
   private int runners;
 
-  StubWorker(int number, Site site, Map<String, Job> byCommit) {
+  StubWorker(int number, Site site, Map<String, Job> byCommit, Scenario scenario, Starts starts) {
+    this.scenario = scenario;
+    this.starts = starts;
     this.byCommit = byCommit;
     machine = site.startMachine();
     loop = machine.loop();
     runners = number << 16;
-    held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, Traffic.SLOTS));
+    held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, Scenario.SLOTS));
     loops =
         new LeaderLoops(
             held,
@@ -53,7 +59,7 @@ final class StubWorker {
             commit -> new Subject(commit, List.of()),
             task -> loop.after(FETCH_MILLIS, task));
     loops.start(() -> {});
-    for (int i = 0; i < Traffic.SLOTS; i++) {
+    for (int i = 0; i < Scenario.SLOTS; i++) {
       new WaitingSlot().takeNext();
     }
   }
@@ -62,11 +68,17 @@ final class StubWorker {
     return loops.leave(noticeMillis).thenRun(machine.stop());
   }
 
+  void vanish() {
+    machine.stop().run();
+  }
+
   private final class WaitingSlot implements TrialSlot {
-    private final Deque<String> warm = new ArrayDeque<>();
     private final Executions executions = new Executions(this, held, () -> this.spentMillis);
     private int process = ++runners;
     private HeldTrials.@Nullable Task task;
+    private @Nullable String loaded;
+    private int trialsOfRunner;
+    private boolean loading;
     private int turn;
     private boolean hangs;
     private long takesMillis;
@@ -90,17 +102,42 @@ final class StubWorker {
         unlessCancelled(10, () -> begin(next));
         return;
       }
-      boolean cold = !warm.remove(id.commit()) || next.trial().clean();
-      warm.addFirst(id.commit());
-      if (warm.size() > WARM_COMMITS) {
-        warm.removeLast();
+      boolean clean =
+          next.trial().clean()
+              || (next.trial().recheck() != null
+                  && (next.trial().recheck().wantsNewRunner()
+                      || next.trial().recheck().avoidProcess() == process));
+      if (id.commit().equals(loaded) && !(clean && trialsOfRunner > 0)) {
+        runWarm(next, job);
+        return;
       }
+      process = ++runners;
+      trialsOfRunner = 0;
+      loaded = id.commit();
+      loading = true;
+      starts.runners++;
+      starts.lostMillis += LOADING * scenario.startMillis();
+      unlessCancelled(Math.round(LOADING * scenario.startMillis()), () -> runWarm(next, job));
+    }
+
+    private void runWarm(HeldTrials.Task next, Job job) {
+      long seed = next.trial().id().seed();
+      double dear = scenario.dearFactor();
+      double millis =
+          job.trialMillis()
+              * new SplittableRandom(seed).nextDouble(0.8, 1.2)
+              * (Shortcuts.takenBy(seed) ? 1 : dear)
+              / (1 + (dear - 1) / Shortcuts.PERIOD);
+      double warming =
+          trialsOfRunner < WARMING.size()
+              ? WARMING.get(trialsOfRunner) * scenario.startMillis()
+              : 0;
+      trialsOfRunner++;
+      loading = false;
+      starts.lostMillis += warming;
+      starts.trialMillis += millis;
       hangs = job.kind() == Job.Kind.HANGS;
-      double spread = new SplittableRandom(id.seed()).nextDouble(0.8, 1.2);
-      takesMillis =
-          hangs
-              ? WATCHDOG_MILLIS
-              : Math.round(spread * job.trialMillis()) + (cold ? COLD_MILLIS : 0);
+      takesMillis = hangs ? WATCHDOG_MILLIS : Math.round(millis + warming);
       unlessCancelled(takesMillis, () -> finish(next));
     }
 
@@ -164,7 +201,7 @@ final class StubWorker {
 
     @Override
     public long steps() {
-      return hangs ? 1 : 2 + Math.abs(loop.nowMillis());
+      return loading ? 0 : hangs ? 1 : 2 + Math.abs(loop.nowMillis());
     }
 
     @Override
@@ -188,9 +225,7 @@ final class StubWorker {
     }
 
     @Override
-    public void retire() {
-      process = ++runners;
-    }
+    public void retire() {}
 
     @Override
     public void isolate(Subject subject) {}
@@ -200,7 +235,7 @@ final class StubWorker {
 
     @Override
     public boolean lastWasShared() {
-      return false;
+      return trialsOfRunner > 1;
     }
   }
 }

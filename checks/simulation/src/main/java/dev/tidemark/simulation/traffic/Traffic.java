@@ -12,28 +12,28 @@ import java.util.stream.IntStream;
  * come small runs, one team's burst of 40 commits, a soak that never ends, and a commit that hangs.
  *
  * @param trialsPerCore of a commit
- * @param churn whether a third of the workers is replaced each minute
  */
-public record Traffic(long seed, int minutes, int workers, double trialsPerCore, boolean churn) {
-  static final int SLOTS = 4;
+public record Traffic(long seed, int minutes, int workers, double trialsPerCore, int startMillis, boolean churn) implements Scenario {
   private static final List<Integer> TRIAL_MILLIS =
       List.of(500, 800, 1_200, 1_500, 2_000, 3_000, 4_000, 4_700, 7_000, 10_000);
   private static final List<Integer> WEIGHTS = List.of(1, 1, 2, 1, 1, 3, 1, 2, 1, 1);
   private static final int BURSTING_TEAM = 3;
   private static final double LOAD = 0.5;
 
-  public static List<Team> teams() {
+  @Override
+  public List<Team> teams() {
     return IntStream.range(0, WEIGHTS.size())
         .mapToObj(i -> new Team("team-" + i, WEIGHTS.get(i), List.of()))
         .toList();
   }
 
-  int cores() {
-    return workers * SLOTS;
+  @Override
+  public long patienceMillis() {
+    return 3 * 60_000L * minutes;
   }
 
-  /** In the order of their arrival. */
-  List<Job> jobs() {
+  @Override
+  public List<Job> jobs() {
     SplittableRandom random = new SplittableRandom(seed);
     long spanMillis = minutes * 60_000L;
     int trials = (int) (trialsPerCore * cores());
@@ -55,6 +55,7 @@ public record Traffic(long seed, int minutes, int workers, double trialsPerCore,
   private void add(List<Job> jobs, long atMillis, Job.Kind kind, int turn, int trials) {
     int team = turn % WEIGHTS.size();
     String label = kind + "-" + seed + "-" + jobs.size();
-    jobs.add(new Job(atMillis, kind, teams().get(team), label, trials, TRIAL_MILLIS.get(team)));
+    Team owner = teams().get(team);
+    jobs.add(new Job(atMillis, kind, owner, owner.name() + "-job", label, trials, TRIAL_MILLIS.get(team)));
   }
 }
