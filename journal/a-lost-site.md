@@ -35,10 +35,10 @@ My first faults were random: lost sites, clean stops, declarations and the worst
 
 | Rules | Histories broken of 2,000, 3 nodes | 5 nodes |
 |---|---|---|
-| A seal that does not count starts | 699 | 158 |
-| A seal that does not compare logs | 113 | 35 |
-| A declaration that never ends | 642 | 235 |
-| A returning node may take a leader's word | 4 | 0 |
+| A seal that does not count starts | 785 | 158 |
+| A seal that does not compare logs | 111 | 47 |
+| A declaration that never ends | 696 | 292 |
+| A returning node may take a leader's word | 166 | 70 |
 | **The real ones** | **0 of 40,000** | **0 of 40,000** |
 
 The first long sweep broke one history, seed 38160 on three nodes, with two leaders in a term. A node had heard of term 17 in its floor, and then answered a probe with term 1. A real node syncs its floor's term before it goes on, and the model had never done that. So the model was wrong, and it now does as `Rejoiner` does. The table is from after that.

@@ -9,7 +9,6 @@ import dev.tidemark.simulation.traffic.Playback;
 import dev.tidemark.simulation.traffic.Played;
 import dev.tidemark.simulation.traffic.Scenario;
 import dev.tidemark.simulation.traffic.Site;
-import dev.tidemark.simulation.traffic.Traffic;
 import dev.tidemark.worker.supervision.Machine;
 import java.util.List;
 import java.util.Map;

@@ -2,9 +2,12 @@ package dev.tidemark.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.simulation.traffic.Burst;
+import dev.tidemark.simulation.traffic.BurstScore;
 import dev.tidemark.simulation.traffic.Played;
 import dev.tidemark.simulation.traffic.Score;
 import dev.tidemark.simulation.traffic.Traffic;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -19,5 +22,18 @@ class TrafficTest {
 
     assertThat(played.onlySoundRunsPassed()).isTrue();
     assertThat(score.factorOnMeanShare(0.95)).as("%s", score).isLessThan(factor);
+  }
+
+  /** A slot needs four runners for the commits, and about five for the small runs. */
+  @Test
+  void aBurstLosesLittleToNewRunners() {
+    Burst burst = new Burst(1, 20, 4_700, 11_000, 1, false);
+    Played played = SimulatedSite.play(burst);
+    BurstScore score = new BurstScore(burst, played);
+
+    assertThat(played.onlySoundRunsPassed()).isTrue();
+    assertThat(played.runnersPerSlot()).as("%s", score).isLessThan(20);
+    assertThat(score.commitFactor(0.95)).as("%s", score).isLessThan(1.1);
+    assertThat(played.smallRunExtraSeconds(1)).as("%s", score).isLessThan(30);
   }
 }

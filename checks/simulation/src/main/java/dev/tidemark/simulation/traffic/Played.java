@@ -1,10 +1,10 @@
 package dev.tidemark.simulation.traffic;
 
+import dev.tidemark.protocol.message.RunStatus;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
-import dev.tidemark.protocol.message.RunStatus;
 
 /** What each team's CI saw of one playback, and what its slots spent. */
 public record Played(Scenario scenario, Map<Job, Seen> seen, Starts starts) {

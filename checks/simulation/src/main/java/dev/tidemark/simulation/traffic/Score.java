@@ -2,9 +2,6 @@ package dev.tidemark.simulation.traffic;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.tidemark.protocol.message.RunStatus;
-import java.util.Arrays;
-import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
@@ -60,7 +57,10 @@ public final class Score {
             .map(
                 kind ->
                     "%s %.0f%%, %.0f%%"
-                        .formatted(kind, played.percentForeseen(0, kind), played.percentForeseen(0.5, kind)))
+                        .formatted(
+                            kind,
+                            played.percentForeseen(0, kind),
+                            played.percentForeseen(0.5, kind)))
             .collect(Collectors.joining("; "));
     return """
         %s

@@ -14,8 +14,6 @@ import dev.tidemark.worker.LeaderLoops;
 import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -24,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A worker's real loops, over slots that wait for a trial's time and pass it. A commit takes half a
- * second to fetch. A runner serves one commit, and no slot has the memory to park one. Of what a new
- * runner costs, 45% is loading, 35% falls in its first trial, and 20% in its second.
+ * second to fetch. A runner serves one commit, and no slot has the memory to park one. Of what a
+ * new runner costs, 45% is loading, 35% falls in its first trial, and 20% in its second.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Each wakes a slot.
 final class StubWorker {

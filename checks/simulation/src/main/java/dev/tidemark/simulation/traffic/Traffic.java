@@ -13,7 +13,9 @@ import java.util.stream.IntStream;
  *
  * @param trialsPerCore of a commit
  */
-public record Traffic(long seed, int minutes, int workers, double trialsPerCore, int startMillis, boolean churn) implements Scenario {
+public record Traffic(
+    long seed, int minutes, int workers, double trialsPerCore, int startMillis, boolean churn)
+    implements Scenario {
   private static final List<Integer> TRIAL_MILLIS =
       List.of(500, 800, 1_200, 1_500, 2_000, 3_000, 4_000, 4_700, 7_000, 10_000);
   private static final List<Integer> WEIGHTS = List.of(1, 1, 2, 1, 1, 3, 1, 2, 1, 1);
@@ -56,6 +58,8 @@ public record Traffic(long seed, int minutes, int workers, double trialsPerCore,
     int team = turn % WEIGHTS.size();
     String label = kind + "-" + seed + "-" + jobs.size();
     Team owner = teams().get(team);
-    jobs.add(new Job(atMillis, kind, owner, owner.name() + "-job", label, trials, TRIAL_MILLIS.get(team)));
+    jobs.add(
+        new Job(
+            atMillis, kind, owner, owner.name() + "-job", label, trials, TRIAL_MILLIS.get(team)));
   }
 }

@@ -6,6 +6,7 @@ import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
+import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.ArrayList;
@@ -74,6 +75,7 @@ final class ActiveRuns {
         new RunQueue(
             run, lineOf(run.plan()), fleet, claims, findings, this::millisAhead, nowMillis);
     queries.forEachCounted(run, queue::saw);
+    queue.events = queries.eventsOf(run.plan().commit());
     costs.recall(run.plan().pipeline(), queries);
     oldestFirst.put(run.plan().number(), queue);
     byCommit.computeIfAbsent(run.plan().commit(), commit -> new ArrayList<>()).add(queue);
@@ -125,9 +127,9 @@ final class ActiveRuns {
   }
 
   private void remove(RunQueue queue) {
-    Arrears.settle(queue.line.shortestFirst, fleet.slots());
+    Arrears.settle(queue.line);
     costs.learn(queue);
-    queue.share.end();
+    queue.pace.start().ifPresent(fleet::measured);
     oldestFirst.remove(queue.plan.number());
     queue.line.shortestFirst.remove(queue);
     List<RunQueue> siblings = of(queue.plan.commit());
@@ -165,7 +167,9 @@ final class ActiveRuns {
   /** Puts the runs in order. It must follow any {@link #update} that began or ended one. */
   void settle(long nowMillis) {
     begun.forEach(costs::learn);
-    oldestFirst().forEach(queue -> queue.cost = costs.of(queue));
+    StartCost.meanOf(begun.stream().flatMap(queue -> queue.pace.start().stream()).toList())
+        .ifPresent(fleet::measured);
+    oldestFirst().forEach(queue -> queue.cost = costs.of(queue, fleet.start()));
     if (nowMillis - chargedAtMillis >= CHARGE_MILLIS) {
       charge(Math.min(nowMillis - chargedAtMillis, Fleet.SILENCE_MILLIS));
       chargedAtMillis = nowMillis;
@@ -182,21 +186,23 @@ final class ActiveRuns {
   private void charge(long elapsedMillis) {
     Map<TeamLine, Double> usedMillis = new HashMap<>();
     Map<String, Integer> running = coresByCommit();
+    Map<RunQueue, Integer> cores = coresByRun();
+    fleet.all().forEach(WorkerState::stopServingIfIdle);
     for (RunQueue queue : begun) {
-      boolean allBegun = queue.run.remaining() <= running.getOrDefault(queue.plan.commit(), 0);
+      boolean allBegun = queue.run.remaining() <= cores.getOrDefault(queue, 0);
       queue.lastTrialsAgeMillis = allBegun ? queue.lastTrialsAgeMillis + elapsedMillis : 0;
     }
     running.forEach(
-        (commit, cores) ->
+        (commit, busy) ->
             (of(commit).isEmpty()
                     ? Stream.ofNullable(lastLines.get(commit))
                     : of(commit).stream().map(queue -> queue.line))
                 .distinct()
                 .forEach(
-                    line -> usedMillis.merge(line, (double) cores * elapsedMillis, Double::sum)));
+                    line -> usedMillis.merge(line, (double) busy * elapsedMillis, Double::sum)));
     lastLines.keySet().retainAll(running.keySet());
-    foreground.charge(usedMillis);
-    background.charge(usedMillis);
+    foreground.charge(usedMillis, elapsedMillis);
+    background.charge(usedMillis, elapsedMillis);
     usualShares.observe(foreground.lines(), elapsedMillis);
   }
 
@@ -207,6 +213,21 @@ final class ActiveRuns {
         .forEach(
             agent ->
                 agent.running.forEach(trial -> cores.merge(trial.id().commit(), 1, Integer::sum)));
+    return cores;
+  }
+
+  /** Two runs of one commit both have the core of a seed that they share. */
+  Map<RunQueue, Integer> coresByRun() {
+    Map<RunQueue, Integer> cores = new HashMap<>();
+    for (WorkerState agent : fleet.all()) {
+      for (Heartbeat.Running trial : agent.running) {
+        for (RunQueue queue : of(trial.id().commit())) {
+          if (queue.plan.seeds().indexOf(trial.id().seed()) >= 0) {
+            cores.merge(queue, 1, Integer::sum);
+          }
+        }
+      }
+    }
     return cores;
   }
 
@@ -297,7 +318,7 @@ final class ActiveRuns {
         agent,
         trial ->
             !has.contains(trial)
-                && nowMillis - requireNonNull(agent.holds.get(trial)).sinceMillis() >= graceMillis);
+                && nowMillis - requireNonNull(agent.holds.get(trial)).sinceMillis >= graceMillis);
     for (TrialId trial : has) {
       if (!agent.holds.containsKey(trial)
           && !claims.landing(trial)

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Divides the fleet among the teams that have work, by their weights.
@@ -16,20 +17,17 @@ import java.util.TreeMap;
  * trials delay a move, so each team's CPU time is also held against its share. One that is owed
  * time gets more workers until it is repaid. That is also how teams take turns on a single worker.
  *
- * <p>A small run need not wait for its share to do the work: its team goes first on every worker,
- * on credit, and repays that from its later runs.
+ * <p>A small run need not wait for its share to do the work: it goes first on any worker, on
+ * credit, and its team repays that from its later runs.
  */
 final class Division {
-  /** Sooner would move workers more often, and each move costs a cold start. */
-  private static final double REPAID_IN_MILLIS = 10_000;
-
-  /** Each of these is a time of the whole fleet. */
-  private static final double SMALL_RUN_MILLIS = 5_000;
-
-  private static final double CREDIT_MILLIS = 5_000;
-
   /** A team that no worker could serve for an hour does not get that hour. */
-  private static final double MOST_OWED_MILLIS = 30_000;
+  private static final int MOST_OWED_TURNS = 3;
+
+  /**
+   * A small run needs at most so long of the whole fleet, beyond what starting all its slots costs.
+   */
+  private static final double SMALL_RUN_MILLIS = 5_000;
 
   private final Fleet fleet;
   private final Map<String, TeamLine> lines = new TreeMap<>();
@@ -53,23 +51,22 @@ final class Division {
     List<TeamLine> order = new ArrayList<>(lines());
     order.removeIf(line -> !line.hasRunsFor(agent));
     order.sort(
-        Comparator.comparing((TeamLine line) -> !line.express)
-            .thenComparingDouble(
-                line ->
-                    line.slots
-                        - line.wantedSlots
-                        - (line.equals(home) ? 2 * agent.info.slots() : 0)));
+        Comparator.comparingDouble(
+            line ->
+                line.slots - line.wantedSlots - (line.equals(home) ? 2 * agent.info.slots() : 0)));
     return order;
   }
 
   /** Whether the worker has gone over to another team. */
   boolean hasLeft(WorkerState agent, TeamLine line) {
-    return !line.express && line.isHungry() && !homes.getOrDefault(agent, line).equals(line);
+    return line.express == null && line.isHungry() && !homes.getOrDefault(agent, line).equals(line);
   }
 
-  /** The worker has taken trials of that team's. */
-  void serves(WorkerState agent, TeamLine line) {
-    if (!line.express) {
+  /** The worker has taken trials of a run that could use more workers. */
+  void serves(WorkerState agent, RunQueue queue) {
+    TeamLine line = queue.line;
+    agent.serve(queue);
+    if (!queue.equals(line.express)) {
       TeamLine former = homes.put(agent, line);
       line.slots += agent.info.slots();
       if (former != null) {
@@ -79,17 +76,20 @@ final class Division {
   }
 
   /** Books the CPU time that each team has used since the last call. */
-  void charge(Map<TeamLine, Double> usedMillis) {
+  void charge(Map<TeamLine, Double> usedMillis, long elapsedMillis) {
     homes
         .entrySet()
         .removeIf(
             home ->
-                !fleet.has(home.getKey()) || home.getKey().leaving || !home.getValue().isHungry());
+                !fleet.has(home.getKey())
+                    || home.getKey().leaving
+                    || !home.getValue().wantsWorkers());
     lines().forEach(line -> line.slots = 0);
     homes.forEach((agent, line) -> line.slots += agent.info.slots());
 
     boolean contested = lines().stream().anyMatch(TeamLine::isHungry);
     for (TeamLine line : lines()) {
+      line.creditUsedMillis = Math.max(0, line.creditUsedMillis - line.fairSlots * elapsedMillis);
       line.owedMillis = contested ? line.owedMillis - usedMillis.getOrDefault(line, 0.0) : 0;
     }
     List<TeamLine> claimants =
@@ -100,35 +100,54 @@ final class Division {
     claimants.forEach(line -> line.owedMillis += perWeight * line.weight);
     for (TeamLine line : lines()) {
       line.owedMillis =
-          Math.min(line.owedMillis, line.isHungry() ? MOST_OWED_MILLIS * fleet.slots() : 0);
+          Math.min(
+              line.owedMillis,
+              line.isHungry() ? MOST_OWED_TURNS * fleet.turnMillis() * fleet.slots() : 0);
     }
-    lines().removeIf(line -> line.shortestFirst.isEmpty() && line.owedMillis == 0);
+    lines()
+        .removeIf(
+            line ->
+                line.shortestFirst.isEmpty() && line.owedMillis == 0 && line.creditUsedMillis == 0);
   }
 
   /** Brings the lines' order, and the slots that each should have, up to date. */
   void divide() {
     for (TeamLine line : lines()) {
-      line.settle(fleet.slots());
+      line.settle();
       line.wantedSlots = 0;
-      line.express =
-          line.owedMillis > -CREDIT_MILLIS * fleet.slots()
-              && line.head()
-                  .filter(queue -> queue.wholeMillis() <= SMALL_RUN_MILLIS * fleet.slots())
-                  .isPresent();
+      line.express = expressOf(line);
     }
-    List<TeamLine> sharing =
-        lines().stream().filter(line -> line.isHungry() && !line.express).toList();
-    double repaidSlots =
-        sharing.stream().mapToDouble(line -> line.owedMillis).sum() / REPAID_IN_MILLIS;
+    List<TeamLine> sharing = lines().stream().filter(TeamLine::wantsWorkers).toList();
+    double turnMillis = fleet.turnMillis();
+    double repaidSlots = sharing.stream().mapToDouble(line -> line.owedMillis).sum() / turnMillis;
     double perWeight = (fleet.slots() - repaidSlots) / weightOf(sharing);
     sharing.forEach(
-        line -> line.wantedSlots = perWeight * line.weight + line.owedMillis / REPAID_IN_MILLIS);
+        line -> line.wantedSlots = perWeight * line.weight + line.owedMillis / turnMillis);
     int busyWeight =
         lines().stream().filter(TeamLine::isHungry).mapToInt(line -> line.weight).sum();
     for (TeamLine line : lines()) {
       line.fairSlots =
           (double) fleet.slots() * line.weight / (busyWeight + (line.isHungry() ? 0 : line.weight));
     }
+  }
+
+  /**
+   * A team has credit for one small run, which comes back at the pace of its share. What it owes
+   * for large runs does not count, or the first team of a burst would have none.
+   */
+  private @Nullable RunQueue expressOf(TeamLine line) {
+    double smallMillis = (SMALL_RUN_MILLIS + fleet.startMillis()) * fleet.slots();
+    RunQueue small =
+        line.shortestFirst.stream()
+            .filter(queue -> queue.isHungry() && queue.wholeMillis() <= smallMillis)
+            .findFirst()
+            .orElse(null);
+    if (small != null && !small.hasCredit && line.creditUsedMillis <= smallMillis) {
+      small.hasCredit = true;
+      double startsMillis = small.trialsLeft() * small.startMillis();
+      line.creditUsedMillis += small.wholeMillis() + Math.min(small.wholeMillis(), startsMillis);
+    }
+    return small != null && small.hasCredit ? small : null;
   }
 
   private static int weightOf(List<TeamLine> lines) {

@@ -34,6 +34,9 @@ final class Fleet {
    */
   private static final int FEWEST_AFTER_GOODBYES = Witnesses.CERTAIN;
 
+  static final int STARTS_PER_TURN = 10;
+  private static final double SHORTEST_TURN_MILLIS = 10_000;
+
   private final Map<String, WorkerState> agents = new LinkedHashMap<>();
 
   /**
@@ -44,7 +47,7 @@ final class Fleet {
   private long musteredAtMillis;
   private int joined;
   private int slots;
-  private double startMillis;
+  private StartCost start = StartCost.UNMEASURED;
   private final Set<String> harnesses = new HashSet<>();
   private FleetSize usual;
   private long usualAtMillis;
@@ -113,21 +116,23 @@ final class Fleet {
     if (agent == null || agent.info.process() != info.process()) {
       return null;
     }
-    agents.remove(agent.id);
-    slots -= agent.info.slots();
+    forget(agent);
     if (usual.workers() > FEWEST_AFTER_GOODBYES) {
       usual = new FleetSize(usual.workers() - 1, usual.heapMebibytes(), usual.stallSeconds());
     }
     return agent;
   }
 
+  private void forget(WorkerState agent) {
+    agents.remove(agent.id);
+    slots -= agent.info.slots();
+    agent.serve(null);
+  }
+
   List<WorkerState> removeSilent(long nowMillis) {
     List<WorkerState> silent =
         agents.values().stream().filter(a -> nowMillis - a.heardAtMillis > SILENCE_MILLIS).toList();
-    for (WorkerState agent : silent) {
-      agents.remove(agent.id);
-      slots -= agent.info.slots();
-    }
+    silent.forEach(this::forget);
     if (agents.size() < silent.size()) {
       // Most went silent at once, so it may be this node that was paused or cut off.
       musteredAtMillis = nowMillis + MUSTER_MILLIS;
@@ -208,13 +213,25 @@ final class Fleet {
     return known.length == 0 ? 0 : known[known.length / 2];
   }
 
-  void started(double millis) {
-    startMillis = startMillis == 0 ? millis : 0.75 * startMillis + 0.25 * millis;
+  void measured(StartCost cost) {
+    start = cost;
   }
 
-  /** A moving average of how much longer a worker's first trial of a run takes. */
+  /** What a new runner has cost a slot lately. */
+  StartCost start() {
+    return start;
+  }
+
   double startMillis() {
-    return startMillis;
+    return start.millis();
+  }
+
+  /**
+   * Over how long a debt of CPU time is repaid, and so how long workers that must take turns stay
+   * with one commit. A start then costs them about a tenth.
+   */
+  double turnMillis() {
+    return Math.max(SHORTEST_TURN_MILLIS, STARTS_PER_TURN * start.millis());
   }
 
   Workers view(long nowMillis) {

@@ -6,7 +6,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +21,7 @@ final class Forecast {
   private record Backlog(int weight, double millis, boolean timed) {}
 
   private final Map<RunQueue, Standing> standings = new HashMap<>();
-  private final Map<String, Integer> coresByCommit;
+  private final Map<RunQueue, Integer> coresByRun;
   private final Fleet fleet;
   private final UsualShares usualShares;
 
@@ -31,14 +30,12 @@ final class Forecast {
 
   Forecast(ActiveRuns active, Fleet fleet) {
     this.fleet = fleet;
-    coresByCommit = active.coresByCommit();
+    coresByRun = active.coresByRun();
     usualShares = active.usualShares;
     turnoverMillis =
         active.begun().stream()
                 .filter(queue -> !queue.plan.options().background())
-                .mapToDouble(
-                    queue ->
-                        queue.cost.millis() * coresByCommit.getOrDefault(queue.plan.commit(), 0))
+                .mapToDouble(queue -> queue.cost.millis() * coresByRun.getOrDefault(queue, 0))
                 .sum()
             / fleet.slots();
     add(active.background, add(active.foreground, 0));
@@ -79,7 +76,7 @@ final class Forecast {
       aheadMillis += unbegunMillis(queue);
       dueBehindMillis = Math.max(0, dueBehindMillis - dueMillis(queue));
       double ownMillis = aheadMillis + Math.min(aheadMillis, dueBehindMillis);
-      boolean express = line.express && line.head().equals(Optional.of(queue));
+      boolean express = queue.equals(line.express);
       double perWeight = express ? 0 : Math.max(0, ownMillis - line.owedMillis) / line.weight;
       double othersMillis =
           others.stream()
@@ -102,7 +99,7 @@ final class Forecast {
 
   private Standing standing(
       RunQueue queue, int place, double untilLastTrialMillis, boolean othersHaveWork) {
-    int cores = coresByCommit.getOrDefault(queue.plan.commit(), 0);
+    int cores = coresByRun.getOrDefault(queue, 0);
     boolean background = queue.plan.options().background();
     String waitsFor;
     if (queue.isLooping()) {
@@ -135,7 +132,7 @@ final class Forecast {
   /** In a run with a core for each trial, the last is a cold one too. */
   private double lastTrialMillis(RunQueue queue) {
     boolean cold = !queue.roster.anyProven() || queue.plan.seeds().size() <= fleet.slots();
-    double wholeMillis = queue.cost.millis() + (cold ? fleet.startMillis() : 0);
+    double wholeMillis = queue.cost.millis() + (cold ? queue.startMillis() : 0);
     return Math.max(wholeMillis / 10, wholeMillis - queue.lastTrialsAgeMillis);
   }
 
@@ -143,12 +140,19 @@ final class Forecast {
     return queue.arrears.isDue() ? Math.min(queue.arrears.owedMillis(), unbegunMillis(queue)) : 0;
   }
 
+  /**
+   * Its trials and its new runners. A failure that waits for a witness takes one more of each, and
+   * a run that stops at its first failure has little left once it has one.
+   */
   private double unbegunMillis(RunQueue queue) {
-    int running = coresByCommit.getOrDefault(queue.plan.commit(), 0);
-    return queue.isLooping()
-        ? 0
-        : Math.max(0, queue.run.remaining() - running)
-            * queue.cost.millis()
-            * (1 + queue.plan.options().recheck());
+    if (queue.isLooping()
+        || (queue.plan.options().failFast() && queue.run.failedSeed().isPresent())) {
+      return 0;
+    }
+    int unbegun = Math.max(0, queue.run.remaining() - coresByRun.getOrDefault(queue, 0));
+    double newRunners = Math.max(0, Math.min(unbegun, queue.line.fairSlots - queue.servingSlots));
+    return unbegun * queue.cost.millis() * (1 + queue.plan.options().recheck())
+        + (queue.equals(queue.line.express) ? 0 : newRunners * queue.startMillis())
+        + queue.findings.seeds().count() * (queue.cost.millis() + queue.startMillis());
   }
 }

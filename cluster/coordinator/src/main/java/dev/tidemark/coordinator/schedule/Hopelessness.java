@@ -52,7 +52,7 @@ final class Hopelessness {
                 .anyMatch(
                     hold ->
                         hold.getKey().commit().equals(commit)
-                            && hold.getValue().sinceMillis() <= evidentAtMillis)
+                            && hold.getValue().sinceMillis <= evidentAtMillis)
             : agent.joinedAtMillis <= evidentAtMillis);
   }
 }

@@ -137,15 +137,14 @@ final class Judge {
     long seed = verdict.seed();
     boolean conclusive = verdict.outcome() != Outcome.INCONCLUSIVE;
     boolean gotFar = conclusive || verdict.ending().ranToEnd();
-    boolean recheck = hold != null && hold.recheck();
+    boolean recheck = hold != null && hold.recheck;
     boolean confirmed = false;
     boolean locating = decision != null && decision.erratic();
     // With no run to say whether the seed is owed a clean recheck, the next one must decide.
     locating |= runsOf(new TrialId(result.commit(), seed)).isEmpty() && result.sharedRunner();
     Set<String> fellShort = new HashSet<>();
     for (RunQueue queue : runsOf(new TrialId(result.commit(), seed))) {
-      queue.timed(
-          agent, seed, result.wallMillis(), hold != null && hold.clean(), clock.epochMillis());
+      queue.timed(agent, result, hold, clock.epochMillis());
       locating |= result.sharedRunner() && queue.awaitsClean(seed);
       if (gotFar) {
         queue.loops.concluded(seed);

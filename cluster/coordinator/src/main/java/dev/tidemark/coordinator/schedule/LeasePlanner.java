@@ -13,9 +13,10 @@ import org.jspecify.annotations.Nullable;
  * Chooses the trials of one lease.
  *
  * <p>Runs are tried in their {@link RunOrder}. One whose {@link WorkerShare} is full is passed over
- * unless its team has no other work, and one that loops and has its few cores unless no team has.
- * Background runs come last. A worker gets a trial for each slot, and a backlog that carries it
- * through an election and shrinks as the run ends.
+ * unless its team has no other work. One that has too little work for another runner, or that loops
+ * and has its few cores, is passed over unless no team has. Background runs come last. A worker
+ * gets a trial for each slot, and a backlog that carries it through an election and shrinks as the
+ * run ends.
  */
 final class LeasePlanner {
 
@@ -76,6 +77,7 @@ final class LeasePlanner {
       long epochMillis) {
     List<RunQueue> passedOver = new ArrayList<>();
     List<RunQueue> looping = new ArrayList<>();
+    List<RunQueue> wideEnough = new ArrayList<>();
     Predicate<RunQueue> fills =
         queue -> fill(agent, queue, loopLimit.cap(queue), dealt, nowMillis, epochMillis);
     Predicate<RunQueue> inTurn =
@@ -88,6 +90,10 @@ final class LeasePlanner {
               return false;
             }
             looping.add(queue);
+          }
+          if (!queue.repaysStartOf(agent)) {
+            wideEnough.add(queue);
+            return false;
           }
           if (!queue.wants(agent, nowMillis)) {
             passedOver.add(queue);
@@ -102,7 +108,8 @@ final class LeasePlanner {
           passedOver.clear();
           return busy;
         };
-    if (RunOrder.offer(active, division, agent, nowMillis, inTurn, outOfTurn)) {
+    if (RunOrder.offer(active, division, agent, nowMillis, inTurn, outOfTurn)
+        || wideEnough.stream().anyMatch(fills)) {
       return;
     }
     looping.sort(Comparator.comparingInt(RunQueue::heldTrials));
@@ -177,7 +184,7 @@ final class LeasePlanner {
       queue.leased(epochMillis);
       queue.hadTurn = true;
       if (queue.isHungry()) {
-        active.divisionOf(queue).serves(agent, queue.line);
+        active.divisionOf(queue).serves(agent, queue);
       }
     }
     if ((queue.drained() || queue.isLooping())

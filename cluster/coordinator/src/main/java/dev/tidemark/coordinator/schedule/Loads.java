@@ -78,8 +78,10 @@ public final class Loads {
     }
   }
 
-  private static double beyondWarm(RunQueue queue, Report.Result result) {
-    return queue.cost.known() ? Math.max(0, result.wallMillis() - queue.cost.millis()) : 0;
+  private double beyondWarm(RunQueue queue, Report.Result result) {
+    return queue.cost.basis() == TrialCosts.Basis.WARM_TRIALS
+        ? Math.max(0, result.wallMillis() - queue.cost.millis())
+        : queue.pace.start().orElse(fleet.start()).warmingMillis();
   }
 
   private Stream<RunQueue> runOf(String commit) {
@@ -92,13 +94,17 @@ public final class Loads {
 
   Now now() {
     Map<String, Integer> cores = active.coresByCommit();
+    Set<RunQueue> served = active.coresByRun().keySet();
     Set<String> counted = new HashSet<>();
     Map<Line, Load> loads = new HashMap<>();
     for (RunQueue queue : active.oldestFirst()) {
       // Two runs of one commit share its trials.
       int busy = counted.add(queue.plan.commit()) ? cores.getOrDefault(queue.plan.commit(), 0) : 0;
       double queuedMillis = queue.plan.options().background() ? 0 : queue.neededMillis();
-      loads.merge(lineOf(queue), new Load(1, busy == 0 ? 1 : 0, busy, queuedMillis), Load::plus);
+      loads.merge(
+          lineOf(queue),
+          new Load(1, served.contains(queue) ? 0 : 1, busy, queuedMillis),
+          Load::plus);
     }
     return new Now(
         loads,

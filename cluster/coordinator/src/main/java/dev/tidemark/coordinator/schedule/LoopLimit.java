@@ -31,11 +31,15 @@ final class LoopLimit {
     this.fleet = fleet;
   }
 
+  /** A trial that has stood still and moves again was in a long step, and not in a loop. */
   void noteStalls(WorkerState agent) {
     for (TrialId stalled : agent.stalled()) {
       active.of(stalled.commit()).stream()
           .filter(queue -> queue.unsaved(stalled.seed()))
           .forEach(queue -> queue.loops.stalled(stalled.seed()));
+    }
+    for (TrialId moving : agent.resumed) {
+      active.of(moving.commit()).forEach(queue -> queue.loops.concluded(moving.seed()));
     }
   }
 

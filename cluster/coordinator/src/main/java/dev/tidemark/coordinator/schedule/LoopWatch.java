@@ -25,7 +25,7 @@ final class LoopWatch {
   /** A seed that goes to two workers is here twice. */
   private final List<Long> probes = new ArrayList<>();
 
-  /** Seeds that were seen to stand still, and that no worker has concluded since. */
+  /** Seeds that were seen to stand still, and that have not moved or been concluded since. */
   private final Set<Long> stalled = new HashSet<>();
 
   LoopWatch(Fleet fleet, Pace pace) {

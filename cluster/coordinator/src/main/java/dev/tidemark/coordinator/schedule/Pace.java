@@ -1,9 +1,11 @@
 package dev.tidemark.coordinator.schedule;
 
+import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** How long a run's trials take. It follows the last few dozen, and so forgets the cold ones. */
 final class Pace {
@@ -23,19 +25,22 @@ final class Pace {
   private final Mean all = new Mean();
   private final Mean cheap = new Mean();
   private final Mean costly = new Mean();
-  private final Mean first = new Mean();
-  private final Mean laterCheap = new Mean();
+  private final Mean firstCheap = new Mean();
+  private final Mean firstCostly = new Mean();
+  private final Mean loading = new Mean();
   private final Mean later = new Mean();
   private final Mean settledCheap = new Mean();
   private final Mean settledCostly = new Mean();
   private final Map<String, Integer> trialsByWorker = new HashMap<>();
 
-  void timed(WorkerInfo worker, long seed, long wallMillis, boolean isWorkersFirst) {
-    if (trialsByWorker.merge(worker.id(), 1, Integer::sum) > worker.slots()) {
+  /**
+   * @param slotMillis for how long the trial held its slot, with any start of a runner
+   */
+  void timed(WorkerInfo worker, Report.Result result, long slotMillis, boolean isWorkersFirst) {
+    long seed = result.verdict().seed();
+    long wallMillis = result.wallMillis();
+    if (!timedIfFirst(worker, result, slotMillis)) {
       (Shortcuts.takenBy(seed) ? settledCheap : settledCostly).add(wallMillis);
-    }
-    if (Shortcuts.takenBy(seed)) {
-      (isWorkersFirst ? first : laterCheap).add(wallMillis);
     }
     if (!isWorkersFirst) {
       later.add(wallMillis);
@@ -44,9 +49,29 @@ final class Pace {
     (Shortcuts.takenBy(seed) ? cheap : costly).add(wallMillis);
   }
 
-  /** How much longer a worker's first trial took than one takes now. */
-  double startMillis() {
-    return Math.max(0, first.millis - laterCheap.millis);
+  /**
+   * Times the trial if it was its runner's first, and says so. Not every worker says which runners
+   * are shared, and a new leader finds them all warm, so it takes both signs.
+   */
+  boolean timedIfFirst(WorkerInfo worker, Report.Result result, long slotMillis) {
+    boolean isFirst =
+        trialsByWorker.merge(worker.id(), 1, Integer::sum) <= worker.slots()
+            && !result.sharedRunner();
+    if (isFirst) {
+      (Shortcuts.takenBy(result.verdict().seed()) ? firstCheap : firstCostly)
+          .add(result.wallMillis());
+      loading.add(slotMillis - result.wallMillis());
+    }
+    return isFirst;
+  }
+
+  /** Empty until both new and warm runners have been timed. */
+  Optional<StartCost> start() {
+    Mean first = firstCheap.count > 0 ? firstCheap : firstCostly;
+    Mean warm = firstCheap.count > 0 ? settledCheap : settledCostly;
+    return isSettled() && first.count > 0 && warm.count > 0
+        ? Optional.of(new StartCost(loading.millis, Math.max(0, first.millis - warm.millis)))
+        : Optional.empty();
   }
 
   long timedTrials() {

@@ -35,6 +35,13 @@ final class RunOrder {
         }
       }
     }
+    // In the worker's own team, a small run has its place in the line.
+    for (TeamLine line : lines.subList(Math.min(1, lines.size()), lines.size())) {
+      RunQueue express = line.express;
+      if (express != null && early.add(express) && taker.test(express)) {
+        return true;
+      }
+    }
     for (TeamLine line : lines) {
       if (line.turnOf(agent, nowMillis).filter(early::add).filter(taker).isPresent()) {
         return true;

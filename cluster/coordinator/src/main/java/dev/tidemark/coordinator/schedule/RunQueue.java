@@ -7,6 +7,7 @@ import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Run;
 import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Lease;
+import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -39,8 +40,9 @@ final class RunQueue {
   /**
    * @param turns how many trials its slot had to run first
    * @param holder null if it was handed out for another run
+   * @param cold whether the holder had yet to finish a trial of the commit
    */
-  private record Handed(long atMillis, int turns, @Nullable WorkerState holder) {}
+  private record Handed(long atMillis, int turns, @Nullable WorkerState holder, boolean cold) {}
 
   /** A trial is late after so many times its expected time, and the slack. */
   record Lateness(double factor, double slackMillis, int mostCopies) {
@@ -68,6 +70,14 @@ final class RunQueue {
   TeamLine line;
   TrialCosts.Cost cost = TrialCosts.Cost.UNKNOWN;
 
+  /** Of each trial, or 0 if its spec does not say. */
+  long events;
+
+  /** Of the workers that are {@link WorkerState#serving} it. */
+  int servingWorkers;
+
+  int servingSlots;
+
   /** Of the last trial that ran cold, or 0. */
   double probeMillis;
 
@@ -78,6 +88,9 @@ final class RunQueue {
 
   /** Whether a command to end the run is on its way. */
   boolean stopping;
+
+  /** Whether its team has spent credit on it, so that it may go ahead of all large runs. */
+  boolean hasCredit;
 
   /** Whether a trial other than its probe was leased. */
   boolean hadTurn;
@@ -149,21 +162,43 @@ final class RunQueue {
     return !run.isCounting() && roster.admits(agent, nowMillis);
   }
 
+  int trialsLeft() {
+    return run.remaining() + bulkOfRechecks();
+  }
+
   /**
-   * Its size in the queue. Until it is half done, a few trials must not move it past its equals.
-   * After that, what is left counts for as long as it will take its share of the fleet.
+   * Once it is half done, what is left counts for as long as it will take its part of the team. It
+   * stays well below what an equal run needs.
    */
-  double rankedMillis() {
-    return cost.rankedMillis() * bulkOfRechecks()
-        + cost.rankedMillis()
-            * (run.remaining() > firstRemaining / 2
-                ? firstRemaining
-                : (int) Math.min(firstRemaining - 1, run.remaining() / share.ofTeam()));
+  double trialsAtItsPace() {
+    return isHalfDone()
+        ? Math.min(0.75 * firstRemaining, run.remaining() / share.ofTeam()) + bulkOfRechecks()
+        : trialsLeft();
+  }
+
+  boolean isHalfDone() {
+    return run.remaining() <= firstRemaining / 2;
   }
 
   /** The CPU time that it needed when this leader first saw it. */
   double wholeMillis() {
-    return cost.rankedMillis() * (firstRemaining + bulkOfRechecks());
+    return cost.millis() * (firstRemaining + bulkOfRechecks());
+  }
+
+  /** What a new runner costs it. */
+  double startMillis() {
+    return pace.start().orElse(fleet.start()).millis();
+  }
+
+  /**
+   * Whether the worker is warm for it, or each slot would still get more work than its runner
+   * costs. So a small run takes few slots, and nobody joins a run for its last seeds.
+   */
+  boolean repaysStartOf(WorkerState agent) {
+    return equals(agent.serving)
+        || !isHungry()
+        || servingWorkers < WorkerShare.FEWEST_WORKERS
+        || servingSlots * startMillis() < trialsLeft() * cost.millis();
   }
 
   /** Never 0, so that a fleet which scales on it keeps a worker. A run that loops is soon ended. */
@@ -255,13 +290,18 @@ final class RunQueue {
   }
 
   /** A probe or a clean trial runs cold, and would mislead whatever is planned from the pace. */
-  void timed(WorkerState agent, long seed, long wallMillis, boolean isClean, long epochMillis) {
+  void timed(
+      WorkerState agent, Report.Result result, WorkerState.@Nullable Hold hold, long epochMillis) {
+    long seed = result.verdict().seed();
+    long wallMillis = result.wallMillis();
+    long slotMillis = hold == null ? wallMillis : hold.slotMillis(wallMillis);
     arrears.used(wallMillis);
-    if (!loops.isProbe(seed) && !isClean) {
+    if (!loops.isProbe(seed) && (hold == null || !hold.clean)) {
       agent.compared(wallMillis, pace.expectedMillis(seed));
-      pace.timed(agent.info, seed, wallMillis, !roster.proven(agent));
+      pace.timed(agent.info, result, slotMillis, !roster.proven(agent));
     } else {
       probeMillis = wallMillis;
+      pace.timedIfFirst(agent.info, result, slotMillis);
     }
     begunAtMillis = begunAtMillis == 0 ? epochMillis - wallMillis : begunAtMillis;
   }
@@ -290,7 +330,7 @@ final class RunQueue {
       }
       reused.remove(seed);
       handed.remove(seed);
-      handed.put(seed, new Handed(nowMillis, turns, agent));
+      handed.put(seed, new Handed(nowMillis, turns, agent, !roster.proven(agent)));
       fresh.remove(plan.seeds().indexOf(seed));
       if (hadTurn || !loops.isProbe(seed)) {
         join(agent, nowMillis);
@@ -344,7 +384,7 @@ final class RunQueue {
       if (isCovered(seed)) {
         // It comes back here if its holders let it go.
         seeds.remove();
-        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null));
+        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null, false));
       } else if (mayTake(agent, seed, nowMillis)) {
         return trial(agent, seed);
       }
@@ -355,7 +395,7 @@ final class RunQueue {
         if (claims.copies(id(seed)) == 0) {
           return trial(agent, seed);
         }
-        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null));
+        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null, false));
       }
     }
     return null;
@@ -410,7 +450,7 @@ final class RunQueue {
         break;
       }
       long seed = each.getKey();
-      double coldMillis = awaitsClean(seed) ? CleanRechecks.COLD_MILLIS : 0;
+      double coldMillis = coldMillis(seed, last, agent);
       double takenMillis = ageMillis - last.turns * pace.meanMillis() - coldMillis;
       if (takenMillis >= handicap * lateness.afterMillis(pace.expectedMillis(seed))
           && mayCopy(agent, seed, lateness.mostCopies, nowMillis)) {
@@ -421,6 +461,16 @@ final class RunQueue {
       }
     }
     return null;
+  }
+
+  /** What new runners add to the seed where it is, and would add to its copy. */
+  private double coldMillis(long seed, Handed last, WorkerState taker) {
+    double ofHolder =
+        awaitsClean(seed)
+            ? Math.max(CleanRechecks.COLD_MILLIS, startMillis())
+            : last.cold ? startMillis() : 0;
+    double unheardMillis = pace.timedTrials() == 0 ? cost.millis() : 0;
+    return ofHolder + unheardMillis + (roster.proven(taker) ? 0 : startMillis());
   }
 
   /** A seed that is not late yet, but that this worker would finish well before its slow holder. */

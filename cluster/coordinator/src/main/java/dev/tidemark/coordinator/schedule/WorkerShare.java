@@ -17,13 +17,8 @@ import java.util.function.Predicate;
 final class WorkerShare {
   private static final double SHARE_OF_WAIT = 0.1;
 
-  /**
-   * More delay would gain next to nothing. A first trial shows about a third of what a start costs;
-   * the rest is in the fetch and in the next dozen trials.
-   */
-  private static final double MOST_DELAY_STARTS = 40;
-
-  private static final double MOST_DELAY_MILLIS = 60_000;
+  /** More delay would gain next to nothing. */
+  private static final double MOST_DELAY_STARTS = 15;
 
   /** With no allowance for the starts of others, every run would fall behind and take them all. */
   private static final double OVERHEAD = 1.05;
@@ -35,7 +30,7 @@ final class WorkerShare {
   private static final double TOLERANCE = 1.25;
 
   /** An {@link InconclusiveQuorum} needs so many, and a recheck needs two. */
-  private static final int FEWEST_WORKERS = 3;
+  static final int FEWEST_WORKERS = 3;
 
   /** Until each slot has run so many trials, their times are those of cold code. */
   private static final int COLD_TRIALS = 4;
@@ -82,7 +77,7 @@ final class WorkerShare {
       formed = true;
 
       guessedTrialMillis = fleet.typicalTrialMillis();
-      double usefulMillis = Math.min(MOST_DELAY_MILLIS, MOST_DELAY_STARTS * fleet.startMillis());
+      double usefulMillis = MOST_DELAY_STARTS * fleet.startMillis();
       delayMillis = Math.min(usefulMillis, SHARE_OF_WAIT * (nowMillis - queuedAtMillis));
       double inTurnMillis =
           millisAhead.getAsDouble() + workMillis(freshLeft) / teamSlots.getAsDouble();
@@ -129,13 +124,6 @@ final class WorkerShare {
   private double slotsNeeded(int freshLeft, long nowMillis) {
     double stayMillis = dueAtMillis - nowMillis - fleet.startMillis();
     return workMillis(freshLeft) / Math.max(SHORTEST_STAY_MILLIS, stayMillis);
-  }
-
-  /** The run has ended, and the fleet learns what starting on it cost. */
-  void end() {
-    if (isWarm()) {
-      fleet.started(pace.startMillis());
-    }
   }
 
   /** 1 until a worker has joined. */

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What the leader knows of one worker. */
 final class WorkerState {
+  private static final long HEARTBEAT_MILLIS = 1_000;
   private static final int STRIKES = 3;
   private static final int STALLED_HEARTBEATS = 3;
   private static final int CONCLUSIONS_TO_CLEAR_A_NAME = 1_000;
@@ -22,7 +23,23 @@ final class WorkerState {
   private static final int BAN_DOUBLINGS = 5;
 
   /** A trial that the worker has. */
-  record Hold(long sinceMillis, boolean recheck, boolean clean) {}
+  static final class Hold {
+    final long sinceMillis;
+    final boolean recheck;
+    final boolean clean;
+    private int heartbeatsRunning;
+
+    Hold(long sinceMillis, boolean recheck, boolean clean) {
+      this.sinceMillis = sinceMillis;
+      this.recheck = recheck;
+      this.clean = clean;
+    }
+
+    /** A result's own time leaves out starting a runner and loading the job. */
+    long slotMillis(long wallMillis) {
+      return Math.max(wallMillis, HEARTBEAT_MILLIS * heartbeatsRunning - HEARTBEAT_MILLIS / 2);
+    }
+  }
 
   /** A request for work that is not answered yet. */
   record Poll(CompletableFuture<Lease> answer, long untilMillis) {}
@@ -46,6 +63,10 @@ final class WorkerState {
   WorkerInfo info;
   @Nullable Poll poll;
   List<Heartbeat.Running> running = List.of();
+
+  /** The trials that had stalled, and have made a step since the heartbeat before. */
+  List<TrialId> resumed = List.of();
+
   long heardAtMillis;
   long results;
 
@@ -61,6 +82,11 @@ final class WorkerState {
   /** A moving average of its trials' times over those that other workers take. */
   double slowness = 1;
 
+  /** The run that its runners are warm for, or are starting on. */
+  @Nullable RunQueue serving;
+
+  private int servedSlots;
+  private boolean wasIdle;
   private int strikes;
   private int conclusionsOwed;
   private int bans;
@@ -80,8 +106,49 @@ final class WorkerState {
   }
 
   void runs(List<Heartbeat.Running> trials) {
+    List<TrialId> stood = stalled();
+    resumed =
+        trials.stream()
+            .filter(now -> stood.contains(now.id()))
+            .filter(
+                now ->
+                    running.stream()
+                        .anyMatch(was -> was.id().equals(now.id()) && was.steps() < now.steps()))
+            .map(Heartbeat.Running::id)
+            .toList();
     running = trials;
     stillness.observe(trials);
+    for (Heartbeat.Running trial : trials) {
+      Hold hold = holds.get(trial.id());
+      if (hold != null) {
+        hold.heartbeatsRunning++;
+      }
+    }
+  }
+
+  /** Keeps each run's count of the slots that serve it. */
+  void serve(@Nullable RunQueue queue) {
+    if (serving != null) {
+      serving.servingSlots -= servedSlots;
+      serving.servingWorkers--;
+    }
+    serving = queue;
+    servedSlots = info.slots();
+    wasIdle = false;
+    if (queue != null) {
+      queue.servingSlots += servedSlots;
+      queue.servingWorkers++;
+    }
+  }
+
+  /** A worker of one slot holds nothing between two trials, so it takes two calls in a row. */
+  void stopServingIfIdle() {
+    boolean isIdle = serving != null && (leaving || !holdsAny(serving.plan.commit()));
+    if (isIdle && wasIdle) {
+      serve(null);
+    } else {
+      wasIdle = isIdle;
+    }
   }
 
   List<TrialId> stalled() {

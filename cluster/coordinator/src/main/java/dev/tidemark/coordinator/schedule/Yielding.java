@@ -28,7 +28,7 @@ final class Yielding {
     }
     if (agent.holds.size() - aside.size() > before) {
       aside.entrySet().stream()
-          .sorted(Comparator.comparingLong(hold -> -hold.getValue().sinceMillis()))
+          .sorted(Comparator.comparingLong(hold -> -hold.getValue().sinceMillis))
           .limit(Math.max(0, agent.holds.size() - agent.info.slots()))
           .forEach(
               hold -> {

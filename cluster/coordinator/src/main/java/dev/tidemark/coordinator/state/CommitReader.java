@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.state;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.tidemark.coordinator.store.Documents;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class CommitReader {
   private static final int KEPT = 4;
+  private static final ObjectMapper SPECS = new ObjectMapper();
 
   /** A commit, and the JSON that it is stored and served as. */
   @SuppressWarnings("ArrayRecordComponent") // It is never compared.
@@ -26,6 +29,18 @@ final class CommitReader {
 
   CommitReader(Rows rows) {
     this.rows = rows;
+  }
+
+  /** Of each trial, or 0. It serves only for estimates, so the spec may be any release's. */
+  long events(String id) {
+    Stored stored = read(id);
+    try {
+      return stored == null
+          ? 0
+          : Math.max(0, SPECS.readTree(stored.commit.spec()).at("/workload/events").asLong());
+    } catch (JsonProcessingException notJson) {
+      return 0;
+    }
   }
 
   synchronized @Nullable Stored read(String id) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
 
 /** What a new leader can learn from a pipeline's last runs, and need not find out again. */
 public final class PipelinePast {
@@ -65,12 +64,20 @@ public final class PipelinePast {
             .contains(plan.commit());
   }
 
+  /**
+   * @param events 0 if its spec does not say
+   */
+  public record Trial(double millis, long events) {}
+
   /** The mean trial of the last run that computed all of its own. */
-  public OptionalDouble trialMillis() {
+  public Optional<Trial> lastTrial() {
     return newestFirst.stream()
         .map(run -> Objects.requireNonNullElse(Run.load(rows, run.source().number()), run))
         .filter(run -> run.everySeedPassed() && run.reused == 0 && run.trialMillis > 0)
-        .mapToDouble(run -> (double) run.trialMillis / run.saved())
+        .map(
+            run ->
+                new Trial(
+                    (double) run.trialMillis / run.saved(), commits.events(run.plan.commit())))
         .findFirst();
   }
 }

@@ -98,6 +98,11 @@ public final class Queries {
     return Readings.shortened(rows, commit, reads);
   }
 
+  /** Of each of the commit's trials, or 0 if its spec does not say. */
+  public long eventsOf(String commit) {
+    return commits.events(commit);
+  }
+
   public ClusterVersion version() {
     return Versions.load(rows);
   }

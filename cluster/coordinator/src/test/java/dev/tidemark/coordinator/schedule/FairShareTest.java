@@ -1,13 +1,16 @@
 package dev.tidemark.coordinator.schedule;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.coordinator.Stubs;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.Team;
+import dev.tidemark.verdict.FindingKind;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -198,6 +201,64 @@ class FairShareTest {
     assertThat(gate.run()).isNotEqualTo(soak.run());
     assertThat(fleet.finish(gate).passed()).isEqualTo(200);
     assertThat(fleet.nowMillis).isLessThan(30_000);
+  }
+
+  private RunStatus submitSized(String pipeline, int trials, long events, long millis) {
+    String label = "c" + trialMillis.size();
+    RunStatus run =
+        fleet.state.submitAs("team", pipeline, label, events, RunOptions.of(trials, 0L, 0));
+    trialMillis.put(run.commitId(), millis);
+    return run;
+  }
+
+  private double shownOverTrue(RunStatus run) {
+    double shownMillis = requireNonNull(standing(run).endsInMillis());
+    long fromMillis = fleet.nowMillis;
+    fleet.finish(run);
+    return shownMillis / (fleet.nowMillis - fromMillis);
+  }
+
+  @Test
+  void withNoWorkerAnUntimedPipelineIsEstimatedFromItsEvents() {
+    submitSized("new", 5_000, 2_000_000, 25_000);
+    assertThat(fleet.scheduler.queuedCoreSeconds(false)).isBetween(60_000.0, 250_000.0);
+  }
+
+  @Test
+  void aLargerSizeAndAnUntimedPipelineAreForecastByTheirEvents() {
+    add(2, 2);
+    fleet.finish(submitSized("timed", 40, 200_000, 1_000));
+    submitSized("new", 20, 1_200_000, 5_500);
+    RunStatus larger = submitSized("timed", 40, 1_200_000, 5_500);
+
+    assertThat(shownOverTrue(larger)).isBetween(0.75, 1.25);
+  }
+
+  @Test
+  void theEndBehindRedCommitsCountsTheirDearTrialsAndNewRunners() {
+    add(2, 1);
+    fleet.workers.forEach(worker -> worker.startMillis = 5_000);
+    fleet.finish(submitSized("p", 40, 200_000, 1_000));
+    fleet.workers.forEach(worker -> worker.verdict = seed -> Stubs.fail(seed, FindingKind.LOST));
+    submitSized("p", 20, 200_000, 4_000);
+    submitSized("p", 20, 200_000, 1_000);
+    RunStatus last = submitSized("p", 20, 200_000, 1_000);
+    fleet.runFor(25_000);
+
+    assertThat(shownOverTrue(last)).isBetween(0.7, 1.3);
+  }
+
+  @Test
+  void aSecondRunOfACommitHasNoCoresWhileItWaits() {
+    add(1, 2);
+    RunStatus first = submit("team", RunOptions.of(100, 0L, 0), 1_000);
+    fleet.runFor(3_000);
+    RunStatus second = fleet.state.submitAs("team", first.commit(), RunOptions.of(100, 500L, 0));
+    fleet.runFor(3_000);
+
+    assertThat(standing(first).cores()).isEqualTo(2);
+    assertThat(standing(second).cores()).isZero();
+    assertThat(standing(second).waitsFor()).startsWith("Behind " + first.run());
   }
 
   @Test

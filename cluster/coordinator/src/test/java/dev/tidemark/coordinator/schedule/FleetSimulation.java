@@ -56,6 +56,17 @@ final class FleetSimulation implements AutoCloseable {
     /** What a slot's first trial of a commit takes more, for the jars and the compiler. */
     long startMillis;
 
+    /** If set, a change of commit costs a slot its runner, and it pays again when it returns. */
+    boolean keepsOneRunner;
+
+    /** The commit of each idle slot's runner. */
+    private final Queue<String> idleRunners = new ArrayDeque<>();
+
+    int starts;
+
+    /** For so long, each trial stands still after its first step. */
+    long longStepMillis;
+
     /** How many times longer a seed without shortcuts takes. */
     int costlyFactor = 1;
 
@@ -88,6 +99,13 @@ final class FleetSimulation implements AutoCloseable {
 
     void begin(Lease.Trial trial, long nowMillis) {
       boolean cold = begunByCommit.merge(trial.id().commit(), 1, Integer::sum) <= info.slots();
+      if (keepsOneRunner) {
+        cold = !idleRunners.remove(trial.id().commit());
+        if (cold && idleRunners.size() + endsAtMillis.size() >= info.slots()) {
+          idleRunners.poll();
+        }
+      }
+      starts += cold ? 1 : 0;
       double ofSeed = 1 + spread * new SplittableRandom(trial.id().seed()).nextGaussian();
       long millis =
           Math.round(millisByCommit.getOrDefault(trial.id().commit(), trialMillis) * ofSeed)
@@ -112,9 +130,15 @@ final class FleetSimulation implements AutoCloseable {
           endsAtMillis.keySet().stream()
               .map(
                   trial ->
-                      new Heartbeat.Running(trial.id(), loops.test(trial.id()) ? 1 : nowMillis))
+                      new Heartbeat.Running(
+                          trial.id(), standsStill(trial, nowMillis) ? 1 : nowMillis))
               .toList(),
           waiting.stream().map(Lease.Trial::id).toList());
+    }
+
+    private boolean standsStill(Lease.Trial trial, long nowMillis) {
+      long begunMillis = endsAtMillis.getOrDefault(trial, 0L) - tookMillis.getOrDefault(trial, 0L);
+      return loops.test(trial.id()) || nowMillis - begunMillis < longStepMillis;
     }
 
     List<TrialId> holding() {
@@ -214,6 +238,9 @@ final class FleetSimulation implements AutoCloseable {
     for (Lease.Trial trial : List.copyOf(worker.endsAtMillis.keySet())) {
       if (worker.endsAtMillis.get(trial) <= nowMillis) {
         worker.endsAtMillis.remove(trial);
+        if (worker.keepsOneRunner) {
+          worker.idleRunners.add(trial.id().commit());
+        }
         report(worker, trial);
       }
     }

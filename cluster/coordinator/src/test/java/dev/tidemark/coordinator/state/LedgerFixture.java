@@ -82,12 +82,20 @@ public final class LedgerFixture implements AutoCloseable {
 
   /** To a pipeline that is named after the team. */
   public RunStatus submitAs(String team, String label, RunOptions options) {
+    return submitAs(team, team, label, 0, options);
+  }
+
+  /**
+   * @param events of each trial; 0 for a spec that does not say
+   */
+  public RunStatus submitAs(
+      String team, String pipeline, String label, long events, RunOptions options) {
     var submission =
         new Submission(
-            team,
+            pipeline,
             label,
             TestCluster.HARNESS,
-            "{}",
+            events == 0 ? "{}" : "{\"workload\": {\"events\": %d}}".formatted(events),
             submission(label, label, options).jars(),
             options,
             7);
@@ -95,7 +103,7 @@ public final class LedgerFixture implements AutoCloseable {
         apply(
                 new Command.OfTeam(
                     team,
-                    team,
+                    pipeline,
                     new Command.Accept(
                         new Command.Submit(submission, queries.counters().epoch(), 1_000),
                         Command.SLICE_BYTES)))

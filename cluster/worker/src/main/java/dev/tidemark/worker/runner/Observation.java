@@ -56,7 +56,7 @@ final class Observation {
     }
     // One sample stands for the whole pulse. A limit is dozens of them.
     StackTraceElement[] stack = thread.getStackTrace();
-    if (isHarnessAtWork(stack)) {
+    if (isHarnessAtWork(stack) || isOnMachine(stack)) {
       harnessNanos += cpuNanos - lastCpuNanos;
     } else {
       jobNanos += cpuNanos - lastCpuNanos;

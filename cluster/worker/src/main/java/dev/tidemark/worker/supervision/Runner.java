@@ -210,7 +210,7 @@ public final class Runner implements AutoCloseable {
       for (Reply.Pulse pulse = pulses.poll(); pulse != null; pulse = pulses.poll()) {
         watchdog.observe(pulse);
       }
-      steps = watchdog.steps();
+      steps = watchdog.signsOfLife();
       requireRoom();
       Optional<String> excess = meter.excess();
       if (excess.isPresent()) {

@@ -36,6 +36,7 @@ final class Watchdog {
 
   private final Limits limits;
   private long steps;
+  private long blamelessPulses;
   private long stalledCpuMillis;
   private long harnessCpuMillis;
   private long waitingPulses;
@@ -47,11 +48,20 @@ final class Watchdog {
     this.limits = limits;
   }
 
-  long steps() {
-    return steps;
+  /**
+   * Rises with the steps, and with each pulse in which the harness or the machine had the time. So
+   * it stands still only while the job itself computes or waits, and a cold start is no loop.
+   */
+  long signsOfLife() {
+    return steps == 0 ? 0 : steps + blamelessPulses;
   }
 
   void observe(Reply.Pulse pulse) {
+    if (pulse.steps() == steps
+        && !pulse.waiting()
+        && pulse.stalledCpuMillis() <= stalledCpuMillis) {
+      blamelessPulses++;
+    }
     if (pulse.steps() != steps) {
       steps = pulse.steps();
       processCpuAtProgressMillis = -1;

@@ -34,6 +34,22 @@ class WatchdogTest {
   }
 
   @Test
+  void onlyTheJobsOwnTimeLooksLikeStandingStill() {
+    watchdog.observe(new Pulse(0, 0, 250, false));
+    assertThat(watchdog.signsOfLife()).as("while it is being loaded").isZero();
+
+    watchdog.observe(new Pulse(7, 0, 0, false));
+    long atTheStep = watchdog.signsOfLife();
+    watchdog.observe(new Pulse(7, 250, 0, false));
+    watchdog.observe(new Pulse(7, 250, 0, true));
+    assertThat(watchdog.signsOfLife()).isEqualTo(atTheStep);
+
+    watchdog.observe(new Pulse(7, 250, 250, false));
+    watchdog.observe(new Pulse(7, 250, 250, false));
+    assertThat(watchdog.signsOfLife()).isEqualTo(atTheStep + 2);
+  }
+
+  @Test
   void timeInTheHarnessIsNeverBlamedOnTheJob() {
     String reason =
         watch(t -> new Pulse(7, 0, t * 250L, false), t -> t * 500L).orElseThrow().reason();
