@@ -72,6 +72,25 @@ class TogetherTest {
   }
 
   @Test
+  void aWithThatOneQueryReadsTwiceIsComputedOnce() throws SQLException {
+    String totals = ", t AS (SELECT k, n, SUM(worth) AS total FROM v GROUP BY k, n) ";
+    String twice =
+        "SELECT t.k, n FROM t JOIN (SELECT k, MAX(total) AS most FROM %s GROUP BY k) m ON t.k = m.k AND total = most";
+    blocksRead = 0;
+    alone(queryOf(totals + "SELECT * FROM t"));
+    int ofOne = blocksRead;
+
+    var rows = alone(queryOf(totals + twice.formatted("t")));
+
+    assertThat(blocksRead).isEqualTo(2 * ofOne);
+    String spelledOtherwise =
+        "(SELECT k, SUM(d * rate) AS total FROM b JOIN a USING (k) GROUP BY n, k)";
+    assertThat(rows)
+        .isNotEmpty()
+        .isEqualTo(alone(queryOf(totals + twice.formatted(spelledOtherwise))));
+  }
+
+  @Test
   void aQueryFailsOnlyForItsOwnSake() throws SQLException {
     Query sound = queryOf("SELECT k, SUM(worth) AS total FROM v GROUP BY k");
     for (String failing : List.of("SUM(part)", "SUM(7 / n)")) {

@@ -2,6 +2,7 @@ package dev.tidemark.query.run;
 
 import com.google.common.base.Suppliers;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -11,21 +12,27 @@ import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.Join;
 import org.apache.calcite.rel.core.Project;
 import org.apache.calcite.util.ImmutableBitSet;
+import org.jspecify.annotations.Nullable;
 
 /** A step that another query may have too, as when both begin with the same {@code WITH}. */
 final class CommonStep implements Rows {
   final ImmutableBitSet read;
   final Rows own;
   private final Function<ImmutableBitSet, Rows> compiler;
+  private final RelNode step;
   private final Map<ImmutableBitSet, Rows> byColumns = new HashMap<>();
 
   /** Equal for two steps that give the same rows. Most plans never run beside another. */
   final Supplier<String> meaning;
 
+  /** Null unless its own query has it in another place too. */
+  @Nullable Recurrence recurrence;
+
   /**
    * @param compiler makes the step for a reader of some columns
    */
   CommonStep(RelNode step, ImmutableBitSet read, Function<ImmutableBitSet, Rows> compiler) {
+    this.step = step;
     this.read = read;
     this.compiler = compiler;
     own = withColumns(read);
@@ -37,13 +44,25 @@ final class CommonStep implements Rows {
     return combinesRows(step) && RelOptUtil.getVariablesUsed(step).isEmpty();
   }
 
+  /** The same step by itself, for a reader of other columns. */
+  CommonStep reading(ImmutableBitSet columns) {
+    return new CommonStep(step, columns, this::withColumns);
+  }
+
+  /** Far cheaper than its meaning, and equal wherever that is. */
+  List<Object> outline() {
+    return List.of(step.getClass(), step.getRowType());
+  }
+
   Rows withColumns(ImmutableBitSet columns) {
     return byColumns.computeIfAbsent(columns, compiler);
   }
 
   @Override
   public void forEach(Shelf shelf, RowSink out) {
-    if (shelf.company == null) {
+    if (recurrence != null) {
+      recurrence.forEach(shelf, out);
+    } else if (shelf.company == null) {
       own.forEach(shelf, out);
     } else {
       shelf.company.forEach(this, shelf, out);

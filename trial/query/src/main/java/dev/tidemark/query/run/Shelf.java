@@ -2,6 +2,8 @@ package dev.tidemark.query.run;
 
 import dev.tidemark.taps.Scratch;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +20,9 @@ public final class Shelf {
 
   /** The plans that run on it at once, if there are several. */
   @Nullable Company company;
+
+  final Map<Recurrence, Tape> recorded = new HashMap<>();
+  boolean isRecording;
 
   private final @Nullable Scratch file;
   private final Runnable onStep;
