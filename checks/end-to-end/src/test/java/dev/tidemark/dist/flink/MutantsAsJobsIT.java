@@ -12,6 +12,7 @@ import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
+import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
@@ -113,7 +114,7 @@ class MutantsAsJobsIT {
     }
     List<String> passing = new ArrayList<>();
     for (int mutant = 0; mutant < count.total(); mutant++) {
-      if (verdictOf(scripts.get(mutant), contract).outcome() != Outcome.FAIL) {
+      if (!isStopped(scripts.get(mutant), contract)) {
         passing.add(Mutants.numbered(names).get(mutant));
       }
     }
@@ -167,6 +168,16 @@ class MutantsAsJobsIT {
             requireNonNull(requireNonNull(contract.outputs().get("totals")).fields().get("n")),
             requireNonNull(requireNonNull(contract.inputs().get("orders")).filter()))
         .sql();
+  }
+
+  /** Flink folds a filter that no row can pass, and such a job is refused for reading nothing. */
+  private boolean isStopped(String query, String contract) throws IOException {
+    try {
+      return verdictOf(query, contract).outcome() == Outcome.FAIL;
+    } catch (BadInputException refusal) {
+      assertThat(refusal).hasMessageContaining("No source reads the contract's input");
+      return true;
+    }
   }
 
   private Verdict verdictOf(String query, String contract) throws IOException {
