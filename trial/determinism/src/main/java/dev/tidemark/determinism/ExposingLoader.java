@@ -11,6 +11,10 @@ import org.jspecify.annotations.Nullable;
  * Shows the JDK and some packages of another loader, so that the harness's libraries stay hidden.
  */
 final class ExposingLoader extends ClassLoader {
+  static {
+    registerAsParallelCapable();
+  }
+
   private final ClassLoader source;
   private final List<String> prefixes;
 

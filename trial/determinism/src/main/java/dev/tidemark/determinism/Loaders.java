@@ -1,5 +1,6 @@
 package dev.tidemark.determinism;
 
+import dev.tidemark.determinism.load.Preloads;
 import dev.tidemark.determinism.load.TrustedLoader;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
@@ -38,6 +39,8 @@ public final class Loaders {
    * that the others carry nothing from one trial into the next one's result.
    */
   public static URLClassLoader trusted(List<Path> jars, ClassLoader parent) {
-    return new TrustedLoader(jars, parent);
+    TrustedLoader loader = new TrustedLoader(jars, parent);
+    Preloads.ofEngine(jars, loader);
+    return loader;
   }
 }

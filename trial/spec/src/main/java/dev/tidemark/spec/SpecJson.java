@@ -123,4 +123,9 @@ public final class SpecJson {
   public static void prepare() {
     MAPPER.writerFor(Spec.class);
   }
+
+  /** The same for its first {@link #read}. */
+  public static void prepareToRead() {
+    MAPPER.readerFor(Spec.class);
+  }
 }

@@ -1,6 +1,7 @@
 package dev.tidemark.worker.runner;
 
 import dev.tidemark.determinism.load.PartialJars;
+import dev.tidemark.determinism.load.Preloads;
 import dev.tidemark.determinism.runtime.Troubles;
 import dev.tidemark.explain.evidence.Inspector;
 import dev.tidemark.spec.SpecJson;
@@ -37,6 +38,9 @@ public final class RunnerMain {
   /** With this argument, what the pipeline prints goes to the supervisor; without it, nowhere. */
   public static final String KEEP_OUTPUT = "--keep-output";
 
+  /** The system property that names a folder for {@link Preloads}, if there are cores to spare. */
+  public static final String PRELOADS = "tidemark.preloads";
+
   static final String THREAD_PREFIX = "runner-";
 
   /** After so long without a request, a fifth of a second of housekeeping should delay nobody. */
@@ -58,6 +62,9 @@ public final class RunnerMain {
   }
 
   public static void main(String[] arguments) throws IOException, InterruptedException {
+    Optional.ofNullable(System.getProperty(PRELOADS))
+        .map(Path::of)
+        .ifPresent(Preloads::keepListsIn);
     RunnerMain runner =
         new RunnerMain(new Lines<>(System.in, Request.class, new FileOutputStream("/dev/fd/3")));
     System.setIn(InputStream.nullInputStream());
@@ -74,6 +81,7 @@ public final class RunnerMain {
     startDaemon("requests", this::readRequests);
     startDaemon("pulse", this::sendPulses);
     Runtime.getRuntime().addShutdownHook(new Thread(this::reportExit, THREAD_PREFIX + "exit"));
+    SpecJson.prepareToRead();
     while (true) {
       Request request = requests.poll(IDLE_MILLIS, TimeUnit.MILLISECONDS);
       if (request == null) {
@@ -131,6 +139,9 @@ public final class RunnerMain {
       }
       if (request instanceof Request.Run run) {
         Verdict verdict = harnesses.get(run.subject()).run(run.seed(), progress);
+        if (verdict.ending().ranToEnd()) {
+          Preloads.noteLoaded();
+        }
         return new Reply.Judged(verdict, harnesses.readsOf(run.subject()));
       }
       if (request instanceof Request.Keep keep) {

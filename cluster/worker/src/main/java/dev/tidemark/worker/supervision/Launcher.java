@@ -3,6 +3,7 @@ package dev.tidemark.worker.supervision;
 import dev.tidemark.determinism.DeterministicJvm;
 import dev.tidemark.determinism.patch.PatchFiles;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.HeapMark;
 import dev.tidemark.trial.ProgrammeCache;
 import dev.tidemark.worker.runner.RunnerMain;
@@ -162,6 +163,10 @@ public record Launcher(
         // Flink's serializers make objects so, and unless it is inlined it walks the stack.
         "-XX:CompileCommand=quiet",
         "-XX:CompileCommand=inline,java.lang.Class::newInstance",
+        // Flink's names crowd the default table, and looking them up took 3% of a new runner's
+        // time.
+        "-XX:+UnlockExperimentalVMOptions",
+        "-XX:SymbolTableSize=262144",
         // Or loading a commit's classes sets off full collections.
         "-XX:MetaspaceSize=96m",
         // A trial streams through its heap, and walks fewer page tables so. Only Linux knows this.
@@ -182,6 +187,11 @@ public record Launcher(
       command.add("-Dtidemark.home=" + Path.of(home).toAbsolutePath());
     }
     command.add("-D" + ProgrammeCache.PROPERTY + "=" + cache.toAbsolutePath().resolve("scenes"));
+    // A worker's cores are all busy, and its runners warm up instead.
+    if (lifespan != Lifespan.LASTING && lifespan != Lifespan.AWAITED) {
+      Path lists = cache.toAbsolutePath().resolve("classes-" + Harness.version());
+      command.add("-D" + RunnerMain.PRELOADS + "=" + lists);
+    }
     command.addAll(jvmOptions);
     command.addAll(List.of("-cp", absoluteClassPath(), RunnerMain.class.getName()));
     if (output != null) {

@@ -21,8 +21,13 @@ final class Guards {
 
   /** Call it under the loader's lock. */
   Optional<MethodHandle> of(Class<?> type) {
-    return found.computeIfAbsent(
-        type, key -> plans.guardOf(key.getName().replace('.', '/')).map(this::find));
+    return found.computeIfAbsent(type, key -> planned(key).map(this::find));
+  }
+
+  private Optional<Map.Entry<String, String>> planned(Class<?> type) {
+    synchronized (plans) {
+      return plans.guardOf(type.getName().replace('.', '/'));
+    }
   }
 
   static void pass(MethodHandle guard) {

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.security.CodeSigner;
 import java.security.CodeSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.jar.Manifest;
 import org.jspecify.annotations.Nullable;
 
@@ -26,8 +28,17 @@ import org.jspecify.annotations.Nullable;
  * libraries} are reset.
  */
 public final class TrustedLoader extends URLClassLoader implements ResettingLoader {
+  static {
+    // For Preloads.
+    registerAsParallelCapable();
+  }
+
   private final ClassPath classPath;
+  private final Map<Path, CodeSource> sources = new ConcurrentHashMap<>();
+
+  /** Whoever asks it holds its lock, and loads no class of this loader's meanwhile. */
   private final Plans plans = new Plans(this::resettableClassFile);
+
   private final Guards guards = new Guards(this, plans);
 
   public TrustedLoader(List<Path> jars, ClassLoader parent) {
@@ -51,21 +62,32 @@ public final class TrustedLoader extends URLClassLoader implements ResettingLoad
     if (item == null) {
       throw new ClassNotFoundException(name);
     }
-    URL location = url(item.root().path());
-    String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-    Manifest manifest = getDefinedPackage(packageName) == null ? item.manifest() : null;
-    if (manifest != null) {
-      definePackage(packageName, manifest, location);
-    }
-    byte[] rewritten =
-        Hooks.rewriting(
-            name, () -> Rewriter.trusted(StrictCalls.inClassesOf(name, item.read()), plans));
+    CodeSource source =
+        sources.computeIfAbsent(
+            item.root().path(), jar -> new CodeSource(url(jar), (CodeSigner[]) null));
+    describePackage(name.substring(0, Math.max(0, name.lastIndexOf('.'))), item, source);
+    byte[] compiled = item.read();
+    byte[] rewritten = Hooks.rewriting(name, () -> rewrite(name, compiled));
     byte[] classFile = LibraryCounters.unlessTheyCanWait(this, name, rewritten);
-    return defineClass(
-        name, classFile, 0, classFile.length, new CodeSource(location, (CodeSigner[]) null));
+    return defineClass(name, classFile, 0, classFile.length, source);
   }
 
-  synchronized byte @Nullable [] resettableClassFile(String internalName) {
+  private void describePackage(String name, ClassPath.Item item, CodeSource source) {
+    synchronized (sources) {
+      Manifest manifest = getDefinedPackage(name) == null ? item.manifest() : null;
+      if (manifest != null) {
+        definePackage(name, manifest, source.getLocation());
+      }
+    }
+  }
+
+  private byte[] rewrite(String name, byte[] compiled) {
+    synchronized (plans) {
+      return Rewriter.trusted(StrictCalls.inClassesOf(name, compiled), plans);
+    }
+  }
+
+  byte @Nullable [] resettableClassFile(String internalName) {
     ClassPath.Item item =
         EngineLibraries.has(internalName) ? classPath.find(internalName + ".class") : null;
     byte[] classFile = item == null ? null : item.read();
