@@ -15,8 +15,11 @@ public record Heap(int mebibytes, int youngMebibytes) {
   /** Less would gain too little over a lean heap. */
   private static final int LEAST_YOUNG_MEBIBYTES = 384;
 
-  /** What a standard trial leaves in the old generation before that is first collected. */
-  private static final int OLD_START_MEBIBYTES = 768;
+  /**
+   * The old generation is so many times the young one from the start. The collector makes a full
+   * collection each time that it grows, which took a seed without shortcuts 10 s and more.
+   */
+  private static final int OLD_FOR_YOUNG = 2;
 
   /** A heap that takes little more memory than its trial has alive. */
   static Heap lean(int mebibytes) {
@@ -26,7 +29,7 @@ public record Heap(int mebibytes, int youngMebibytes) {
   /** The fastest heap of this size in which standard trials take no more than the given memory. */
   static Heap fastest(int mebibytes, long residentMebibytes, Lifespan lifespan) {
     long room = Math.min(mebibytes, Limits.heapWithin(residentMebibytes));
-    long young = Math.min(lifespan.mostYoungMebibytes(), room - OLD_START_MEBIBYTES);
+    long young = Math.min(lifespan.mostYoungMebibytes(), room / (OLD_FOR_YOUNG + 1));
     return young < LEAST_YOUNG_MEBIBYTES ? lean(mebibytes) : new Heap(mebibytes, (int) young);
   }
 
@@ -47,17 +50,18 @@ public record Heap(int mebibytes, int youngMebibytes) {
           "-XX:SurvivorRatio=14",
           "-XX:MarkSweepDeadRatio=0");
     }
+    int oldMebibytes = OLD_FOR_YOUNG * youngMebibytes;
     // This one grows the young generation only while collecting takes over 1% of the time.
     return List.of(
         "-XX:+UseParallelGC",
         "-XX:ParallelGCThreads=1",
-        "-Xms" + (LEAN_YOUNG_MEBIBYTES + OLD_START_MEBIBYTES) + "m",
+        "-Xms" + (LEAN_YOUNG_MEBIBYTES + oldMebibytes) + "m",
         "-Xmx" + mebibytes + "m",
         "-XX:NewSize=" + LEAN_YOUNG_MEBIBYTES + "m",
         // Or the two survivor spaces grow to take two thirds of it.
         "-XX:MinSurvivorRatio=10",
         "-XX:InitialSurvivorRatio=10",
-        "-XX:OldSize=" + OLD_START_MEBIBYTES + "m",
+        "-XX:OldSize=" + oldMebibytes + "m",
         "-XX:MaxNewSize=" + youngMebibytes + "m");
   }
 }

@@ -15,7 +15,7 @@ class RunnerMemoryTest {
 
   @Test
   void aRunnerGetsOneCoresShareHoweverFewThereAre() {
-    assertThat(memory(WORKER, 1, 4).heap(3000, Lifespan.LASTING)).isEqualTo(new Heap(3000, 1600));
+    assertThat(memory(WORKER, 1, 4).heap(3000, Lifespan.LASTING)).isEqualTo(new Heap(3000, 1000));
     assertThat(memory(WORKER, 1, 4).usualHeapMebibytes()).isEqualTo(3000);
     assertThat(memory(WORKER, 1, 1).usualHeapMebibytes()).isEqualTo(3000);
     assertThat(memory(WORKER, 2, 4).usualHeapMebibytes()).isEqualTo(1363);
