@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -63,6 +64,7 @@ public final class Sandbox implements AutoCloseable {
 
   private final CommitCode code;
   private final OwnCode own;
+  private final AtomicInteger users = new AtomicInteger(1);
   private final DepthWatch depth = new DepthWatch();
   private final Map<String, String> environment;
   private final Map<String, byte[]> files;
@@ -444,8 +446,17 @@ public final class Sandbox implements AutoCloseable {
     StackReferee.POOLS_RUN_IN_PLACE.add(className);
   }
 
+  /** For one more user, who must close it too. Only the last of them closes the jars. */
+  public Sandbox shared() {
+    users.incrementAndGet();
+    return this;
+  }
+
   @Override
   public void close() {
+    if (users.decrementAndGet() > 0) {
+      return;
+    }
     code.close();
     if (previous != null) {
       previous.close();

@@ -94,12 +94,32 @@ public final class Harness implements AutoCloseable {
    * @throws BadInputException with every reason why
    */
   public static Harness open(Spec spec, List<Path> files) {
+    return open(spec, files, null);
+  }
+
+  /**
+   * Opens the same files under another spec. If the pipeline is the same too, its classes and plans
+   * are not made again. Each of the two must be closed.
+   */
+  public Harness openBeside(Spec other, List<Path> files) {
+    boolean isSameCode =
+        other.pipeline().equals(spec().pipeline())
+            && other.pipeline().previous() == null
+            && other.logs() == null
+            && spec().logs() == null;
+    return open(other, files, isSameCode ? commit.sandbox().shared() : null);
+  }
+
+  private static Harness open(Spec spec, List<Path> files, @Nullable Sandbox loaded) {
     List<Path> jars = spec.logsOrNone().otherThanTheirs(files);
     EngineProvider engines = Engines.of(spec.pipeline(), jars);
     List<Path> withFlink = spec.pipeline().ownJars(jars);
     List<Path> own = spec.pipeline().jobJars(withFlink);
     Sandbox sandbox =
-        sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines).ofUser(jars);
+        loaded != null
+            ? loaded
+            : sandbox(spec.pipeline(), classPath(spec.pipeline(), own, engines), engines)
+                .ofUser(jars);
     Writers writers = new Writers(spec, files);
     try {
       if (spec.pipeline().previous() != null) {
@@ -404,17 +424,26 @@ public final class Harness implements AutoCloseable {
 
   /** The hazards that apply to the job. Some show only once it runs, so this runs one trial. */
   public List<Hazard> hazards(long seed, Progress progress) {
+    return survey(seed, progress).hazards();
+  }
+
+  /** A trial's verdict, with those hazards. */
+  public record Survey(Verdict verdict, List<Hazard> hazards) {}
+
+  public Survey survey(long seed, Progress progress) {
     List<Hazards> reported = new ArrayList<>();
-    run(
-        seed,
-        progress,
-        new Recording() {
-          @Override
-          public void hazards(Hazards hazards) {
-            reported.add(hazards);
-          }
-        });
-    return reported.stream().flatMap(hazards -> hazards.all().stream()).distinct().toList();
+    Verdict verdict =
+        run(
+            seed,
+            progress,
+            new Recording() {
+              @Override
+              public void hazards(Hazards hazards) {
+                reported.add(hazards);
+              }
+            });
+    return new Survey(
+        verdict, reported.stream().flatMap(hazards -> hazards.all().stream()).distinct().toList());
   }
 
   /** The faults that a seed plans. Pinned in a spec whose search is off, they strike the same. */

@@ -20,6 +20,7 @@ import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.trial.CalledHazards;
+import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
@@ -74,7 +75,8 @@ public final class CheckCommand implements Callable<Integer> {
       SpecOptions tiny = changes.and(shrinking(loaded.spec().workload()));
       LoadedSpec small = tiny.load(spec);
       Subject subject = Subject.of(small);
-      Verdict verdict = slot.run(subject, SEED);
+      Harness.Survey calm = slot.runAndSurvey(subject, SEED);
+      Verdict verdict = calm.verdict();
       for (long seed : seedsOfOtherVersions(small.spec())) {
         if (verdict.outcome() == Outcome.PASS) {
           Verdict other = slot.run(subject, seed);
@@ -82,7 +84,7 @@ public final class CheckCommand implements Callable<Integer> {
         }
       }
       List<Hazard> hazards =
-          verdict.ending().repeatable() ? hazards(slot, subject, loaded, tiny) : List.of();
+          verdict.ending().repeatable() ? hazards(slot, calm, loaded, tiny) : List.of();
       Assume assume = loaded.spec().assume();
       Console.OUT.println(HazardList.of(hazards, assume, Console.style()));
       boolean barred =
@@ -125,12 +127,14 @@ public final class CheckCommand implements Callable<Integer> {
   }
 
   /** Under a comparison, a lost watermark shows only after a restore. */
-  private List<Hazard> hazards(Slot slot, Subject calm, LoadedSpec loaded, SpecOptions tiny)
+  private List<Hazard> hazards(Slot slot, Harness.Survey calm, LoadedSpec loaded, SpecOptions tiny)
       throws IOException, InterruptedException {
     boolean compared = loaded.spec().contract().basis() == Contract.Basis.FAULT_FREE;
-    Subject surveyed =
-        compared ? Subject.of(tiny.and(List.of(HazardList.RESTARTS)).load(spec)) : calm;
-    return CalledHazards.among(slot.survey(surveyed, SEED), loaded);
+    List<Hazard> shown =
+        compared
+            ? slot.survey(Subject.of(tiny.and(List.of(HazardList.RESTARTS)).load(spec)), SEED)
+            : calm.hazards();
+    return CalledHazards.among(shown, loaded);
   }
 
   private static List<String> shrinking(WorkloadSpec workload) {

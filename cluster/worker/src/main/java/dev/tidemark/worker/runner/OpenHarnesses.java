@@ -1,6 +1,7 @@
 package dev.tidemark.worker.runner;
 
 import dev.tidemark.protocol.reuse.Reads;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
 import java.util.HashMap;
@@ -53,7 +54,13 @@ final class OpenHarnesses {
       reads.keySet().retainAll(byLastUse.keySet());
       hasGarbage = true;
     }
-    harness = Harness.open(SpecJson.read(subject.specJson()), subject.paths());
+    Spec spec = SpecJson.read(subject.specJson());
+    harness =
+        byLastUse.entrySet().stream()
+            .filter(open -> open.getKey().jars().equals(subject.jars()))
+            .reduce((earlier, later) -> later)
+            .map(sibling -> sibling.getValue().openBeside(spec, subject.paths()))
+            .orElseGet(() -> Harness.open(spec, subject.paths()));
     byLastUse.put(subject, harness);
     return harness;
   }

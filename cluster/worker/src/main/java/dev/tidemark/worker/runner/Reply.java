@@ -4,8 +4,8 @@ import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import dev.tidemark.explain.evidence.Inspection;
 import dev.tidemark.protocol.reuse.Reads;
-import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.JobSketch;
+import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -49,7 +49,7 @@ public sealed interface Reply {
 
   record Sketched(JobSketch sketch) implements Reply {}
 
-  record Surveyed(List<Hazard> hazards) implements Reply {}
+  record Surveyed(Harness.Survey survey) implements Reply {}
 
   /** The pipeline loads; the lines say what is real, what is replaced, and the contract. */
   record Opened(List<String> description) implements Reply {}

@@ -101,6 +101,9 @@ public final class RunnerMain {
         if (HeapMark.isSet() && !lackedHeap(reply)) {
           throw HeapMark.error();
         }
+        if (reply instanceof Reply.Judged || reply instanceof Reply.Surveyed) {
+          Preloads.noteLoaded();
+        }
         current = null;
         send(unlessMachineFailed(reply));
       } catch (RuntimeException | Error escaped) {
@@ -135,13 +138,10 @@ public final class RunnerMain {
                 sketch.samples()));
       }
       if (request instanceof Request.Survey survey) {
-        return new Reply.Surveyed(harnesses.get(survey.subject()).hazards(survey.seed(), progress));
+        return new Reply.Surveyed(harnesses.get(survey.subject()).survey(survey.seed(), progress));
       }
       if (request instanceof Request.Run run) {
         Verdict verdict = harnesses.get(run.subject()).run(run.seed(), progress);
-        if (verdict.ending().ranToEnd()) {
-          Preloads.noteLoaded();
-        }
         return new Reply.Judged(verdict, harnesses.readsOf(run.subject()));
       }
       if (request instanceof Request.Keep keep) {

@@ -5,6 +5,7 @@ import dev.tidemark.explain.evidence.Lab;
 import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.JobSketch;
+import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Outcome;
@@ -135,9 +136,18 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   public List<Hazard> survey(Subject subject, long seed) throws IOException, InterruptedException {
     Reply reply = ask(subject, new Request.Survey(subject, seed));
     if (reply instanceof Reply.Surveyed surveyed) {
-      return surveyed.hazards();
+      return surveyed.survey().hazards();
     }
     throw refusal(reply);
+  }
+
+  /** As {@link #run}, with the hazards that the trial has shown. */
+  public Harness.Survey runAndSurvey(Subject subject, long seed)
+      throws IOException, InterruptedException {
+    Reply reply = ask(subject, new Request.Survey(subject, seed));
+    return reply instanceof Reply.Surveyed surveyed
+        ? surveyed.survey()
+        : new Harness.Survey(verdict(seed, reply), List.of());
   }
 
   /** Its cause is an OutOfMemoryError if a larger heap might load the pipeline. */

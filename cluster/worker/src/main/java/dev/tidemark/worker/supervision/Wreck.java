@@ -26,6 +26,9 @@ record Wreck(String reason, boolean lackedMemory, boolean failed) {
     if (reply instanceof Reply.Inspected inspected) {
       return Optional.ofNullable(inspected.answer().verdict()).flatMap(Wreck::in);
     }
+    if (reply instanceof Reply.Surveyed surveyed) {
+      return in(surveyed.survey().verdict());
+    }
     return reply instanceof Reply.Judged judged ? in(judged.verdict()) : Optional.empty();
   }
 

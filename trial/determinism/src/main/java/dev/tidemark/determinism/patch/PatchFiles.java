@@ -44,7 +44,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
           + " Definitions Names Reflected Services Services$Table AskedHashes Pools Pools$Forked Pools$Idle Pools$Later Pools$Work DefaultCharset"
           + " WrittenFiles WrittenFiles$Disk ClientFiles ParallelStreams Java17 CollectionHashes CollectionHashes$Walked";
   private static final String GENERATOR_CLASSES =
-      "Agent LocksPatch SizesPatch TroublePatch Code GatePatch HashPatch JdkClasses JdkClasses$Site NativesPatch PatchFiles RandomPatch SuppliedFilesPatch"
+      "Agent ReferentPatch LocksPatch SizesPatch TroublePatch Code GatePatch HashPatch JdkClasses JdkClasses$Site NativesPatch PatchFiles RandomPatch SuppliedFilesPatch"
           + " SchedulingPatch IndirectPatch NamesPatch PoolPatch DefaultsPatch WrittenFilesPatch ClientFilesPatch AnswersPatch";
 
   /** Finds the jars for the running JDK under {@code cacheDir}, or generates them. */
@@ -87,6 +87,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
     TroublePatch.apply(jdk);
     SizesPatch.apply(jdk);
     LocksPatch.apply(jdk);
+    ReferentPatch.apply(jdk);
     AnswersPatch.apply(jdk);
     PoolPatch.apply(jdk);
     DefaultsPatch.apply(jdk);

@@ -42,4 +42,9 @@ public final class References {
         || type == PhantomReference.class
         || type.getName().equals("java.util.WeakHashMap$Entry");
   }
+
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean areSame(@Nullable Object one, @Nullable Object other) {
+    return one == other;
+  }
 }
