@@ -334,13 +334,9 @@ public final class Harness implements AutoCloseable {
   Verdict runAlone(
       Commit reading, boolean withDigits, long seed, Progress progress, Recording recording) {
     OldGeneration.tidy();
-    if (rehearsal == null && Rehearsal.suits(spec())) {
-      Observations seen = executor(commit, 0, progress).of(Rehearsal.PLAN, Recording.NOTHING);
-      Verdict end = seen.verdict();
-      if (!end.ending().repeatable()) {
-        return Verdict.inconclusive(seed, new Ending(end.ending(), String.valueOf(end.reason())));
-      }
-      rehearsal = Rehearsal.of(spec(), seen);
+    Optional<Ending> cutShort = rehearsed(progress);
+    if (cutShort.isPresent()) {
+      return Verdict.inconclusive(seed, cutShort.get());
     }
     FormerTerms former = reading.spec().pipeline().formerTerms();
     Verdict verdict =
@@ -354,6 +350,23 @@ public final class Harness implements AutoCloseable {
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
     return HostsBugs.review(scenes == null ? verdict : scenes.after(verdict, progress, recording));
+  }
+
+  /** Does ahead of time what the first trial would begin with. Empty unless that was cut short. */
+  public Optional<Ending> rehearse(Progress progress) {
+    return DepthWatch.retrying(() -> rehearsed(progress), () -> {});
+  }
+
+  private Optional<Ending> rehearsed(Progress progress) {
+    if (rehearsal == null && Rehearsal.suits(spec())) {
+      Observations seen = executor(commit, 0, progress).of(Rehearsal.PLAN, Recording.NOTHING);
+      Verdict end = seen.verdict();
+      if (!end.ending().repeatable()) {
+        return Optional.of(new Ending(end.ending(), String.valueOf(end.reason())));
+      }
+      rehearsal = Rehearsal.of(spec(), seen);
+    }
+    return Optional.empty();
   }
 
   private Verdict judge(

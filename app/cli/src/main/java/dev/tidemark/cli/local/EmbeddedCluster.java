@@ -55,6 +55,7 @@ public final class EmbeddedCluster {
   private final Future<ClusterClient> client;
   private final CompletableFuture<String> url = new CompletableFuture<>();
   private volatile @Nullable String failure;
+  private volatile boolean isSubmitted;
 
   /** No more runners than {@code mostRunners} are started before there is a plan. */
   public EmbeddedCluster(Scratch scratch, Launcher launcher, int mostRunners) {
@@ -87,12 +88,29 @@ public final class EmbeddedCluster {
           List<Slot> slots = slotsFor(plan);
           Subject copy = Subject.of(subject.specJson(), copies(subject.jars()));
           load(slots, copy, subject);
+          if (!isSubmitted) {
+            Threads.map("rehearse", slots.size(), slots, slot -> rehearse(slot, copy));
+          }
           Threads.await(config);
 
           ClusterClient workerClient = connect(ClusterSetup.WORKER);
           return scratch.own(
               Worker.start("local", "local", workerClient, slots, commit -> copy, false));
         });
+  }
+
+  /** Until this is called, runners that are ready get on with what every trial needs. */
+  public void runIsSubmitted() {
+    isSubmitted = true;
+  }
+
+  private static boolean rehearse(Slot slot, Subject subject) {
+    try {
+      slot.rehearse(subject);
+      return true;
+    } catch (IOException | InterruptedException leftToTheFirstTrial) {
+      return false;
+    }
   }
 
   private List<Slot> startEarly(int mostRunners) throws IOException {

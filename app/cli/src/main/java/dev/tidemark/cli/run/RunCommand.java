@@ -233,6 +233,7 @@ public final class RunCommand implements Callable<Integer> {
       History history = new History(subject);
       try {
         RunStatus accepted = submit(local.client(), loaded, subject, null);
+        local.runIsSubmitted();
         Threads.await(worker);
         RunStatus run = follow(local.client(), announce(accepted), loaded);
         history.save(local.client(), run.run());

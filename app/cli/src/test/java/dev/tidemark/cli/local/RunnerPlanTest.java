@@ -9,7 +9,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RunnerPlanTest {
   @ParameterizedTest
   @CsvSource({
-    "32, 100, 20000, 11, BRIEF",
+    "16, 100, 20000, 11, BRIEF",
+    "32, 16, 20000, 16, BRIEF",
+    "4, 16, 20000, 3, BRIEF",
+    "32, 16, 2000, 3, BRIEF",
     "32, 1, 2000000, 2, ONE_RUN",
     "32, 8, 2000000, 9, ONE_RUN",
     "8, 48, 2000000, 8, ONE_RUN",

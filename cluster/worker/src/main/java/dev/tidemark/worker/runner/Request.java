@@ -15,6 +15,7 @@ import java.util.List;
   @JsonSubTypes.Type(Request.Sketch.class),
   @JsonSubTypes.Type(Request.Survey.class),
   @JsonSubTypes.Type(Request.Open.class),
+  @JsonSubTypes.Type(Request.Rehearse.class),
   @JsonSubTypes.Type(Request.Run.class),
   @JsonSubTypes.Type(Request.Keep.class),
   @JsonSubTypes.Type(Request.Inspect.class),
@@ -33,6 +34,9 @@ public sealed interface Request {
 
   /** Load and check the pipeline. */
   record Open(Subject subject) implements Request {}
+
+  /** Do what the first trial would begin with, whatever its seed. */
+  record Rehearse(Subject subject) implements Request {}
 
   /** Run one trial. */
   record Run(Subject subject, long seed) implements Request {}

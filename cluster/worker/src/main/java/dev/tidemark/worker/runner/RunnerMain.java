@@ -101,7 +101,7 @@ public final class RunnerMain {
         if (HeapMark.isSet() && !lackedHeap(reply)) {
           throw HeapMark.error();
         }
-        if (reply instanceof Reply.Judged || reply instanceof Reply.Surveyed) {
+        if (request instanceof Request.Run || request instanceof Request.Survey) {
           Preloads.noteLoaded();
         }
         current = null;
@@ -153,6 +153,13 @@ public final class RunnerMain {
         Harness harness = harnesses.get(inspect.subject());
         return new Reply.Inspected(
             Inspector.answer(harness, inspect.seed(), inspect.question(), progress));
+      }
+      if (request instanceof Request.Rehearse rehearse) {
+        Harness harness = harnesses.get(rehearse.subject());
+        return harness
+            .rehearse(progress)
+            .<Reply>map(cutShort -> new Reply.Judged(Verdict.inconclusive(0, cutShort), null))
+            .orElseGet(() -> new Reply.Opened(harness.describe()));
       }
       return new Reply.Opened(harnesses.get(((Request.Open) request).subject()).describe());
     } catch (Progress.Cancelled unwanted) {

@@ -122,6 +122,13 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     throw refusal(reply);
   }
 
+  /** Uses time in which no trial is known yet. If it goes wrong, the first trial will say so. */
+  public void rehearse(Subject subject) throws IOException, InterruptedException {
+    if (!(ask(subject, new Request.Rehearse(subject)) instanceof Reply.Opened)) {
+      retire();
+    }
+  }
+
   /** Reads the job's graph. Throws BadInputException if its main method makes none. */
   public JobSketch sketch(Subject subject, List<JobSketch.Sample> samples)
       throws IOException, InterruptedException {
@@ -404,7 +411,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
       shared = hasLoadedOtherThan(subject);
       othersMayBeCause = used || shared;
       lastWasShared = othersMayBeCause;
-      used = othersMayBeCause || !(request instanceof Request.Open);
+      used =
+          othersMayBeCause
+              || !(request instanceof Request.Open || request instanceof Request.Rehearse);
       lastSubject = subject;
       lastProcess = process;
       lastWasLean = current.isLean();
