@@ -46,6 +46,7 @@ class LibraryRecursionTest {
         static long field(int links) { return links == 0 ? 0 : 1 + Codec.serialize(links - 1); }
         static long ping(int links) { return links == 0 ? 0 : 1 + Codec.pong(links - 1); }
         public static Object warm() { long sum = 0;
+          ((Runnable) java.lang.reflect.Proxy.newProxyInstance(Chain.class.getClassLoader(), new Class<?>[] {Runnable.class}, (p, m, a) -> null)).run();
           for (int i = 0; i < 2_000; i++) sum += length(64) + even(64) + field(64) + ping(64) + six0(64) + many0(64);
           return sum; }
         """
@@ -99,9 +100,10 @@ class LibraryRecursionTest {
     Supplier<Boolean> trial =
         () -> {
           Troubles.forgetExhaustion();
-          String unused =
+          String answer =
               sandbox.runTrial(
                   1, () -> 0, loader -> Probes.call(loader, "com.google.Chain." + method));
+          assertThat(answer).doesNotContain("IllegalAccessError");
           return Troubles.exhaustion() != null;
         };
     try {

@@ -39,6 +39,7 @@ public final class LibraryCounters {
     Class<?>[] loaded =
         Arrays.stream(jvm.getAllLoadedClasses())
             .filter(type -> needsCounters(type.getClassLoader(), type.getName()))
+            .filter(type -> !type.getModule().isNamed())
             .filter(jvm::isModifiableClass)
             .toArray(Class<?>[]::new);
     retransform(jvm, loaded);
@@ -66,12 +67,14 @@ public final class LibraryCounters {
   private static final class Transformer implements ClassFileTransformer {
     @Override
     public byte @Nullable [] transform(
+        Module module,
         @Nullable ClassLoader loader,
         @Nullable String name,
         @Nullable Class<?> redefined,
         @Nullable ProtectionDomain domain,
         byte[] classFile) {
-      if (name == null || !(loader instanceof ResettingLoader)) {
+      // A proxy has a module of its own, which may not call the counters.
+      if (module.isNamed() || name == null || !(loader instanceof ResettingLoader)) {
         return null;
       }
       Control.suspend();
