@@ -34,6 +34,10 @@ final class OpenHarnesses {
     }
   }
 
+  boolean isEmpty() {
+    return byLastUse.isEmpty();
+  }
+
   /** Of a subject that is open. */
   @Nullable Reads readsOf(Subject subject) {
     return reads

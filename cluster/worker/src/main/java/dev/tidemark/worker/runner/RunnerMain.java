@@ -1,5 +1,6 @@
 package dev.tidemark.worker.runner;
 
+import dev.tidemark.determinism.load.JarQuestions;
 import dev.tidemark.determinism.load.PartialJars;
 import dev.tidemark.determinism.load.Preloads;
 import dev.tidemark.determinism.runtime.Troubles;
@@ -120,6 +121,10 @@ public final class RunnerMain {
     boolean isFit = false;
     try {
       Objects.requireNonNull(warmUp).run();
+      if (harnesses.isEmpty()) {
+        // What the examples asked of their jars would keep the commit from lending its verdicts.
+        JarQuestions.forget();
+      }
       isFit = !HeapMark.isSet() && Troubles.latest() == null;
     } finally {
       if (!isFit) {

@@ -6,7 +6,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * All that this JVM has asked of any {@link ClassPath}, whatever the answer was. A trial also
- * depends on what earlier trials asked, since a class is loaded only once, so nothing is forgotten.
+ * depends on what earlier trials asked, since a class is loaded only once, so they are kept for as
+ * long as any jar is open.
  */
 public final class JarQuestions {
   /** A job may look up a name for each record. */
@@ -47,6 +48,17 @@ public final class JarQuestions {
 
   static void opened(Path jar) {
     JARS.add(jar);
+  }
+
+  /**
+   * Call it only while no jar is open. A library that stays loaded is checked against the next
+   * commit's jars, which asks for each of its classes again.
+   */
+  public static void forget() {
+    ENTRIES.clear();
+    FILE_NAMES.clear();
+    JARS.clear();
+    listed = false;
   }
 
   /** False once there have been too many to keep. */
