@@ -54,3 +54,13 @@ Only the two first events are in order. That an order closes only after its paym
 ## Results
 
 The job of the bug's page passes 16 of 16 trials of 3,000 events. Its twin that ignores an early end fails 16 of 16, and shrinks to 2 events with no fault.
+
+What it costs at 2 million events of four fields, in CPU time on a busy machine, over three seeds:
+
+| Input | To set a trial up | To make all events once |
+|---|---|---|
+| Drawn | 5 to 8 ms | 75 to 109 ms |
+| With a life and one field in `same` | 674 to 725 ms | 617 to 644 ms |
+| From [a sample](samples.md) | 505 to 571 ms | 97 to 128 ms |
+
+Neither has been profiled. A field in `same` draws its life's first event again for each later one.

@@ -71,7 +71,7 @@ public record Scope(List<Assumed> assumed, List<Gap> notChecked, @Nullable Size 
     }
   }
 
-  /** The size of each trial. */
+  /** The size of each trial. It has 0 for its keys if each seed makes its own number of them. */
   public record Size(long events, long keys, long parallelism) {}
 
   /** Of one trial. */

@@ -1,5 +1,6 @@
 package dev.tidemark.workload;
 
+import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Life;
@@ -159,6 +160,9 @@ final class EventSource {
             ? historiesOf(model, spec.workload().spanMillis(), limitsMillis, timeline)
             : null;
     Life life = input.life();
+    if (life != null && life.of() == null && model.events() > 0) {
+      requireAKeyForEachEvent(model, spec.workload().events());
+    }
     if (life != null
         && life.after() != null
         && histories instanceof Lives own
@@ -168,6 +172,15 @@ final class EventSource {
           spec.workload().spanMillis(),
           limitsMillis.get(),
           timeline.dice(1_600 + model.index()));
+    }
+  }
+
+  /** The spec was checked at its own size, and a trial beside a log may be larger. */
+  private void requireAKeyForEachEvent(InputModel model, long events) {
+    if (events > keySpace.keys()) {
+      throw new BadInputException(
+          "Each life of '%s' has a key of its own, so a trial of %d events needs as many. Leave the key's range out."
+              .formatted(model.name(), events));
     }
   }
 

@@ -265,6 +265,14 @@ class LivesTest {
   }
 
   @Test
+  void aTrialThatOutgrowsItsKeys_isRefused() {
+    Spec small = spec(ORDERS + "fields.order=long 1..3_000");
+    Scenarios larger = Scenarios.of(small.withWorkload(small.workload().resized(4_000, 50)));
+
+    assertThatThrownBy(() -> Fixtures.scenario(larger, 0)).hasMessageContaining("needs as many");
+  }
+
+  @Test
   void aStoredSpecKeepsItsLives() {
     assertThat(SpecJson.read(SpecJson.write(spec())).contract()).isEqualTo(spec().contract());
   }
