@@ -49,6 +49,7 @@ Only the two first events are in order. That an order closes only after its paym
 
 - `[START, END?]`, as the first design spelled it, is not valid to SnakeYAML, which follows YAML 1.1 there. The reader now hides such question marks from the library.
 - Setting the input's disorder to 0, as a changelog does to keep its times, also gave the rehearsal of a model the wrong watermarks. The knob for times asks `mayMove` instead.
+- A SQL script implies a range of 1,001 values for an integer key, and symbols for a column that it tests, so every script with a life was refused. Both are now left to the life.
 - The picker of a failure's events went through the log once, backwards. An end that arrives first needs a later record, so it now follows the needs until none is left.
 
 ## Results

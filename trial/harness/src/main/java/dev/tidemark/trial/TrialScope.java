@@ -90,7 +90,12 @@ final class TrialScope {
     return new Scope(
         assumed(spec, hazards),
         scope.gaps,
-        new Scope.Size(events, spec.contract().inputs().values().stream().anyMatch(Contract.Input::makesKeys) ? 0 : spec.workload().keys(), spec.pipeline().parallelism()));
+        new Scope.Size(
+            events,
+            spec.contract().inputs().values().stream().anyMatch(Contract.Input::makesKeys)
+                ? 0
+                : spec.workload().keys(),
+            spec.pipeline().parallelism()));
   }
 
   private static List<Assumed> assumed(Spec spec, Hazards hazards) {

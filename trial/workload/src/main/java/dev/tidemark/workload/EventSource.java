@@ -1,12 +1,12 @@
 package dev.tidemark.workload;
 
-import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
 import dev.tidemark.spec.Life;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Texts;
 import dev.tidemark.spec.WorkloadSpec.Resends;
+import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.aim.Draft;
 import dev.tidemark.workload.aim.Events;
 import dev.tidemark.workload.draw.Dice;

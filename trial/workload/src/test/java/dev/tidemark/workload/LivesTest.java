@@ -10,6 +10,8 @@ import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Target;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
@@ -22,6 +24,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -270,6 +273,28 @@ class LivesTest {
     Scenarios larger = Scenarios.of(small.withWorkload(small.workload().resized(4_000, 50)));
 
     assertThatThrownBy(() -> Fixtures.scenario(larger, 0)).hasMessageContaining("needs as many");
+  }
+
+  @Test
+  void theFieldsThatAScriptImplies_leaveRoomForLives(@TempDir Path folder) throws IOException {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        CREATE TABLE orders (id BIGINT, kind STRING) WITH ('connector' = 'kafka', 'topic' = 'orders', 'format' = 'json');
+        CREATE TABLE placed (id BIGINT) WITH ('connector' = 'kafka', 'topic' = 'placed', 'format' = 'json');
+        INSERT INTO placed SELECT id FROM orders WHERE kind = 'P';
+        """);
+    String yaml =
+        """
+        pipeline: {sql: job.sql}
+        workload: {events: 3_000}
+        contract: {inputs: {orders: {key: id, life: {field: kind, steps: [P, C?]}}}}
+        """;
+    Scenarios scenarios = Scenarios.of(SpecFile.parse(yaml, folder, List.of()));
+
+    assertThat(lives(Fixtures.scenario(scenarios, 0).workload(), "id"))
+        .extracting(LivesTest::kinds)
+        .containsOnly("P", "PC");
   }
 
   @Test

@@ -76,7 +76,9 @@ public final class ScopeText {
     return "%s, %s, parallelism %s"
         .formatted(
             Figures.count(size.events(), "event"),
-            size.keys() == 0 ? "the keys of its lives or samples" : Figures.count(size.keys(), "key"),
+            size.keys() == 0
+                ? "the keys of its lives or samples"
+                : Figures.count(size.keys(), "key"),
             size.parallelism());
   }
 

@@ -101,10 +101,19 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
             });
   }
 
+  /** The key then needs a value for each life, so its range is left open. */
+  private boolean livesMakeKeys() {
+    Draft inputs = input.top().at("contract").at("inputs");
+    return inputs.keys().stream()
+        .map(name -> inputs.at(name).at("life"))
+        .anyMatch(life -> life.given() && !life.at("of").given());
+  }
+
   private void describe(String column, String description, ColumnType type) {
     Draft field = input.at("fields").at(column);
     boolean logged =
         input.at("from").given()
+            || input.at("sample").given()
             || input.top().at("workload").at("inputs").at(input.key()).at("recorded").given();
     if (logged && !type.asWritten().isEmpty() && !description.equals("time")) {
       field.fill(type.asWritten());
@@ -114,12 +123,17 @@ record ImpliedInput(Catalog catalog, Table table, Draft input, long keys) {
       field.fill(wider);
     }
     Constants tested = Constants.of(catalog, column);
-    if (type.mayBeKey() && !type.isText() && input.at("key").texts().contains(column)) {
+    if (type.mayBeKey()
+        && !type.isText()
+        && input.at("key").texts().contains(column)
+        && !livesMakeKeys()) {
       // In the range of the other integers, so that a join with one of those finds partners.
       field.fill(description + " 0.." + Math.max(Math.max(1_000, keys), tested.numbers().getMax()));
     }
 
-    if (!description.equals("time") && !input.at("key").texts().contains(column)) {
+    // A life has the values of its steps, whichever of them the script tests for.
+    boolean holdsSteps = input.at("life").at("field").text().equals(column);
+    if (!description.equals("time") && !input.at("key").texts().contains(column) && !holdsSteps) {
       field.fill(tested.symbols(type));
       if (!tested.codes(type).isEmpty()) {
         field.fill(tested.codes(type));
