@@ -32,11 +32,19 @@ No change alters a digest.
 | Tied records are hashed with one walker, one text for their time, and no regular expression | 0.9 | 0.6 | Joins under `stages` |
 | One class copies an Avro field, in place of three lambdas (`AvroField`) | 1.25 | 0.95 | Avro |
 | The walk of the stack at a timer fetches its frames at once | 0.46 | 0.40 | Within the noise |
-| A table that has no key format and no metadata gets no key or headers | 0.5 in `flink-sql`, 0.8 in `desk-pnl` | Not called | SQL on Flink 2 |
+| A table that has no key format and no metadata gets no key or headers | 0.5 in `flink-sql` | Not timed | SQL on Flink 2 |
 | Without shortcuts, a cell goes to the snapshot in one piece | 3.7 | 2.7 | One seed in 16 |
 | Without shortcuts, nothing is read ahead of a snapshot | 10.9 | 9.1 | One seed in 16 |
 
-The first six together took seeds 14 and 15 from 42.8 and 44.1 CPU-s to 37.6 and 37.3, in runs some minutes apart.
+The first six were also timed together, on an idle virtual machine with AMD EPYC cores. `830fbd4b` and `dc35af96` took turns three times.
+Each figure is the mean CPU-s of seeds 14, 18, 22 and 27, each after one warm-up in a JVM of its own. Every trial passed, with equal digests.
+
+| | Before | After | Times as fast, by the medians |
+|---|---|---|---|
+| `exposure` | 26.6, 26.4, 25.2 | 24.8, 23.1, 23.2 | 1.14 |
+| `breach-alerts` | 10.7, 11.1, 10.3 | 9.7, 9.9, 9.5 | 1.10 |
+
+The other eight of the ten jobs were not timed apart. Their profiles show less of what these changes remove.
 
 ## What did not pay
 
@@ -87,7 +95,13 @@ A warm small trial of `exposure` costs 1.0 CPU-s, where a hundredth of a standar
 | Steps and ticks that carry no record | 0.05 |
 | `main`, aiming, and the registry client's first calls | 0.05 |
 
-No part that the host owns is above 2%, so nothing was built for them alone.
+No part that the host owns is above 2%, so nothing was built for them alone, and **the aim of 1.5 times as fast is missed.**
+Beside 0.8.0, over 32 seeds after 48 warm-ups, once and on the busy machine, `exposure` went from 1.17 to 1.03 and `flink-risk` from 0.64 to 0.60.
+
+The compilers' share is no churn. In the last quarter of 80 trials of `flink-risk`, 500 methods reached the optimising compiler for the first time, and 82 again.
+
+A SQL job that has its own `main` is planned in each trial. That is 0.13 of `flink-sql`'s 0.81 CPU-s. Flink's code splitter takes 0.05, partly again in each source task.
+Remembering its results by the code and by its counter of names would be the next thing to try. A miss would have to run apart from the seed, or the first trial would draw other hashes than the rest.
 
 ## Wrong guesses
 
