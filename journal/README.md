@@ -154,6 +154,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Waiting earns a place](waiting-earns-a-place.md)
 - [Labels with equal content share their verdicts](shared-verdicts.md)
 - [Dividing the fleet among teams](fair-share.md)
+- [Charging for a change of commit](charging-for-a-change-of-commit.md)
 - [Workers that leave](leaving-workers.md)
 - [One stream for each worker](one-stream.md)
 - [State as teams use it](state-as-teams-use-it.md)

@@ -21,7 +21,7 @@ A background trial is cancelled when another run wants its core. The thresholds 
 
 ## Measurements
 
-All workers are **stubs**: the real loops, over slots that wait. `checks/simulation/traffic 1 60 100 12.5 steady` plays an hour to 100 workers of four
+All workers are **stubs**: the real loops, over slots that wait. `checks/simulation/traffic 1 60 100 12.5 steady`, as it was [before starts were charged](charging-for-a-change-of-commit.md), plays an hour to 100 workers of four
 slots, with trials of 0.5 to 10 s and cold starts of 1.5 s. It has 42 commits of 5,000 trials, 42 runs of 200, a burst of 40, a soak and a hanging commit. Each line ran once.
 
 "Ideal" can be read in three ways. I began with A, and added B and then C **after seeing misses**, so judge by all three.

@@ -24,6 +24,7 @@ jobs:
           umask 022
           tidemark run tidemark.yaml --cluster "$RUNNER_TEMP/client.yaml" \
             --commit "$GITHUB_SHA" --supersede "$GITHUB_REF_NAME" --failed-first \
+            --fail-fast --explain-seconds 0 \
             --html tidemark.html --markdown "$GITHUB_STEP_SUMMARY"
       - if: ${{ !cancelled() }}
         uses: actions/upload-artifact@v4

@@ -11,6 +11,7 @@ tidemark:
     - >
       tidemark run tidemark.yaml --cluster "$TIDEMARK_CLIENT"
       --commit "$CI_COMMIT_SHA" --supersede "$CI_COMMIT_REF_NAME" --failed-first
+      --fail-fast --explain-seconds 0
       --html tidemark.html --junit tidemark.xml
   artifacts:
     when: always

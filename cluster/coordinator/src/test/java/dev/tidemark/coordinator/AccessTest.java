@@ -198,6 +198,35 @@ class AccessTest {
   }
 
   @Test
+  void aTokenOfSeveralTeamsActsOnEachPipelineAsItsOwner() throws Exception {
+    try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
+      Member node = cluster.members.get(0);
+      team(cluster, "risk");
+      Commit ofFraud = submitAJar(team(cluster, "fraud"), "cards");
+      Commit ofOthers = submitAJar(team(cluster, "others"), "theirs");
+      String digest = Grant.digest("secret-of-ci");
+      List<String> rights = List.of("read", "submit");
+      assertThatThrownBy(
+              () ->
+                  access(cluster)
+                      .grant(new Token("ci", "risk", rights, digest, false, List.of("x"))))
+          .hasMessageContaining("There is no team 'x'");
+      access(cluster).grant(new Token("ci", "risk", rights, digest, false, List.of("fraud")));
+      ClusterClient ci = connect(cluster, fileOf(cluster, "ci"));
+
+      assertThat(submit(ci, "new", "b").team()).isEqualTo("risk");
+      RunStatus run = submit(ci, "cards", "b");
+      assertThat(run.team()).isEqualTo("fraud");
+      assertThat(ci.cancel(run.run()).reason()).contains("team 'fraud', with token 'ci'");
+      assertThat(submitAJar(ci, "cards" + Team.OF_MUTANTS).jars()).hasSize(1);
+      assertThat(status(fileOf(cluster, "ci"), node, chunkOf(ofFraud))).isEqualTo(200);
+
+      assertThatThrownBy(() -> submit(ci, "theirs", "b")).hasMessageContaining("team 'others'");
+      assertThat(status(fileOf(cluster, "ci"), node, chunkOf(ofOthers))).isEqualTo(403);
+    }
+  }
+
+  @Test
   void onlyItsTeamAWorkerOrAnAdministratorReadsACommit() throws Exception {
     try (TestCluster cluster = new TestCluster(folder, 1).startAll()) {
       Member node = cluster.members.get(0);

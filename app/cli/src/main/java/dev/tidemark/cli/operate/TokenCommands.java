@@ -51,8 +51,11 @@ final class TokenCommands {
     @Option(
         names = "--team",
         paramLabel = "NAME",
-        description = "Its team. Default: ${DEFAULT-VALUE}.")
-    String team = Team.DEFAULT;
+        split = ",",
+        defaultValue = Team.DEFAULT,
+        description =
+            "Its team, or several. The first gets new pipelines. Default: ${DEFAULT-VALUE}.")
+    List<String> teams;
 
     @Option(
         names = "--rights",
@@ -76,6 +79,9 @@ final class TokenCommands {
             out
                 + " exists, and may hold a token. Choose another --out, or delete it if 'cluster token list' lacks its token.");
       }
+      if (teams.isEmpty()) {
+        throw new BadInputException("--team names no team.");
+      }
       ClusterFile own = ClusterFile.read(cluster.file());
       String secret = Token.PREFIX + ClusterSetup.secret();
       try (ClusterClient client = cluster.connect()) {
@@ -87,7 +93,14 @@ final class TokenCommands {
         client
             .administration()
             .access()
-            .grant(new Token(name, team, rights, Grant.digest(secret), false));
+            .grant(
+                new Token(
+                    name,
+                    teams.get(0),
+                    rights,
+                    Grant.digest(secret),
+                    false,
+                    teams.subList(1, teams.size())));
       } catch (ApiException refusal) {
         if (refusal.code().status() / 100 == 4) {
           Files.deleteIfExists(out);
@@ -101,7 +114,8 @@ final class TokenCommands {
         throw refusal;
       }
       Console.OUT.println(
-          "Token '%s' of team '%s' works now: --cluster %s".formatted(name, team, out));
+          "Token '%s' of team '%s' works now: --cluster %s"
+              .formatted(name, String.join("' and '", teams), out));
       return ExitCode.PASS;
     }
   }
@@ -124,7 +138,7 @@ final class TokenCommands {
           table.add(
               List.of(
                   token.name(),
-                  token.team(),
+                  String.join(",", token.teams()),
                   String.join(",", token.rights()),
                   token.revoked() ? "revoked" : "valid"));
         }

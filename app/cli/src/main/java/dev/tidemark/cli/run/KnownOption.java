@@ -44,6 +44,24 @@ final class KnownOption {
     }
   }
 
+  boolean isGiven() {
+    return file != null;
+  }
+
+  /** Whether a run that goes on has a failure that no list excuses, whatever follows. */
+  boolean hasNews(RunStatus run, BiConsumer<String, Consumer<SavedVerdict>> verdicts) {
+    KnownProblems listed = known;
+    if (listed == null) {
+      return true;
+    }
+    Sightings seen = new Sightings(run);
+    var own = new Obstacles.FailedRun(run.run(), false);
+    verdicts.accept(run.run(), saved -> seen.add(saved, own));
+    LocalDate today = LocalDate.now(ZoneOffset.UTC);
+    return seen.unfinished() != null
+        || seen.signs().stream().anyMatch(sign -> listed.about(sign, 1, today).news());
+  }
+
   void examine(ClusterClient client, RunStatus run) {
     examine(run, client::status, client::verdicts);
   }

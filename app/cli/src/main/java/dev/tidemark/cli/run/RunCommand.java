@@ -94,7 +94,9 @@ public final class RunCommand implements Callable<Integer> {
   @Option(names = "--json", description = "Prints the result as one JSON object.")
   boolean json;
 
-  @Option(names = "--fail-fast", description = "Stops once a failure is saved and rechecked.")
+  @Option(
+      names = "--fail-fast",
+      description = "Stops all its runs at the first confirmed failure that --known does not list.")
   boolean failFast;
 
   @Option(
@@ -150,6 +152,8 @@ public final class RunCommand implements Callable<Integer> {
 
   @Mixin RunnerOptions runners;
 
+  private EarlyRed earlyRed;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     try {
@@ -164,6 +168,7 @@ public final class RunCommand implements Callable<Integer> {
     refuseIf(
         reach.isGiven() && (detach || !isOneSpec()), "--coverage takes one SPEC, and no --detach.");
     known.begin();
+    earlyRed = new EarlyRed(() -> System.nanoTime() / 1_000_000, !known.isGiven());
     if (trials != null) {
       Bounds.require("--trials", trials, 1, Limits.TRIALS_PER_RUN);
     }
@@ -201,7 +206,7 @@ public final class RunCommand implements Callable<Integer> {
     if (isOneSpec()) {
       reach.start(specs.get(0), changes, loaded, accepted, runners);
     }
-    RunStatus last = Runs.follow(client, accepted);
+    RunStatus last = Runs.follow(client, accepted, earlyRed::look);
     reach.report();
     return last;
   }
@@ -236,10 +241,13 @@ public final class RunCommand implements Callable<Integer> {
         local.runIsSubmitted();
         Threads.await(worker);
         RunStatus run = follow(local.client(), announce(accepted), loaded);
+        earlyRed.ended(run);
         history.save(local.client(), run.run());
         return examine(local.client(), run, (name, seed) -> commandHere(spec, name, seed));
       } catch (ApiException lost) {
         throw new EmbeddedCluster.Stopped(local.failure().orElseThrow(() -> lost), lost);
+      } finally {
+        earlyRed.forgetRuns();
       }
     }
   }
@@ -327,14 +335,23 @@ public final class RunCommand implements Callable<Integer> {
   private RunStatus submit(
       ClusterClient client, LoadedSpec loaded, Subject subject, Submission.@Nullable Build build) {
     try {
-      return Runs.submit(
-          client,
-          loaded.spec().pipeline().name(),
-          changes.labelOf(label),
-          subject,
-          build,
-          options(loaded.spec()),
-          cluster.isGiven() && !noReuse);
+      RunStatus accepted =
+          Runs.submit(
+              client,
+              loaded.spec().pipeline().name(),
+              changes.labelOf(label),
+              subject,
+              build,
+              options(loaded.spec()),
+              cluster.isGiven() && !noReuse);
+      if (failFast) {
+        earlyRed.watch(
+            accepted,
+            () -> client.status(accepted.run()),
+            run -> known.hasNews(run, client::verdicts),
+            () -> client.cancel(accepted.run()));
+      }
+      return accepted;
     } catch (ApiException refusal) {
       throw upgrades && refusal.code() == ApiError.Code.CONFLICT
           ? new BadInputException(
@@ -354,8 +371,10 @@ public final class RunCommand implements Callable<Integer> {
 
   private RunOptions options(Spec loaded) {
     int count = trials == null ? loaded.run().trials() : trials;
+    boolean stopsItself = failFast && !known.isGiven();
     RunOptions options =
-        new RunOptions(count, firstSeed, loaded.run().recheck(), failFast, failedFirst, supersede)
+        new RunOptions(
+                count, firstSeed, loaded.run().recheck(), stopsItself, failedFirst, supersede)
             .withSets(changes.sets())
             .inBackground(background)
             .from(provenance.in(System.getenv()));

@@ -74,6 +74,10 @@ public final class Runs {
 
   /** Shows progress until the run ends. The coordinator holds each call until there is news. */
   public static RunStatus follow(ClusterClient client, RunStatus accepted) {
+    return follow(client, accepted, () -> {});
+  }
+
+  static RunStatus follow(ClusterClient client, RunStatus accepted, Runnable meanwhile) {
     ProgressText progress = Console.progress();
     long startNanos = System.nanoTime();
     RunStatus run = accepted;
@@ -83,6 +87,7 @@ public final class Runs {
             new ProgressText.Counts(run.trials(), run.passed(), run.failed(), run.inconclusive()),
             note(run),
             TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
+        meanwhile.run();
         run = client.awaitChange(run.run(), run.revision(), WAIT_MILLIS);
       }
       return run;

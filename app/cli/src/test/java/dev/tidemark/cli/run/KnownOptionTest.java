@@ -105,6 +105,25 @@ class KnownOptionTest {
   }
 
   @Test
+  void aRunThatGoesOnHasNewsOnlyOnceAFindingIsNotListed() throws IOException {
+    KnownOption option = new KnownOption();
+    option.file = Files.writeString(folder.resolve("known.yaml"), LIST);
+    option.begin();
+    RunStatus run =
+        Json.MAPPER.convertValue(
+            Map.of("run", "own", "pipeline", "risk", "extraSeeds", List.of()), RunStatus.class);
+    Function<List<Verdict>, Boolean> hasNews =
+        all ->
+            option.hasNews(
+                run,
+                (id, each) ->
+                    all.forEach(one -> each.accept(new SavedVerdict(one, true, List.of()))));
+
+    assertThat(hasNews.apply(List.of(listed()))).isFalse();
+    assertThat(hasNews.apply(List.of(listed(), verdict(1, FindingKind.DUPLICATE, 1)))).isTrue();
+  }
+
+  @Test
   void aProblemWithNoEntryInTheLockIsNotExcused() throws IOException {
     assertThat(gate(losses(0, 0.5, 20))).isEqualTo(1);
     assertThat(gate(losses(1, 0.5, 20))).isEqualTo(4);

@@ -268,7 +268,7 @@ public record Api(
     return proposer.read(
         () -> {
           if (!readsForAllTeams(call)) {
-            ownership.requireCommit(call.caller().team(), first(call));
+            ownership.requireCommit(call.caller().teams(), first(call));
           }
           return new Route.Raw(Call.JSON, queries.commitJson(first(call)));
         });
@@ -288,7 +288,7 @@ public record Api(
       proposer.catchUp();
     }
     if (!readsForAllTeams(call)) {
-      ownership.requireChunk(call.caller().team(), first(call), intake.jarsIndexedBy(first(call)));
+      ownership.requireChunk(call.caller().teams(), first(call), intake.jarsIndexedBy(first(call)));
     }
     return chunk(call, false);
   }
@@ -326,12 +326,12 @@ public record Api(
       throw Replicator.notUploaded();
     }
     RunStatus run = accept(submission, call);
-    uploads.submitted(call.caller().team(), chunks);
+    uploads.submitted(call.caller().teams(), chunks);
     return run;
   }
 
   private Set<String> unproved(Exchange call, List<String> chunks) {
-    return readsForAllTeams(call) ? Set.of() : uploads.unproved(call.caller().team(), chunks);
+    return readsForAllTeams(call) ? Set.of() : uploads.unproved(call.caller().teams(), chunks);
   }
 
   private RunStatus accept(Submission submission, Exchange call) {
@@ -358,7 +358,7 @@ public record Api(
     SubmissionRules.limit("The request", digests.size(), Limits.CHUNKS_PER_COMMIT, "chunks");
     digests.forEach(SubmissionRules::checkDigest);
     proposer.requireLeader();
-    uploads.renew(call.caller().team(), digests);
+    uploads.renew(call.caller().teams(), digests);
     Set<String> needed = new HashSet<>(replicator.lacking(digests, queries.counters().epoch()));
     needed.addAll(unproved(call, digests.stream().filter(each -> !needed.contains(each)).toList()));
     return new Chunks(digests.stream().filter(needed::contains).toList());
@@ -369,7 +369,7 @@ public record Api(
     SubmissionRules.limit("The chunk", call.body().length, Limits.CHUNK_BYTES, "bytes");
     proposer.requireLeader();
     replicator.upload(first(call), call.body(), queries.counters().epoch());
-    uploads.note(call.caller().team(), first(call));
+    uploads.note(call.caller().teams(), first(call));
     return Map.of();
   }
 

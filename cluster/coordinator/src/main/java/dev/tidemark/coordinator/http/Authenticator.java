@@ -80,7 +80,7 @@ final class Authenticator {
         ? caller
         : new Caller(
             "a password",
-            caller.team(),
+            caller.teams(),
             caller.rights().contains(Right.READ) ? Set.of(Right.READ) : Set.of());
   }
 

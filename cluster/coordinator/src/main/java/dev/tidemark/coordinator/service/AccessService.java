@@ -73,6 +73,11 @@ public final class AccessService {
   }
 
   public Object grant(Token token) {
+    if (!token.otherTeams().isEmpty()) {
+      // A member of 0.8.0 would store the token without them.
+      proposer.requireLeader();
+      versions.require(ClusterVersion.V0_9);
+    }
     return change(
         (saved, rules) -> saved.with(rules.grant(token, queries.teams().names()), List.of()));
   }

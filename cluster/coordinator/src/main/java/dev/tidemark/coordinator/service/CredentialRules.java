@@ -37,7 +37,7 @@ record CredentialRules(Credentials all) {
 
   List<Token> grant(Token token, Set<String> teams) {
     checkName("token", token.name());
-    checkName("team", token.team());
+    token.teams().forEach(team -> checkName("team", team));
     SubmissionRules.checkDigest(token.sha256());
     SubmissionRules.require(
         token.rights() != null
@@ -46,11 +46,13 @@ record CredentialRules(Credentials all) {
             && RIGHTS.containsAll(token.rights()),
         "A token's rights must be some of " + RIGHTS + ", not " + token.rights());
     SubmissionRules.require(!token.revoked(), "A new token cannot be revoked already");
-    if (!teams.contains(token.team())) {
-      throw new ApiException(
-          ApiError.Code.NOT_FOUND,
-          "There is no team '%s'. The teams are %s, and 'tidemark cluster team set' makes one."
-              .formatted(token.team(), teams));
+    for (String team : token.teams()) {
+      if (!teams.contains(team)) {
+        throw new ApiException(
+            ApiError.Code.NOT_FOUND,
+            "There is no team '%s'. The teams are %s, and 'tidemark cluster team set' makes one."
+                .formatted(team, teams));
+      }
     }
     if (all.tokens().contains(token)) {
       return List.of();

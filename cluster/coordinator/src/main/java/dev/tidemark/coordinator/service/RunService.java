@@ -22,7 +22,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Submitting, watching and cancelling runs, and marking their commits as deployed. */
 public final class RunService {
@@ -73,17 +72,24 @@ public final class RunService {
   public CompletableFuture<RunStatus> cancel(String run, Caller caller) {
     SubmissionRules.checkName("The run's id", run);
     boolean administers = caller.rights().contains(Right.ADMINISTER);
+    String team = caller.teamFor(caller.teams().size() > 1 ? ownerOfRun(run) : Optional.empty());
     String reason =
         "Cancelled by %s, with token '%s'"
-            .formatted(
-                administers ? "an administrator" : "team '" + caller.team() + "'", caller.name());
+            .formatted(administers ? "an administrator" : "team '" + team + "'", caller.name());
     Command stop =
         new Command.Stop(run, RunStatus.State.CANCELLED, reason, leadership.clock().epochMillis());
-    return change(administers ? stop : as(caller, null, stop));
+    return change(administers ? stop : new Command.OfTeam(team, null, stop));
   }
 
-  private static Command as(Caller caller, @Nullable String pipeline, Command command) {
-    return new Command.OfTeam(caller.team(), pipeline, command);
+  private Optional<String> ownerOfRun(String run) {
+    proposer.requireLeader();
+    return queries.teams().holderOf(queries.run(run).plan().pipeline());
+  }
+
+  /** The state checks the owner again, in case the pipeline changes hands meanwhile. */
+  private Command as(Caller caller, String pipeline, Command command) {
+    return new Command.OfTeam(
+        caller.teamFor(queries.teams().holderOf(pipeline)), pipeline, command);
   }
 
   public CompletableFuture<Deployment> deploy(Deployment.Request request, Caller caller) {

@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * again.
  */
 public final class Uploads {
-  private record Sent(String team, String sha256) {}
+  private record Sent(List<String> teams, String sha256) {}
 
   private final Queries queries;
   private final Ownership ownership;
@@ -27,33 +27,33 @@ public final class Uploads {
     this.ownership = ownership;
   }
 
-  public void note(String team, String sha256) {
+  public void note(List<String> teams, String sha256) {
     long epoch = queries.counters().epoch();
     if (prunedAtEpoch.getAndSet(epoch) != epoch) {
       sentAtEpoch.values().removeIf(sentAt -> LocalChunks.lapsed(sentAt, epoch));
     }
-    sentAtEpoch.put(new Sent(team, sha256), epoch);
+    sentAtEpoch.put(new Sent(teams, sha256), epoch);
   }
 
   /** A long upload asks again what is missing, and so keeps what it has sent. */
-  public void renew(String team, List<String> chunks) {
+  public void renew(List<String> teams, List<String> chunks) {
     long epoch = queries.counters().epoch();
-    chunks.forEach(sha256 -> sentAtEpoch.replace(new Sent(team, sha256), epoch));
+    chunks.forEach(sha256 -> sentAtEpoch.replace(new Sent(teams, sha256), epoch));
   }
 
   /** Those that the team must send, even if the cluster has them. */
-  public Set<String> unproved(String team, List<String> chunks) {
+  public Set<String> unproved(List<String> teams, List<String> chunks) {
     return ownership.closedTo(
-        team,
+        teams,
         chunks.stream()
-            .filter(sha256 -> !sentAtEpoch.containsKey(new Sent(team, sha256)))
+            .filter(sha256 -> !sentAtEpoch.containsKey(new Sent(teams, sha256)))
             .toList());
   }
 
   /** From now on the team has them through its pipeline, and loses them with it. */
-  public void submitted(String team, List<String> chunks) {
+  public void submitted(List<String> teams, List<String> chunks) {
     chunks.stream()
-        .map(sha256 -> new Sent(team, sha256))
+        .map(sha256 -> new Sent(teams, sha256))
         .filter(sent -> sentAtEpoch.containsKey(sent) && queries.usesChunk(sent.sha256))
         .forEach(sentAtEpoch::remove);
   }

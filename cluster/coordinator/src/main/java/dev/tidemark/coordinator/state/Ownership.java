@@ -28,8 +28,10 @@ public final class Ownership {
     this.queries = queries;
   }
 
-  public void requireCommit(String team, String id) {
+  public void requireCommit(List<String> teams, String id) {
     Commit commit = queries.commit(id);
+    String team =
+        teams.stream().filter(each -> owns(each, commit.pipeline())).findAny().orElse(teams.get(0));
     if (!owns(team, commit.pipeline()) && !allAreOneTeam()) {
       throw refusal("Pipeline '" + commit.pipeline() + "'", team);
     }
@@ -39,7 +41,7 @@ public final class Ownership {
   /**
    * @param indexed the jars whose index this is a part of, if it is no chunk of a jar
    */
-  public void requireChunk(String team, String sha256, List<Jar> indexed) {
+  public void requireChunk(List<String> teams, String sha256, List<Jar> indexed) {
     if (indexed.isEmpty() && !queries.usesChunk(sha256)) {
       throw new ApiException(ApiError.Code.NOT_FOUND, "No commit has chunk " + sha256);
     }
@@ -47,26 +49,30 @@ public final class Ownership {
         indexed.isEmpty()
             ? Stream.of(List.of(sha256))
             : indexed.stream().map(jar -> Jar.digests(List.of(jar)));
-    if (sources.noneMatch(chunks -> closedTo(team, chunks).isEmpty())) {
-      throw refusal("Chunk " + sha256, team);
+    if (sources.noneMatch(chunks -> closedTo(teams, chunks).isEmpty())) {
+      throw refusal("Chunk " + sha256, teams.get(0));
     }
   }
 
-  /** Those of the chunks that are neither of a release nor of one of the team's commits. */
-  public Set<String> closedTo(String team, List<String> chunks) {
+  /** Those of the chunks that are neither of a release nor of one of the teams' commits. */
+  public Set<String> closedTo(List<String> teams, List<String> chunks) {
     if (chunks.isEmpty() || allAreOneTeam()) {
       return Set.of();
     }
     Set<String> closed = new HashSet<>(chunks);
-    Fetched last = lastByTeam.get(team);
-    if (last != null && owns(team, last.pipeline)) {
-      closed.removeAll(last.chunks);
+    for (String team : teams) {
+      Fetched last = lastByTeam.get(team);
+      if (last != null && owns(team, last.pipeline)) {
+        closed.removeAll(last.chunks);
+      }
     }
     if (!closed.isEmpty()) {
       removeThoseOfReleases(closed);
     }
-    if (!closed.isEmpty()) {
-      removeThoseOfCommits(team, closed);
+    for (String team : teams) {
+      if (!closed.isEmpty()) {
+        removeThoseOfCommits(team, closed);
+      }
     }
     return closed;
   }

@@ -12,6 +12,7 @@ import dev.tidemark.protocol.message.Team;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -78,14 +79,17 @@ public final class Teams {
     }
   }
 
-  /** The name for a pipeline's mutants is kept for its owner. */
-  private static String firstOwner(Rows rows, String pipeline, String claimant) {
+  /** Empty for a name that is free. The name for a pipeline's mutants is kept for its owner. */
+  public Optional<String> holderOf(String pipeline) {
+    if (exists(rows, pipeline)) {
+      return Optional.of(ownerOf(pipeline));
+    }
     if (!pipeline.endsWith(Team.OF_MUTANTS)
         || !Versions.load(rows).isAtLeast(new ClusterVersion(0, 8))) {
-      return claimant;
+      return Optional.empty();
     }
     String original = pipeline.substring(0, pipeline.length() - Team.OF_MUTANTS.length());
-    return exists(rows, original) ? new Teams(rows).ownerOf(original) : claimant;
+    return exists(rows, original) ? Optional.of(ownerOf(original)) : Optional.empty();
   }
 
   private static boolean exists(Rows rows, String pipeline) {
@@ -102,7 +106,8 @@ public final class Teams {
             ? Run.find(change, stop.run()).plan.pipeline()
             : requireNonNull(command.pipeline());
     if (!exists(change, pipeline)) {
-      change.putJson(Key.owner(pipeline), firstOwner(change, pipeline, command.team()));
+      change.putJson(
+          Key.owner(pipeline), new Teams(change).holderOf(pipeline).orElse(command.team()));
     }
     String owner = new Teams(change).ownerOf(pipeline);
     if (!owner.equals(command.team())) {

@@ -1,0 +1,74 @@
+# Charging for a change of commit
+
+**Problem.** Since 0.8.0 a runner serves one commit, so each change of commit costs a slot a new JVM: 11 s for a small Flink job, and about 50 s for a team's. The scheduler still made such changes as if they were free. With stub workers, a burst of 40 commits on 400 workers lost 37% of the fleet to new runners, and took 3,764 s for 2,350 s of trials. Our own traffic simulation had not shown it, since its slots kept three commits warm and paid 1.5 s.
+
+All figures here are of **stub** workers: the real loops, over slots that wait. No slot parks a runner. Each line is one seeded run, with simulated coordinators unless it says otherwise.
+
+## The rule
+
+The leader measures what a start costs: how long a new runner's first trial held its slot, by heartbeats, less a warm trial. That sees 8 of the stubs' 11 s, since the rest falls in the second trial. Every decision to move a worker is then weighed in starts.
+
+| | Before | Now |
+|---|---|---|
+| Order | Sorted at each tick by trials times measured cost, so 1% of noise moved every worker | A run passes another only if it needs clearly less, after the starts that this causes. A guess or a cold trial is no reason to pass |
+| Half | An overtaken run had the workers whose turn was even, and the halves swapped every 10 s | It keeps the same half until it is repaid |
+| Width | A small run took a runner for each trial | While others have work, a worker joins a run only if each slot then has a start's worth of work. That also keeps newcomers off a run's last seeds |
+| Turns | A team's debt was repaid in 10 s | In ten starts |
+| Copies | A cold first trial counted as late, and was copied to another cold worker | Both starts are allowed for |
+
+## Each change by itself
+
+`checks/simulation/traffic burst 1 40 11000 4700 1 steady` is the burst on a tenth of the workers. Four runners a slot are needed for the commits. The lines were made with temporary switches, a few small edits before the final code.
+
+| Changes | New runners a slot | Slots' time lost | Commits over their trials' time: p50, p95 | Small runs beyond their own work, worst |
+|---|---|---|---|---|
+| The scheduler before | 70 | 22.4% | 0.84, 1.311 | 171 s |
+| None of the five, but the new costs and credit | 85 | 25.4% | 0.84, 1.356 | 16 s |
+| Only order | 21 | 8.0% | 0.61, 1.101 | 19 s |
+| Only half | 26 | 9.8% | 0.84, 1.121 | 18 s |
+| Only width | 44 | 15.4% | 0.81, 1.159 | 23 s |
+| Only turns | 84 | 25.3% | 0.84, 1.358 | 19 s |
+| Only copies | 85 | 25.4% | 0.84, 1.356 | 16 s |
+| All but order | 20 | 7.9% | 0.79, 1.102 | 22 s |
+| All but half | 12.6 | 5.2% | 0.57, 1.073 | 22 s |
+| All but width | 14.4 | 5.8% | 0.57, 1.080 | 17 s |
+| All but turns | 18.5 | 7.4% | 0.58, 1.092 | 23 s |
+| All but copies | 12.7 | 5.2% | 0.57, 1.072 | 22 s |
+| **All** | **12.6** | **5.2%** | **0.57, 1.073** | 22 s |
+
+Order is the main gain, and the only one for the median. Half adds nothing to it here, since nothing overtakes for long in this burst. It is for a team that submits a smaller run after a larger, which `ChangeOfCommitTest` plays. Width costs a small run 5 s. Copies gains nothing with these costs. It is there because a team's job needs 98 s for its first trial, and a run that nobody had heard from was copied after 30 s; I did not measure that by itself.
+
+## At full size
+
+FULL
+
+## What failed
+
+- **A veto on leaving.** I first thought of one rule on top: a worker stays ten starts with a commit. It bounds the loss, but a policy that flaps would always pay that bound, and a new team would wait minutes for its share. Each policy had to be steady by itself. It was not built.
+- **A small run of the burst's first team took 120 s.** That team takes the whole idle fleet, owes for it, and so had no credit. That may be the slow small runs of the first study too, which it did not trace. Credit is now an account of its own, which only small runs draw on.
+- **Small runs that go ahead of their own team's line** starved a run that had 14 trials left. In its own team a small run now has only its place.
+- **Cold trials as a lower bound on cost** let a probe push a run behind its equals.
+- **Two runs could pass each other at every tick,** one by its size and the other by its cost. Both directions now use the same figures.
+- **With a team's real costs, 1,000 trials were not small,** and took 400 to 900 s on their team's share. What is small now grows with the cost of a start.
+
+`WorkerShare`, which lets the runs of one long queue overlap, stays. By arithmetic, a fixed limit on a run's width in its place would have delayed the first run of a queue too much.
+
+## Cold starts and loops
+
+A gate of a right job said "Its trials stand still" for minutes. A trial that made no step for three heartbeats counted as a loop until it *ended*, and a full-size first trial takes 100 s. The time was not even the job's: PostgreSQL was starting, or the oracle was at work. A heartbeat's count now stands still only while the job itself computes or waits, which the watchdog knew already, and a trial that moves again is cleared.
+
+In cold runs of `flink-jdbc` on half a core, `desk-pnl` and a full-size `exposure`, none was taken for a loop. The longest stretch of a job's own code without a step was 0.7 CPU-s.
+
+## The time left
+
+A trial's cost was remembered by pipeline, whatever its size, and one untimed pipeline took the estimate from all runs behind it. A cost now goes by events, plus 50,000 for a trial's fixed cost. An untimed pipeline gets the mean rate of the timed ones, or 10 µs an event on an empty cluster. That is 20 s for a standard trial: four times too much for the examples, and half of `exposure`. It used to be 1 s. New runners and waiting failures now count, and a red run teaches its pipeline nothing.
+
+The first end that a burst's commit is shown is almost never right, since the other teams submit just after it. Half-way, all were within 25%.
+
+## Dear seeds
+
+They go out first already: at three times the pace of the rest, so all are gone after a third of the run. In [the gate on 400 workers](where-the-time-goes.md) none began in the second half, and the tail was one ordinary trial. A small run on few slots has two or three turns, so its dear seeds are in the first. Nothing was changed.
+
+## Tests that changed
+
+`ElasticFleetTest.aRunThatIsNeitherSmallestNorOldest…` demanded that slightly smaller runs keep 40% of the fleet while the victim waits. They no longer pass a begun run, so the victim's trials now count towards that share. Eight more seeds have runs a fifth as large, which do pass it, and keep the old demand. The bound on the victim's time is unchanged.
