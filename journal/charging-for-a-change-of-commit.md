@@ -40,7 +40,12 @@ Order is the main gain, and the only one for the median. Half adds nothing to it
 
 ## At full size
 
-FULL
+| 400 workers, 40 commits of 20,000 trials of 4.7 s, starts of 11 s | New runners a slot | p95 over the 2,350 s of the trials | Runs of 1,000 trials, in all |
+|---|---|---|---|
+| 0.8.0, with real coordinators and other stubs | 150 | 1.60 | 20 to 165 s |
+| Now | 11.7 | **1.070** | 24 to 27 s |
+
+Of those 11.7, four are the commits', and one is the first team's hold on the idle fleet. Most of the rest are the small runs', each of which costs a slot two.
 
 ## What failed
 
@@ -72,3 +77,9 @@ They go out first already: at three times the pace of the rest, so all are gone 
 ## Tests that changed
 
 `ElasticFleetTest.aRunThatIsNeitherSmallestNorOldest…` demanded that slightly smaller runs keep 40% of the fleet while the victim waits. They no longer pass a begun run, so the victim's trials now count towards that share. Eight more seeds have runs a fifth as large, which do pass it, and keep the old demand. The bound on the victim's time is unchanged.
+
+## An early red
+
+`--fail-fast` is an option of one run, and the cluster knows neither a command's other runs nor its list of known problems. So the command watches its runs, and cancels them all once its exit code must be 1. Under `--known` it reads the verdicts whenever there are new failures, since the run's few examples could hide a new output behind a listed one. Sending the list to the cluster would spare those reads, but would put the rules of a client's file into the log.
+
+The examples also pass `--explain-seconds 0`, or a report would wait up to two minutes for a cause. With real workers and two pipelines of 20,000 trials, the command exited 0.1 s after the first saved failure, and 0.7 s after it under `--known`. Each is one run.
