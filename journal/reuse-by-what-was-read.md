@@ -67,6 +67,9 @@ A lender with no verdict yet has read nothing, and everything would wait for it.
 | Count a lender's failure while its reads miss the change | The reads grow, so a red commit could turn green |
 | **Count it if the reads at that run's first failure miss the change** | Chosen. The answer never changes |
 
+My first version compared only commits with an equal spec. A model, testing sizes, showed the hole: a build failed at its nightly size, which made its small run red, and the next version then reused that small run and was green.
+So the failures of a lender's whole build count, each by the reads of its own run. A failing commit of another size, or after another release, is compared by the build's own jars and lends only its failure.
+
 A failure that only distrusted machines saved is not passed on. Before reuse, the next commit cured such a failure, and it still does.
 
 A lender is kept by a count of its borrowers, and not by renewing it. A deployed commit is never renewed, and a lender that expired a tick early would leave an echo with no origin.

@@ -94,7 +94,7 @@ final class Rebuilder {
             node.runs()
                 .submit(
                     new Command.Submit(submission, node.queries().counters().epoch(), 0),
-                    earlier -> Optional.of(pipeline.changesFrom(earlier.jars().get(0).name())),
+                    (earlier, own) -> Optional.of(pipeline.changesFrom(earlier.get(0).name())),
                     Ownership.tokenOf(Ownership.OWNER)),
         run -> {
           if (run.waitingFor() != null && run.waitingFor().contains("reused")) {

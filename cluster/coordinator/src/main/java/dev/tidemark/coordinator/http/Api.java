@@ -348,8 +348,7 @@ public record Api(
   }
 
   private RunStatus submit(Command.Submit admitted, Exchange call) {
-    return Threads.await(
-        runs.submit(admitted, earlier -> intake.changes(earlier, admitted), call.caller()));
+    return Threads.await(runs.submit(admitted, intake::changes, call.caller()));
   }
 
   private Object missing(Exchange call) {

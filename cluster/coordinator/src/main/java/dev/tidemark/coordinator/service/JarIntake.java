@@ -103,11 +103,11 @@ public final class JarIntake {
   }
 
   /** Empty if that cannot be told, as when the earlier commit expires meanwhile. */
-  public Optional<Questions> changes(Commit earlier, Command.Submit admitted) {
+  public Optional<Questions> changes(List<Jar> earlier, List<Jar> later) {
     try {
-      return changes.between(earlier.jars(), admitted.submission().jars());
+      return changes.between(earlier, later);
     } catch (IOException | UncheckedIOException | ApiException | BadInputException e) {
-      LOG.warn("Commit {} lends no verdicts, since its jars cannot be compared", earlier.id(), e);
+      LOG.warn("An earlier commit lends no verdicts, since its jars cannot be compared", e);
       return Optional.empty();
     }
   }

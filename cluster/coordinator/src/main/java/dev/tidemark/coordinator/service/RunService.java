@@ -5,10 +5,10 @@ import static java.util.Objects.requireNonNull;
 import dev.tidemark.coordinator.setup.Caller;
 import dev.tidemark.coordinator.setup.Right;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Likeness;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Queries;
 import dev.tidemark.coordinator.state.Run;
-import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Deployment;
 import dev.tidemark.protocol.message.Pipelines;
 import dev.tidemark.protocol.message.RunPage;
@@ -16,12 +16,10 @@ import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.message.SubmissionRules;
-import dev.tidemark.protocol.reuse.Questions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 
 /** Submitting, watching and cancelling runs, and marking their commits as deployed. */
 public final class RunService {
@@ -49,16 +47,12 @@ public final class RunService {
 
   /** Takes what {@link JarIntake} has admitted. */
   public CompletableFuture<RunStatus> submit(Command.Submit admitted, Caller caller) {
-    return submit(admitted, commit -> Optional.empty(), caller);
+    return submit(admitted, (earlier, later) -> Optional.empty(), caller);
   }
 
-  /**
-   * The same, for a run that may reuse verdicts. It blocks while jars are compared.
-   *
-   * @param changes tells how a commit's jars differ from the submission's, if it can
-   */
+  /** The same, for a run that may reuse verdicts. It blocks while jars are compared. */
   public CompletableFuture<RunStatus> submit(
-      Command.Submit admitted, Function<Commit, Optional<Questions>> changes, Caller caller) {
+      Command.Submit admitted, Likeness.Comparison changes, Caller caller) {
     Submission submission = admitted.submission();
     var share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
     String hosts = submission.hosts();

@@ -63,6 +63,18 @@ final class Builds {
     }
   }
 
+  /** Whether the commit tested the submission's build, but for what these jars of its hold. */
+  static boolean differOnlyIn(
+      Rows rows, String commit, List<Jar> own, Submission submission, Submission.Build build) {
+    String name =
+        digest(
+            own.stream().map(Jar::contentSha256),
+            submission.pipeline(),
+            submission.harness(),
+            build.specSha256());
+    return testedBy(rows, commit).builds.containsKey(name);
+  }
+
   /** For a commit that expires. */
   static void leave(Change change, String commit) {
     for (String build : testedBy(change, commit).builds.keySet()) {

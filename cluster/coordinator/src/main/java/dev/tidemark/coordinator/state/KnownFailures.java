@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /**
  * Finds the failures and alarms that any run of a commit's content, or of its {@link Builds} or
@@ -16,6 +15,8 @@ import java.util.stream.Stream;
  * passes. An instance serves one answer, and reads each commit's runs once.
  */
 final class KnownFailures {
+  private static final String ALIKE = " that is the same in all that its trials read";
+
   /** A run that has failed, and words for one of its failed trials. */
   record Failure(Obstacles.FailedRun run, String trial) {}
 
@@ -72,13 +73,12 @@ final class KnownFailures {
         new Known(new ArrayList<>(), new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
     for (String commit : ofContent) {
       Sharing.runsOf(rows, commit).forEach(run -> add(run, "the same commit", known));
-      Lenders.spoiltRuns(rows, commit)
-          .forEach(run -> add(run, "a commit that is the same in all that its trials read", known));
+      Lenders.of(rows, commit).forEach(likeness -> addLent(likeness, plan, known));
     }
     for (String commit : Builds.othersOf(rows, plan.commit())) {
       if (!ofContent.contains(commit)) {
-        Stream.concat(Sharing.runsOf(rows, commit), Lenders.spoiltRuns(rows, commit))
-            .forEach(run -> addOfBuild(run, plan, known));
+        Sharing.runsOf(rows, commit).forEach(run -> addOfBuild(run, false, plan, known));
+        Lenders.spoiltRuns(rows, commit).forEach(run -> addOfBuild(run, true, plan, known));
       }
       if (!Builds.isAfterAnotherRelease(rows, commit, plan.commit())) {
         Findings.runWithOpenSeed(rows, commit).ifPresent(known.unconfirmed::add);
@@ -87,8 +87,18 @@ final class KnownFailures {
     return known;
   }
 
+  private void addLent(Likeness likeness, Plan plan, Known known) {
+    for (Run run : likeness.spoiltRuns(rows).toList()) {
+      if (likeness.isOfTheSameSpec(run)) {
+        add(run, "a commit" + ALIKE, known);
+      } else {
+        addOfBuild(run, true, plan, known);
+      }
+    }
+  }
+
   /** An alarm of an upgrade that this run does not test may be the other release's doing. */
-  private void addOfBuild(Run run, Plan plan, Known known) {
+  private void addOfBuild(Run run, boolean lent, Plan plan, Known known) {
     boolean upgraded = Builds.isAfterAnotherRelease(rows, run.plan.commit(), plan.commit());
     boolean fails = upgraded ? run.failedWithoutPrevious : run.hasFailure();
     boolean alarms = !upgraded && run.tally.alarms.trials > 0;
@@ -96,14 +106,14 @@ final class KnownFailures {
       return;
     }
     // After the run is read, so that the cells of its trials are there.
-    if (Rebuilds.partedByAStamp(rows, run.plan.commit(), plan.commit())) {
+    if (!lent && Rebuilds.partedByAStamp(rows, run.plan.commit(), plan.commit())) {
       known.onOtherStamps.add(run.plan);
       return;
     }
     if (fails) {
+      String whose = lent ? "a build" + ALIKE : "the same build";
       known.failures.add(
-          new Failure(
-              new Obstacles.FailedRun(run.plan.id(), upgraded), "a trial of the same build"));
+          new Failure(new Obstacles.FailedRun(run.plan.id(), upgraded), "a trial of " + whose));
     }
     if (alarms) {
       addAlarm(run, known);

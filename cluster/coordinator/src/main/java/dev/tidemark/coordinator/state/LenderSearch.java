@@ -3,15 +3,17 @@ package dev.tidemark.coordinator.state;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Store;
 import dev.tidemark.protocol.message.Commit;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /**
  * The leader's look for the commits that could lend to a submission. It runs outside the log, since
@@ -19,23 +21,30 @@ import java.util.function.Function;
  */
 final class LenderSearch {
   private static final int RUNS = 100;
-  private static final int COMPARED = 24;
-  private static final int OFFERED = 8;
+  private static final int COMPARED = 32;
+  private static final int OFFERED = 5;
 
   private final Store rows;
   private final CommitReader commits;
   private final Submission submission;
+  private final String hosts;
+  private final Likeness.Comparison comparison;
 
-  LenderSearch(Store rows, CommitReader commits, Submission submission) {
+  LenderSearch(
+      Store rows,
+      CommitReader commits,
+      Submission submission,
+      String hosts,
+      Likeness.Comparison comparison) {
     this.rows = rows;
     this.commits = commits;
     this.submission = submission;
+    this.hosts = hosts;
+    this.comparison = comparison;
   }
 
-  /**
-   * @param changes tells how a commit's jars differ from the submission's, if it can
-   */
-  List<Likeness> offers(String hosts, Function<Commit, Optional<Questions>> changes) {
+  /** Commits that have failed have their own share of the limits, so no pass crowds them out. */
+  List<Likeness> offers() {
     Set<String> recent = recentCommits();
     // A commit with no verdict yet will most likely read what the last one with any did.
     Questions usual =
@@ -44,15 +53,24 @@ final class LenderSearch {
             .findFirst()
             .map(Reads::asked)
             .orElse(Questions.NONE);
+    Map<Boolean, List<String>> bySpoilt =
+        recent.stream()
+            .filter(this::hasAnyToLend)
+            .collect(Collectors.partitioningBy(this::isSpoilt));
+    List<Likeness> offers = new ArrayList<>();
+    bySpoilt.forEach((spoilt, ids) -> offers.addAll(offersAmong(ids, spoilt, usual)));
+    return offers;
+  }
+
+  private List<Likeness> offersAmong(List<String> ids, boolean spoilt, Questions usual) {
     List<Likeness> offers = new ArrayList<>();
     int compared = 0;
-    for (String id : recent) {
-      CommitReader.Stored stored = hasAnyToLend(id) ? commits.read(id) : null;
-      if (stored != null && stored.commit().spec().equals(submission.spec())) {
-        changes
-            .apply(stored.commit())
-            .map(changed -> new Likeness(id, hosts, changed))
+    for (String id : ids) {
+      CommitReader.Stored stored = commits.read(id);
+      if (stored != null && (spoilt || hasTheSameSpec(stored.commit()))) {
+        asACommit(stored.commit())
             .filter(likeness -> isOfUse(likeness, usual))
+            .or(() -> spoilt ? asABuild(stored.commit()) : Optional.empty())
             .ifPresent(offers::add);
         if (++compared == COMPARED || offers.size() == OFFERED) {
           break;
@@ -60,6 +78,35 @@ final class LenderSearch {
       }
     }
     return offers;
+  }
+
+  private boolean hasTheSameSpec(Commit earlier) {
+    return earlier.spec().equals(submission.spec());
+  }
+
+  private Optional<Likeness> asACommit(Commit earlier) {
+    return Optional.of(earlier)
+        .filter(this::hasTheSameSpec)
+        .flatMap(any -> comparison.between(earlier.jars(), submission.jars()))
+        .map(changed -> new Likeness(earlier.id(), hosts, changed, false, List.of()));
+  }
+
+  /** A failure belongs to a build, at any size and after any release. */
+  private Optional<Likeness> asABuild(Commit earlier) {
+    Submission.Build build = submission.build();
+    if (build == null) {
+      return Optional.empty();
+    }
+    List<Jar> its = earlier.jars().stream().limit(build.jars()).toList();
+    return Optional.of(submission.jars().stream().limit(build.jars()).toList())
+        .filter(any -> Builds.differOnlyIn(rows, earlier.id(), its, submission, build))
+        .flatMap(own -> comparison.between(its, own))
+        .map(changed -> new Likeness(earlier.id(), hosts, changed, true, List.of()))
+        .filter(likeness -> likeness.spoiltRuns(rows).findAny().isPresent());
+  }
+
+  private boolean isSpoilt(String commit) {
+    return Sharing.runsOf(rows, commit).anyMatch(run -> run.countsItsCommit() && run.isSpoilt());
   }
 
   /** Newest first. A lender stays in view for as long as commits keep borrowing from it. */

@@ -22,11 +22,14 @@ final class Lenders {
     return row == null ? List.of() : row.all;
   }
 
-  /** The runs of its lenders whose failures and alarms count against the commit. */
+  static List<Likeness> of(Rows rows, String commit) {
+    Book book = Book.find(rows, commit);
+    return book == null ? List.of() : of(rows, book.number());
+  }
+
+  /** The runs of its lenders whose failures and alarms count against the commit's build. */
   static Stream<Run> spoiltRuns(Rows rows, String commit) {
-    return Stream.ofNullable(Book.find(rows, commit))
-        .flatMap(book -> of(rows, book.number()).stream())
-        .flatMap(likeness -> likeness.spoiltRuns(rows));
+    return of(rows, commit).stream().flatMap(likeness -> likeness.spoiltRuns(rows));
   }
 
   static void set(Change change, long commitNumber, List<Likeness> all) {

@@ -21,7 +21,6 @@ import dev.tidemark.protocol.message.SubmissionRules;
 import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.message.Usage;
 import dev.tidemark.protocol.message.VerdictPage;
-import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
@@ -89,8 +88,8 @@ public final class Queries {
 
   /** See {@link LenderSearch}. */
   public List<Likeness> lendersFor(
-      Submission submission, String hosts, Function<Commit, Optional<Questions>> changes) {
-    return new LenderSearch(rows, commits, submission).offers(hosts, changes);
+      Submission submission, String hosts, Likeness.Comparison changes) {
+    return new LenderSearch(rows, commits, submission, hosts, changes).offers();
   }
 
   /** The same reads in fewer bytes, if the commit has this very set. */

@@ -64,12 +64,13 @@ final class ReuseRule {
   private Likeness withoutDistrustedFailures(Likeness offer) {
     List<Long> disregarded =
         offer
-            .runs(change)
+            .runsOfItsBuilds(change)
             .filter(run -> run.tally.failed > 0)
             .filter(run -> run.failedSeeds().allMatch(seed -> isDistrusted(run.plan, seed)))
             .map(run -> run.plan.number())
             .toList();
-    return new Likeness(offer.lender(), offer.hosts(), offer.changed(), disregarded);
+    return new Likeness(
+        offer.lender(), offer.hosts(), offer.changed(), offer.failuresOnly(), disregarded);
   }
 
   private boolean isDistrusted(Plan run, long seed) {

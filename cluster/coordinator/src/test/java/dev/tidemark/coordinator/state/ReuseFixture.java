@@ -1,9 +1,11 @@
 package dev.tidemark.coordinator.state;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.TestCluster;
 import dev.tidemark.coordinator.schedule.Ruling;
 import dev.tidemark.coordinator.service.SaveEntry;
 import dev.tidemark.protocol.message.ClusterVersion;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
@@ -64,7 +66,17 @@ final class ReuseFixture implements AutoCloseable {
   }
 
   RunStatus submit(String label, String jar, RunOptions options, @Nullable String hosts) {
-    Submission submission = LedgerFixture.submission(label, jar, options).withHosts(hosts);
+    return submitAt("usual", label, jar, options, hosts);
+  }
+
+  /** Each size is another spec of one build. */
+  RunStatus submitAt(
+      String size, String label, String jar, RunOptions options, @Nullable String hosts) {
+    List<Jar> jars = LedgerFixture.submission(label, jar, options).jars();
+    Submission submission =
+        new Submission("risk", label, TestCluster.HARNESS, size, jars, options, 7)
+            .withBuild(new Submission.Build(Stubs.digest("spec", 0), 1, null))
+            .withHosts(hosts);
     jarByDigest.put(submission.jars().get(0).contentSha256(), jar);
     if (hosts == null) {
       return state.share(submission);
@@ -73,8 +85,8 @@ final class ReuseFixture implements AutoCloseable {
         state.queries.lendersFor(
             submission,
             hosts,
-            earlier -> {
-              String was = jarOf(earlier.id());
+            (earlier, own) -> {
+              String was = jarByDigest.get(earlier.get(0).contentSha256());
               return Optional.of(
                   entries(IntStream.range(0, 3).filter(i -> was.charAt(i) != jar.charAt(i))));
             });

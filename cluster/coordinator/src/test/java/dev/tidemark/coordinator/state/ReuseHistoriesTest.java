@@ -82,7 +82,10 @@ class ReuseHistoriesTest {
             random.nextInt(4) == 0,
             random.nextInt(3) == 0 ? "main" : null);
     String hosts = random.nextInt(10) == 0 ? null : ReuseFixture.HOSTS;
-    runs.add(cluster.submit(label, jar, options, hosts).run());
+    runs.add(
+        cluster
+            .submitAt(random.nextInt(5) == 0 ? "large" : "usual", label, jar, options, hosts)
+            .run());
   }
 
   private char oneOf(String choices) {

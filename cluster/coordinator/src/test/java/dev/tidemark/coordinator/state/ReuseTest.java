@@ -114,6 +114,32 @@ class ReuseTest {
   }
 
   @Test
+  void aFailureAtAnotherSizeCountsToo_beforeOrAfterTheReuse_andOutlivesItsCommitsAge() {
+    gated("aXa", THREE);
+    RunStatus before = cluster.submit("aXb", THREE);
+    cluster.submitAt("large", "aXa@large", "aXa", TEN, ReuseFixture.HOSTS);
+    cluster.work();
+    assertThat(cluster.now(before).outcome()).isEqualTo(Result.FAIL);
+
+    for (String jar : List.of("aXc", "aXd", "aXe")) {
+      assertThat(gated(jar, THREE).outcome()).as(jar).isEqualTo(Result.FAIL);
+      cluster.age(ReuseFixture.RETENTION - 1);
+    }
+    assertThat(gated("aaa", THREE).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aCommitOfAnotherSizeLendsItsFailureAndNoVerdict() {
+    cluster.submitAt("large", "aXa@large", "aXa", TEN, ReuseFixture.HOSTS);
+    cluster.work();
+
+    RunStatus small = gated("aXb", THREE);
+
+    assertThat(small.reused()).isZero();
+    assertThat(small.outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
   void aFailureThatWasShownStays_thoughTheLenderReadsMoreAfterIt() {
     gated("Xaa", ONE);
     RunStatus other = cluster.submit("Xba", RunOptions.of(1, 20L, 0));
