@@ -195,7 +195,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Jars travel as chunks of sorted entries](jars-as-chunks.md)
 - [A runner's JVM flags](runner-flags.md)
 - [A limit on recursion that costs libraries nothing](stack-depth-without-counters.md)
-- [What a new runner costs, and what was taken off it](cold-runners.md)
+- [What a new runner costs, and what was taken off it](new-runners.md)
 - [How much memory a runner gets](runner-memory.md)
 - [One slow worker set the pace of every fetch](slow-peers.md)
 - [Workers start without the jar](sparse-jars.md)

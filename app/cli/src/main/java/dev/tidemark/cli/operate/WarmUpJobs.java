@@ -9,8 +9,7 @@ import java.util.Optional;
 import org.slf4j.LoggerFactory;
 
 /**
- * The examples on which a worker's idle runners warm up. The figures are in
- * journal/cold-runners.md.
+ * The examples on which a worker's idle runners warm up. The figures are in journal/new-runners.md.
  */
 final class WarmUpJobs {
   private static final int EVENTS_FOR_A_KEY = 40;
