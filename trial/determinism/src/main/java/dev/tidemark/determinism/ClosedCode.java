@@ -25,7 +25,7 @@ public final class ClosedCode {
           "dev\\.tidemark\\.api\\..*|java\\.io\\.(Serializable|PrintStream)"
               + "|java\\.nio\\.charset\\..*|java\\.(math|text|time)\\..*"
               + "|java\\.lang\\.(invoke\\.|runtime\\.)?(?!ClassLoader|Module|Process)[A-Z].*"
-              + "|java\\.util\\.(concurrent\\.|concurrent\\.atomic\\.|function\\.|regex\\.|stream\\.)?"
+              + "|java\\.util\\.(concurrent\\.|concurrent\\.atomic\\.|function\\.|random\\.|regex\\.|stream\\.)?"
               + "(?!ServiceLoader|ResourceBundle)[A-Z].*");
 
   /** The methods by which those plain classes reach other classes and files. */

@@ -30,7 +30,7 @@ class ProgrammeCacheTest {
       """
       package com.firm;
       public class Dealer implements dev.tidemark.api.contract.EventGenerator {
-        public void generate(String input, Draft event) { event.set("x", Rules.amount()); }
+        public void generate(String input, Draft event) { event.set("x", Rules.amount() + event.random().nextInt(1)); }
       }
       class Rules { static long amount() { return %s; } }
       class Job { long other = %d; }

@@ -71,6 +71,11 @@ public enum Release {
       return "%s gives wrong values with a FILTER. Write %<s(CASE WHEN ... THEN ... END)"
           .formatted(total.getOperator().getName());
     } else if (this != NEWEST
+        && call.getKind() == SqlKind.IF
+        && call.operand(1) instanceof SqlLiteral first
+        && first.getTypeName() == SqlTypeName.TIME) {
+      return "an IF keeps digits that its first TIME lacks. Write a CASE";
+    } else if (this != NEWEST
         && castsTo("TIME", call)
         && call.operand(0) instanceof SqlLiteral constant
         && constant.toString().contains(".")) {
