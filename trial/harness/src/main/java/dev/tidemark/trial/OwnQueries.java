@@ -1,7 +1,9 @@
 package dev.tidemark.trial;
 
-import dev.tidemark.oracle.compare.Comparison;
+import static dev.tidemark.oracle.compare.Comparison.wouldFindNothing;
+
 import dev.tidemark.oracle.compare.Observed;
+import dev.tidemark.oracle.rows.RowTable;
 import dev.tidemark.oracle.rows.RowTexts;
 import dev.tidemark.query.TrueEvents;
 import dev.tidemark.spec.Contract;
@@ -11,6 +13,8 @@ import dev.tidemark.spec.sql.OwnSql;
 import dev.tidemark.spec.sql.Script;
 import dev.tidemark.verdict.BadInputException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,14 +23,22 @@ import org.jspecify.annotations.Nullable;
  * query on the true events, gives that execution's rows at a fraction of its cost.
  *
  * <p>It can only clear a seed whose rows are the very ones that the SQL gives. Any other is
- * executed twice, so every finding is the comparison's. Queries that already differ from the job in
- * its {@link Rehearsal} are not tried again.
+ * executed twice, so every finding is the comparison's. Queries that already differ from the job,
+ * or cost too much, in its {@link Rehearsal} are not tried again.
  */
 final class OwnQueries {
   static final OwnQueries NONE = new OwnQueries(null);
 
   /** With fewer events, the queries cost a new runner more than they save it. */
   private static final long FEWEST_EVENTS = 10_000;
+
+  /**
+   * A step takes about 0.3 microseconds for a row, and an execution about 8 for an event. So
+   * queries that are given up at this limit have cost half an execution.
+   */
+  private static final int ROWS_PER_EVENT = 12;
+
+  private static final int ROWS_PER_EVENT_AND_QUERY = 4;
 
   private record Compiled(OwnContract own, Queries queries) {}
 
@@ -73,25 +85,28 @@ final class OwnQueries {
       return;
     }
     // Its few events leave long gaps, in which a source may go idle and so make some late.
-    boolean isWorthTrying = run.mayHaveHadLateEvents() || agree(compiled, spec, run, events, texts);
-    rehearsed = isWorthTrying ? compiled : null;
+    rehearsed =
+        rowsOf(compiled, spec, events, texts)
+            .filter(rows -> run.mayHaveHadLateEvents() || wouldFindNothing(spec, run, rows))
+            .map(rows -> compiled)
+            .orElse(null);
   }
 
   /** Whether a comparison of this execution with one without faults would find nothing. */
   boolean clear(Spec spec, Observed run, Function<Contract, TrueEvents> events, RowTexts texts) {
-    return rehearsed != null && agree(rehearsed, spec, run, events, texts);
+    return Optional.ofNullable(rehearsed)
+        .flatMap(compiled -> rowsOf(compiled, spec, events, texts))
+        .filter(rows -> wouldFindNothing(spec, run, rows))
+        .isPresent();
   }
 
-  private static boolean agree(
-      Compiled compiled,
-      Spec spec,
-      Observed run,
-      Function<Contract, TrueEvents> events,
-      RowTexts texts) {
-    return compiled
-        .queries
-        .rowsOn(events.apply(compiled.own.contract()), spec, texts, compiled.own::addKeyTo)
-        .filter(rows -> Comparison.wouldFindNothing(spec, run, rows))
-        .isPresent();
+  /** It is empty if a query fails, or if they would cost more than an execution. */
+  private static Optional<Map<String, RowTable>> rowsOf(
+      Compiled compiled, Spec spec, Function<Contract, TrueEvents> events, RowTexts texts) {
+    Contract contract = compiled.own.contract();
+    long rowsPerEvent =
+        ROWS_PER_EVENT + (long) ROWS_PER_EVENT_AND_QUERY * contract.queried().size();
+    TrueEvents limited = events.apply(contract).allowing(rowsPerEvent * spec.workload().events());
+    return compiled.queries.rowsOn(limited, spec, texts, compiled.own::addKeyTo);
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.query;
 
 import com.google.common.collect.Lists;
 import dev.tidemark.query.run.Company;
+import dev.tidemark.query.run.Effort;
 import dev.tidemark.query.run.Shelf;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.OpaqueField;
@@ -47,6 +48,7 @@ public final class TrueEvents {
   private final Map<Integer, BitSet> current = new HashMap<>();
 
   private @Nullable Shelf ofACompany;
+  private Effort effort;
 
   /** Keeps them all on the heap. */
   public TrueEvents(Contract contract, Workload workload, Runnable onStep) {
@@ -67,6 +69,7 @@ public final class TrueEvents {
     this.workload = workload;
     texts = new RecentTexts(workload);
     this.onStep = onStep;
+    effort = new Effort(Long.MAX_VALUE, onStep);
     shelf = new Shelf(scratch == null ? null : scratch.another(), onStep);
     forQueries = scratch == null ? null : scratch.another();
     for (Contract.Input rule : contract.inputs().values()) {
@@ -82,6 +85,7 @@ public final class TrueEvents {
     workload = forwards.workload;
     texts = forwards.texts;
     onStep = forwards.onStep;
+    effort = forwards.effort;
     shelf = forwards.shelf;
     forQueries = forwards.forQueries;
     logs.addAll(forwards.logs);
@@ -96,7 +100,13 @@ public final class TrueEvents {
 
   /** For one run of a query. It takes the place of the last one's. */
   Shelf newShelf() {
-    return ofACompany != null ? ofACompany : new Shelf(forQueries, onStep);
+    return ofACompany != null ? ofACompany : new Shelf(forQueries, onStep).spending(effort);
+  }
+
+  /** From now on, its queries fail once they have worked on so many rows between them. */
+  public TrueEvents allowing(long rows) {
+    effort = new Effort(rows, onStep);
+    return this;
   }
 
   /** Runs them all on one shelf. */

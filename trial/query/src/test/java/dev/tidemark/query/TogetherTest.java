@@ -91,6 +91,20 @@ class TogetherTest {
   }
 
   @Test
+  void queriesStopAtTheirLimit_whereAWindowOrAJoinMultipliesTheEvents() throws SQLException {
+    events.allowing(16 * 3_000);
+    assertThat(alone(queryOf("SELECT k, COUNT(*) AS pairs FROM v GROUP BY k"))).isNotEmpty();
+
+    for (String select :
+        List.of(
+            "SELECT COUNT(*) AS n FROM TABLE(CUMULATE(TABLE a, DESCRIPTOR(ts), INTERVAL '10' SECOND, INTERVAL '1' DAY))",
+            "SELECT a.id FROM a, a other WHERE a.id + other.id < 0")) {
+      events.allowing(16 * 3_000);
+      assertThatThrownBy(() -> alone(queryOf(select))).hasMessageContaining("48000 rows' work");
+    }
+  }
+
+  @Test
   void aQueryFailsOnlyForItsOwnSake() throws SQLException {
     Query sound = queryOf("SELECT k, SUM(worth) AS total FROM v GROUP BY k");
     for (String failing : List.of("SUM(part)", "SUM(7 / n)")) {

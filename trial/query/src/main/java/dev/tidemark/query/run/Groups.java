@@ -19,6 +19,9 @@ import org.jspecify.annotations.Nullable;
  * rows of any further ones wait in buckets.
  */
 final class Groups {
+  /** In rows. Such a value stays on the heap until its group ends. */
+  private static final int COST_OF_A_DISTINCT_VALUE = 4;
+
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   private record Group(@Nullable Object[] result, Total[] totals) {}
 
@@ -47,7 +50,9 @@ final class Groups {
   }
 
   static Rows of(Aggregate step, Steps steps) {
-    Rows rows = steps.of(step.getInput(), ImmutableBitSet.of(RelOptUtil.getAllFields(step)));
+    Rows input = steps.of(step.getInput(), ImmutableBitSet.of(RelOptUtil.getAllFields(step)));
+    int distinct = (int) step.getAggCallList().stream().filter(AggregateCall::isDistinct).count();
+    Rows rows = distinct == 0 ? input : Effort.counted(input, distinct * COST_OF_A_DISTINCT_VALUE);
     List<Groups> sets =
         step.getGroupSets().stream().map(set -> new Groups(step, set, steps)).toList();
     return (shelf, out) -> sets.forEach(set -> set.total(rows, shelf, 0, out));

@@ -52,7 +52,10 @@ final class HashJoin implements Rows {
       rights.forEach(shelf, this::keep);
       if (spilled == null) {
         Partners none = new Partners();
-        lefts.forEach(shelf, row -> pairs.of(row, byKey.getOrDefault(leftKey.of(row), none), out));
+        lefts.forEach(
+            shelf,
+            row ->
+                shelf.effort.spend(pairs.of(row, byKey.getOrDefault(leftKey.of(row), none), out)));
         byKey.values().forEach(partners -> pairs.ofUnpaired(partners, out));
         return;
       }

@@ -54,8 +54,14 @@ final class Pairs {
     }
   }
 
-  void of(@Nullable Object[] left, Partners partners, RowSink out) {
-    find(left, partners);
+  /** Returns how many partners it has looked at. */
+  int of(@Nullable Object[] left, Partners partners, RowSink out) {
+    int tried = find(left, partners);
+    give(left, partners, out);
+    return tried;
+  }
+
+  private void give(@Nullable Object[] left, Partners partners, RowSink out) {
     if (!type.projectsRight()) {
       if (found.isEmpty() == (type == JoinRelType.ANTI)) {
         out.accept(Arrays.copyOf(left, leftWidth));
@@ -86,16 +92,17 @@ final class Pairs {
     }
   }
 
-  private void find(@Nullable Object[] left, Partners partners) {
+  private int find(@Nullable Object[] left, Partners partners) {
     found.clear();
     partners.narrow(bounds, left);
-    for (int i = 0; i < partners.to - partners.from && (!once || found.isEmpty()); i++) {
+    int i = 0;
+    for (; i < partners.to - partners.from && (!once || found.isEmpty()); i++) {
       int place = fromTheEnd ? partners.to - 1 - i : partners.from + i;
       @Nullable Object[] right = partners.rows.get(place);
       if (found.size() >= most) {
         int column = bounds.get(0).right();
         if (Order.compare(right[column], partners.rows.get(found.topInt())[column]) != 0) {
-          return;
+          break;
         }
       }
       if (partners.fits(bounds, left, place)
@@ -103,6 +110,7 @@ final class Pairs {
         found.add(place);
       }
     }
+    return i;
   }
 
   private @Nullable Object[] pair(@Nullable Object[] left, @Nullable Object[] right) {

@@ -23,6 +23,7 @@ public final class Shelf {
 
   final Map<Recurrence, Tape> recorded = new HashMap<>();
   boolean isRecording;
+  Effort effort;
 
   private final @Nullable Scratch file;
   private final Runnable onStep;
@@ -43,6 +44,13 @@ public final class Shelf {
     this.onStep = onStep;
     this.budgetBytes = budgetBytes;
     this.mostRows = mostRows;
+    effort = new Effort(Long.MAX_VALUE, onStep);
+  }
+
+  /** Has its plans share that effort's limit. */
+  public Shelf spending(Effort shared) {
+    effort = shared;
+    return this;
   }
 
   /** Keeps what has been written to a buffer, and clears that. */

@@ -56,7 +56,7 @@ final class Steps {
   private Rows compiled(RelNode step, ImmutableBitSet read) {
     if (step instanceof TableScan scan) {
       Scannable table = scan.getTable().unwrapOrThrow(Scannable.class);
-      return (shelf, out) -> table.scan(read, out);
+      return Effort.counted((shelf, out) -> table.scan(read, out), 1);
     } else if (step instanceof Project project) {
       return projected(project, read, null);
     } else if (step instanceof Filter filter) {
@@ -66,7 +66,7 @@ final class Steps {
     } else if (step instanceof Join join) {
       return new HashJoin(join, read, null, this);
     } else if (step instanceof TableFunctionScan windows) {
-      return TimeWindows.of(windows, read, this);
+      return Effort.counted(TimeWindows.of(windows, read, this), 1);
     } else if (step instanceof SetOp sets) {
       return SetOperations.of(sets, read, this);
     } else if (step instanceof Sort sort) {
