@@ -34,12 +34,22 @@ The measure is `exposure`, from opening it to the end of its third trial of 200,
 
 So idle runners warm up on all three, with fewer trials than here, and keep the high thresholds. Their later trials were no slower than a cold runner's, so the examples' type profiles did no harm that showed.
 
-- **When.** A warm-up costs each core half a minute. It waits until the worker has been idle for three seconds and the machine is less than half busy, so that it never delays another worker's trials.
+- **When.** A warm-up costs each core 79 CPU-s on the busy machine, and leaves 1.3 GB resident. It waits until the worker has been idle for three seconds and the machine is less than half busy, so that it never delays another worker's trials.
 - **The last commit's runner** waits beside the new one if there is room, and is preferred if that commit comes back.
 - **A commit that comes meanwhile** cancels the warm-up at its next step. Only the opening of an example cannot be cut short.
 - **A warmed runner counts as used,** so clean rechecks stay cold, and a trial that wrecks it gets a second try.
 
-The two rows for the compiler and for JDK 25 had gained 10% and 15% on 0.8.0. Most of that was the parsing of libraries for their counters, which is gone. Neither was taken. A worker still runs on whichever JDK starts it, since a job's rows may depend on the JDK.
+The two rows for the compiler and for JDK 25 had gained 10% and 15% on 0.8.0. Much of that may have been the parsing of libraries for their counters, which is gone. They were tried again on `desk-pnl`, with three trials of 100,000 events:
+
+| Runner | CPU-s, twice each |
+|---|---|
+| Cold | 72.9, 73.5 |
+| No optimising compiler for the rewriter and the planner | 69.6, 69.7 |
+| JDK 25 | 75.0, 75.6 |
+
+The first was taken. It is set as a limit of one node for those methods, which needs no file of directives, and gained 4% in a round of its own. JDK 25 was not. A worker still runs on whichever JDK starts it, since a job's rows may depend on the JDK.
+
+**What is left.** A clean recheck still pays the whole cold cost. On a lone worker it runs last: with two small trials on two warmed runners, the trials took 16 s and the recheck 31 s more.
 
 ### The heap
 
@@ -62,6 +72,7 @@ The young generation still grows from 128 MiB, so that runners of small jobs sta
 | PostgreSQL is packed with gzip when the release is built | Unpacking fell from 3.5 to 0.45 s. A copy that runners share would need a folder that isolated runners may trust, to save that last part |
 | Spare cores load and link the classes that the last runner needed | `check` went from 14.3 to 12.0 s of wall time for `exposure`, and from 43.3 to 39.5 for `desk-pnl`, with no more CPU. The first runner of a cache has no list yet |
 | A larger table of symbols | 1 to 2% |
+| A third of the quick compiler's thresholds | 2 to 6% |
 | `Reference.refersTo` without a native call | It was 4 to 6% of a small trial's samples, and is gone from the profile |
 | Runners rehearse while a local run is still being submitted | Not timed by itself |
 | A short local run starts a runner for every two cores | Part of the last row below |
@@ -73,7 +84,7 @@ The young generation still grows from 128 MiB, so that runners of small jobs sta
 | Less inlining | 22.8, 23.1 |
 | No verification, which a job's classes need | 21.2, 21.7 |
 
-Class-data sharing and an AOT cache for runners were not built. The JVM turns both off under `--patch-module`, so each machine would first have to link a copy of its JDK. The most that they could save is the last row of the first table, and preloading already hides that where cores are spare.
+Class-data sharing and an AOT cache for runners were not built. The JVM turns both off under `--patch-module`, so each machine would first have to link a copy of its JDK. They could save about the last row of the first table, of which preloading already hides a part where cores are spare.
 
 ## The result, beside 0.8.0
 

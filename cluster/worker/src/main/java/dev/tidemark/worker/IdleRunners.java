@@ -7,8 +7,7 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Decides when a worker's slots start new runners and warm them up for the next commit. That costs
- * each core about half a minute, so it waits until neither the worker nor its machine has other
- * work.
+ * each core about a minute, so it waits until neither the worker nor its machine has other work.
  */
 final class IdleRunners {
   static final int TICK_MILLIS = 1_000;

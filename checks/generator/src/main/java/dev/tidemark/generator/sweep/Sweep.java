@@ -51,10 +51,7 @@ public final class Sweep {
                 folder.path.resolve("cache"),
                 RunnerMemory.fixed(HEAP_MEBIBYTES),
                 Limits.DEFAULT.stallSeconds())
-            .withLifespan(Lifespan.BRIEF)
-            // With the quick compiler alone the cache is 48 MB, which two releases of Flink
-            // overflow.
-            .withOptions(List.of("-XX:ReservedCodeCacheSize=256m"));
+            .withLifespan(Lifespan.BRIEF);
     Queue<J> waiting = new ConcurrentLinkedQueue<>(jobs);
     Callable<List<R>> work = () -> drain(waiting, launcher, each);
     ExecutorService threads = Executors.newFixedThreadPool(runners);

@@ -52,6 +52,18 @@ public record Launcher(
   private static final String END_WITH_SUPERVISOR =
       "(while kill -0 $$; do kill -0 $PPID || kill -9 $$; sleep 1; done) >/dev/null 2>&1 & ";
 
+  /** These load classes and plan SQL, and then hardly run again. */
+  private static final List<String> HOT_ONLY_AT_THE_START =
+      List.of(
+          "org.objectweb.asm",
+          "dev.tidemark.determinism.rewrite",
+          "jdk.internal.org.objectweb.asm",
+          "jdk.internal.loader",
+          "org.apache.calcite.plan",
+          "org.apache.calcite.rel",
+          "org.apache.calcite.rex",
+          "org.apache.flink.table.planner");
+
   public Launcher {
     ReleaseWatch.begin();
   }
@@ -149,7 +161,7 @@ public record Launcher(
 
   /** The flags that bear on a runner's speed and size, and never on its verdicts. */
   public static List<String> tuning(Heap heap, Lifespan lifespan) {
-    return Stream.of(heap.flags(), lifespan.compilerFlags(), otherTuning())
+    return Stream.of(heap.flags(), lifespan.compilerFlags(), otherTuning(), sparingTheCompiler())
         .flatMap(List::stream)
         .toList();
   }
@@ -175,6 +187,13 @@ public record Launcher(
         // Fetches the heap ahead into every cache. See journal/sql-speed.md.
         "-XX:AllocatePrefetchInstr=1",
         "-XX:-UsePerfData");
+  }
+
+  /** With a limit of one node the optimising compiler gives a method up at once. */
+  private static List<String> sparingTheCompiler() {
+    return HOT_ONLY_AT_THE_START.stream()
+        .map(name -> "-XX:CompileCommand=MaxNodeLimit," + name + ".*::*,1")
+        .toList();
   }
 
   private List<String> command(Heap heap) {

@@ -9,7 +9,16 @@ import java.util.List;
 @SuppressWarnings("ImmutableEnumChecker") // Its lists are List.of's.
 public enum Lifespan {
   /** Too little to repay the optimising compiler. The default cache is too small for a planner. */
-  BRIEF(0, List.of("-XX:TieredStopAtLevel=1", "-XX:ReservedCodeCacheSize=240m")),
+  BRIEF(
+      0,
+      List.of(
+          "-XX:TieredStopAtLevel=1",
+          "-XX:ReservedCodeCacheSize=240m",
+          // This compiler is so cheap that it pays from a third of the usual calls.
+          "-XX:Tier3InvocationThreshold=60",
+          "-XX:Tier3MinInvocationThreshold=30",
+          "-XX:Tier3CompileThreshold=600",
+          "-XX:Tier3BackEdgeThreshold=5000")),
 
   /** Ten times the default thresholds, so that what only sets a trial up is not optimised. */
   ONE_RUN(
