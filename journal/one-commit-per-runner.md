@@ -11,6 +11,9 @@
 
 So warm-ups are gone, with `--warm-up`. An idle worker still starts blank JVMs, and fetches the jars of recent commits.
 
+**0.9.0 took the third option after all,** for [its speed](new-runners.md#on-a-worker). The examples are the same on every worker, and no commit reaches another. Clean rechecks stay cold, so a difference would raise an alarm.
+Six small seeds each of `exposure`, `desk-pnl` and `flink-jdbc` had the same outcomes and digests after small trials of the three examples as in a new JVM.
+
 **Taking turns.** A small run that overtakes a large one would cost the large one its compiled code. So a slot parks one runner while memory is free. Three commits that alternate on one slot start a JVM at each turn.
 
 **The exception.** The generator's sweep shares runners, through `Slot.forVariants`. [`strength`](bugs/mutants-share-a-runner.md), [`bugs` and `soak`](bugs/variants-share-a-runner.md) no longer do.
