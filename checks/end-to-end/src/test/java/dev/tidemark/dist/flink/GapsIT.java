@@ -139,6 +139,7 @@ class GapsIT {
               "no key ended with one",
               script("assume.script-tables=true", "workload.events=1", "workload.keys=1"),
               script("assume.script-tables=true"));
+      case STEP_OF_A_LIFE -> check("no life came so far", orders(1), orders(200));
       case FIELD_OF_A_LOG -> {
         Files.writeString(
             folder.resolve("events.jsonl"),
@@ -234,6 +235,28 @@ class GapsIT {
     String spec =
         "{pipeline: {sql: job.sql}, workload: {events: 500, keys: 20}, faults: {search: none}}";
     return TimeRun.of(folder, spec, LongStream.of(1), settings);
+  }
+
+  private TimeRun orders(int events) throws Exception {
+    Files.writeString(
+        folder.resolve("job.sql"),
+        """
+        SET 'execution.checkpointing.interval' = '30 s';
+        CREATE TABLE orders (id STRING, kind STRING, ts TIMESTAMP(3), WATERMARK FOR ts AS ts) WITH ('topic' = 'orders', 'scan.startup.mode' = 'earliest-offset', %1$s);
+        CREATE TABLE copies (id STRING, kind STRING) WITH ('topic' = 'copies', %1$s);
+        INSERT INTO copies SELECT id, kind FROM orders;
+        """
+            .formatted(
+                "'connector' = 'kafka', 'properties.bootstrap.servers' = 'kafka:9092', 'properties.isolation.level' = 'read_committed', 'format' = 'json'"));
+    String spec =
+        """
+        pipeline: {sql: job.sql}
+        workload: {events: %d, span: 10m}
+        contract: {inputs: {orders: {key: id, life: {field: kind, steps: [PLACED, PAID], lasts: 1m}}}}
+        assume: {script-tables: true}
+        """
+            .formatted(events);
+    return TimeRun.of(folder, spec, LongStream.of(1), CALM);
   }
 
   private TimeRun copiesOfMicros() throws Exception {
