@@ -185,6 +185,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Records in flight stay objects](records-in-flight.md)
 - [What a record pays for in the oracle](the-oracles-path.md)
 - [The speed of SQL trials](sql-speed.md)
+- [A SQL seed is executed once](a-sql-seed-is-executed-once.md)
 
 ## The speed of a commit
 

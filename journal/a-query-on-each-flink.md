@@ -18,6 +18,7 @@ Since 0.9.0 that command holds the release's own meaning to it. CI runs it on 2.
 | `LIKE ''` matches every text | 1.20, 2.1 | Is refused |
 | `VAR_*` and `STDDEV*` with a `FILTER` give other values | 1.20 | Is refused |
 | A cast to `TIME` of a constant with a fraction is folded otherwise than it runs | 1.20, 2.1 | Is refused, also on 2.2 |
+| `IF` keeps the fraction of its second `TIME` | 2.1 | Is refused before 2.3, if the first is a constant |
 | `CAST(CAST(1.005 AS FLOAT) AS DOUBLE)` is 1.005 | 1.20 | Is refused |
 | `QUALIFY`, `STARTSWITH`, `ENDSWITH` and some decimals' `%` are rejected | 1.20 | No script can use them |
 

@@ -34,23 +34,22 @@ So a scene needs no storage format, fits in one coverage cell, and `replay` and 
 
 ## Who pays
 
-Every small trial depends on the scenes, and a runner plays them once. So one trial can pass.
-Trials of over 200,000 events play only at one seed in 16 and below 64. A run's default first seed was already a multiple of 16.
+At first every small trial played the scenes, and one large trial in 16. So each runner of a small run searched and played, and half the runners of a large gate.
 
-## Behind a recording or a chain
+Now a run's default first seed is a multiple of 16,336, and of its seeds only such multiples play. That is 16 times a prime, so first seeds still differ in all that other periods decide.
+Seeds of up to 15 digits, which people and tests choose, keep the old rule. An extra trial for each such run would have changed its count, and doubled the time of a run with one trial for each core. A run that has no playing seed takes one more.
+The first seed plays even if its own trial fails, since `--known` may tolerate that failure.
 
-At first such a spec had no scenes, and its pass said "proved values" beside "values not measured". A job that lacked the contract's `abs` passed on a recording with no negative amount.
+The cache now also keeps a contract with a model or a generator, by their class files, if those name only each other and the JDK's plain classes.
 
-| Option | Why not |
-|---|---|
-| Evaluate the mutants on the records themselves | It names the mistake, but the wrong job still passes. A chain has other records for each seed, and a recording may have 2 GiB, so no search could be kept |
-| Fail the trial by the scene | A right job may need more of its records than the contract says, such as a header |
-| **Play the scenes on the generated twin** | Chosen. The twin already has a rule for such a failure |
+| 200 trials of 20,000 events, in one JVM on a loaded machine | CPU-s for the scenes | For the trials | Share |
+|---|---|---|---|
+| `reference` | 0.9 | 33 | 2.7% |
+| `flink-changelog` | 4.8 | 289 | 1.7% |
+| `desk-pnl` with its queries | 11.0 | 493 | 2.2% |
+| `flink-desks`, which searched too | 11.1 | 397 | 2.8% |
 
-If all scenes pass, the count is that of a generated spec. If one fails and ordinary generated events pass, the trial is undecided and quotes the finding. If those fail too, the job cannot run on generated events, and no values are proved.
-
-A join's bound in a `window` or `stages` is no formula, and has no mutant. The twin owes it as a duration. `flink-visits` on a recording of 150 s is inconclusive under a bound of 6 minutes or 6 hours for its 5 minutes.
-A bound that is one second short passed 8 of 8 trials. That is the twin's size and not the recording: the same spec on 10,000 generated events failed 1 trial of 8.
+The scenes' figure is the playing seed's cost less its cost a second time, as the JVM's third trial, so it includes much compiling. A recheck of the first seed plays them again, which doubles the share.
 
 ## Wrong guesses
 
@@ -71,13 +70,13 @@ The machine was heavily loaded, so the times are CPU times of single runs.
 |---|---|
 | The probe's 40 queries, with the first search | 245 mutants, and 235 told apart. By a model's reading 7 of the other 10 are equivalent or need nearly equal doubles, and 3 are real: a limit on a product that is one cent higher, and two roundings of a product of three fields |
 | The same, time for one query | Up to 1 s to compile its mutants, and up to 2 s to search |
-| Each mutant as a Flink script, for 2 drawn contracts | 20 counted mutants failed, and 7 survivors passed. The aim was 100 contracts, which `MutantsAsJobsIT` runs with `-Dcontracts=100` |
+| Each mutant as a Flink script, for 100 drawn contracts (`MutantsAsJobsIT` with `-Dcontracts=100`) | In 94, every counted mutant failed or was refused, and every survivor passed. The other six drew a filter that no event can pass: five right jobs were inconclusive, and in one a survivor was refused, since Flink folded its filter to false. The test still fails on those six |
 | The corpus, before models had mutants | No right job turned. Two wrong jobs that had passed at one seed fail there now |
 | `reference`, 100 small trials in one JVM | 41.8 s in all, of which 0.6 s played its one scene, and 0.7 s searched. With 200 trials on 8 runners the play would be about 5% |
 | `flink-changelog` and `flink-desks`, just after a cold first trial | They searched for 0.8 s and 12.6 s, and played for 4.3 s and 5.2 s, with the compiler's threads counted. `flink-desks` has a model and a generator, so each runner searches |
 
 ## What is left
 
-- **No special case was deleted.** The first scenes are aimed by the same code, so `Signs`, `TimeSamples` and the rest still supply inputs. `Witnesses` and the models' reaches also owe what needs a trial of full size, or a log. To delete one, turn it off, and require the same survivors on the 40 queries and on the corpus.
-- **Isolated runners, and contracts with the user's classes, search again in each runner that plays.** A worker could keep a commit's programme, and hand it to that commit's runners.
-- **The cache has no test,** and its files are never removed. Each has a few kilobytes.
+- **No special case was deleted.** The first scenes are aimed by the same code, so `Signs`, `TimeSamples` and the rest still supply inputs. `Witnesses` and the models' reaches also owe what needs a trial of full size, or a log. We read them again with that aim. `Signs` and `TimeSamples` give `WHERE v < 0` its rows in the trials with faults, which a scene has none of, and `SIGN` and `RTRIM` have no mutant that would replace them. To delete one, turn it off, and require the same survivors on the 40 queries and on the corpus.
+- **On a cluster with isolated runners, each run searches once,** since no runner may write the cache. So does a contract whose classes use a library, and one whose query calls a function. Behind a recorded or chained input, every runner still searches and plays.
+- **The cache's files are never removed.** Each has a few kilobytes.
