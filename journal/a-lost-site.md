@@ -45,4 +45,11 @@ The first long sweep broke one history, seed 38160 on three nodes, with two lead
 
 Seals also held in 5,000 histories each of four members, and of groups that grow and shrink between 2 and 5, 3 and 5, and 5 and 7.
 
+A model that read the code then found two holes that the seeded model could not, since that declares one name and knows one release:
+
+- With a *majority* declared gone, one old disk waited for nobody, and took its own log for a floor. A round must now hear at least half of the members, so that one of them is no old disk.
+- A member of 0.8.0 stores no return, and so contradicted no stale declaration. Beside such a member only the declarations of this start count, as before.
+
+`DeparturesTest` has both. The long sweeps are from before those two rules, which only make a node wait longer.
+
 The model brings a name back only once all the others have heard that it is gone. A machine that returns sooner was declared gone wrongly, and the operator has given up what only it holds. The model declares nobody while members change; `LostSiteTest` does that with real nodes.

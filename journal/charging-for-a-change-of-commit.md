@@ -44,8 +44,21 @@ Order is the main gain, and the only one for the median. Half adds nothing to it
 |---|---|---|---|
 | 0.8.0, with real coordinators and other stubs | 150 | 1.60 | 20 to 165 s |
 | Now | 11.7 | **1.070** | 24 to 27 s |
+| Now, with the leader and 5% of the workers lost a tenth of the way in | 12.1 | **1.130** | Under 30 s |
 
-Of those 11.7, four are the commits', and one is the first team's hold on the idle fleet. Most of the rest are the small runs', each of which costs a slot two.
+Of those 11.7, four are the commits', and one is the first team's hold on the idle fleet. The rest were not traced. A small run costs two for each slot that it takes, and probes and clean rechecks cost some.
+
+With a team's real costs, trials of 45 s of which one in 16 is dear and starts of 50 s, I played the burst on 40 workers. Its p95 fell from 1.850 to **1.048**, and the time lost from 45% to 2.9%. The slowest small run took 130 s beyond its own work, where it had taken 1,117 s.
+
+I also began the burst with losses against three real coordinators, which shared three cores of a crowded machine with the stubs, and stopped it after 1,114 s of about 2,800. By then 329,293 trials were saved, which is 90% of what the living workers could do. Ten commits had passed, and the one run of 1,000 trials took 25 s. Several hundred live workers were called silent in the first half minute, and about a hundred more near the leader's death; I did not trace that. So the figures above are not confirmed on real coordinators.
+
+## Where it gains nothing
+
+`traffic day 1 40 11000 30 12.5 steady` loses a third of the fleet to new runners, before and after. Its p95 on the mean share went from 1.93 to 2.18, so it is no better and may be worse; its slowest small run improved from 72 to 42 s. Most commits there have trials of 0.5 to 3 s, so a slot's share of one is hardly longer than its start, and each small run has more trials than the fleet has slots.
+
+I tried a narrower width for a run with others of its team behind it, so that each slot has 3, 6 or 12 starts' worth of work. The time lost was 34, 31 and 31%, and the p95 2.15, 2.54 and 2.25. It was not kept. For such cheap commits only a cheaper start will help, or runs that overlap while teams compete, which [failed before](fair-share.md).
+
+Not measured: 9,000 stubs on cores of their own, and why saving once stopped for 46 s on busy cores.
 
 ## What failed
 
@@ -68,7 +81,7 @@ In cold runs of `flink-jdbc` on half a core, `desk-pnl` and a full-size `exposur
 
 A trial's cost was remembered by pipeline, whatever its size, and one untimed pipeline took the estimate from all runs behind it. A cost now goes by events, plus 50,000 for a trial's fixed cost. An untimed pipeline gets the mean rate of the timed ones, or 10 µs an event on an empty cluster. That is 20 s for a standard trial: four times too much for the examples, and half of `exposure`. It used to be 1 s. New runners and waiting failures now count, and a red run teaches its pipeline nothing.
 
-The first end that a burst's commit is shown is almost never right, since the other teams submit just after it. Half-way, all were within 25%.
+The first end that a burst's commit is shown is almost never right, since the other teams submit just after it. Half-way, all were within 25% with trials of 4.7 s, but only 28% with trials of 45 s, where it had been 83%. My untested guess is that a waiting run goes by its one probe, which is often a dear seed.
 
 ## Dear seeds
 

@@ -1,5 +1,6 @@
 package dev.tidemark.consensus.gate;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
@@ -43,6 +44,17 @@ public record Departures(Map<String, Departure> byId) {
 
   public Set<String> gone() {
     return byId.keySet().stream().filter(this::isGone).collect(Collectors.toSet());
+  }
+
+  /**
+   * Those that a round need not wait for. A member of 0.8.0 keeps no word of a return, so beside
+   * one only what the operator has said since this start counts.
+   */
+  public Set<String> goneBeside(Collection<ProbeReport> answers, Set<String> declaredSinceStart) {
+    boolean allKeepReturns = answers.stream().allMatch(answer -> answer.startsHeard() > 0);
+    return gone().stream()
+        .filter(id -> allKeepReturns || declaredSinceStart.contains(id))
+        .collect(Collectors.toSet());
   }
 
   public boolean isGone(String id) {

@@ -81,8 +81,15 @@ public final class ProbeRounds {
         needed.stream()
             .allMatch(
                 id -> before.containsKey(id) && before.get(id).equals(previousBootIds.get(id)));
+    // A minority may all be on old disks, and hold members gone that have long been back.
+    int counted = needed.size() + (newest.voters().contains(own.id()) ? 1 : 0);
+    boolean outlastsOldDisks = 2 * counted >= newest.voters().size();
+    if (!outlastsOldDisks) {
+      silent = newest.voters().stream().filter(id -> !bootIds.containsKey(id)).sorted().toList();
+    }
     // A blank node that joined late knows no voters. That none is silent then proves nothing.
-    boolean heardAll = steady && !newest.voters().isEmpty() && missedLandmark.isEmpty();
+    boolean heardAll =
+        steady && outlastsOldDisks && !newest.voters().isEmpty() && missedLandmark.isEmpty();
     allBlank = heardAll && newest.log().equals(Position.NONE);
     if (!heardAll || awaitsFounding()) {
       return Optional.empty();

@@ -53,6 +53,7 @@ final class Rejoiner {
   private final Halt halt;
   private final long stateIndexAtStart;
   private final Set<Member> known = ConcurrentHashMap.newKeySet();
+  private final Set<String> declaredSinceStart = ConcurrentHashMap.newKeySet();
   private final Declarations declarations;
   private final ProbeRounds rounds = new ProbeRounds();
 
@@ -125,7 +126,8 @@ final class Rejoiner {
   private Optional<Floor> floorFrom(
       ProbeReport own, Map<Member, ProbeReply> answers, Optional<Seal> seal) {
     List<ProbeReport> reports = answers.values().stream().map(ProbeReply::report).toList();
-    Optional<Floor> fromAll = rounds.finish(own, reports, own.departures().gone());
+    Optional<Floor> fromAll =
+        rounds.finish(own, reports, own.departures().goneBeside(reports, declaredSinceStart));
     if (fromAll.isPresent()) {
       declarations.update(was -> was.with(own.departures().withBack(own.id())));
       return fromAll;
@@ -272,6 +274,7 @@ final class Rejoiner {
   /** Takes a member's id, a space and the operator's reason. */
   void noteGone(String declaration) throws IOException {
     String[] parts = declaration.split(" ", 2);
+    declaredSinceStart.add(parts[0]);
     declarations.update(was -> was.withGone(parts[0], parts[1]));
     if (halt.isSet()) {
       throw new IOException(halt.message());
