@@ -895,3 +895,4 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [A job that windowed by the wrong timestamp field passed](wrong-timestamp-field-passes.md)
 - [Some rows of a rolled-back history were not held to that history](zombie-rows-unchecked.md)
 - [A right job that drops stale events failed over the longer span, even without faults](longer-span-sends-old-events.md)
+- [A walk of map state moved to another namespace](walk-of-a-map-changes-its-namespace.md)

@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.flink.runtime.state.internal.InternalMapState;
 import org.jspecify.annotations.Nullable;
 
@@ -47,11 +48,38 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     return outer.value;
   }
 
-  private Iterator<Map.Entry<U, Cell<V>>> walk(Map<U, Cell<V>> map) {
+  /**
+   * A walk stays in the namespace in which it began. Flink merges slices by walking one while it
+   * writes another, through the same state.
+   */
+  private <T> T within(N walked, Supplier<T> step) {
+    N current = namespace;
+    namespace = walked;
+    try {
+      return step.get();
+    } finally {
+      namespace = current;
+    }
+  }
+
+  private void changeWithin(N walked, Runnable change) {
+    within(
+        walked,
+        () -> {
+          change.run();
+          return walked;
+        });
+  }
+
+  private Iterator<Map.Entry<U, Cell<V>>> walk(Map<U, Cell<V>> map, N walked) {
     return switch (keeping) {
       case OBJECTS -> map.entrySet().iterator();
       case OBJECTS_IN_BYTE_ORDER -> new LiveEntries<>(map, order);
-      case BYTES, BYTES_ALWAYS, FORST -> new SortedEntries<>(this::map, this::remove, batches);
+      case BYTES, BYTES_ALWAYS, FORST ->
+          new SortedEntries<>(
+              () -> within(walked, this::map),
+              key -> changeWithin(walked, () -> remove(key)),
+              batches);
     };
   }
 
@@ -108,26 +136,29 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   @Override
   public Iterable<U> keys() {
     Map<U, Cell<V>> map = map();
+    N walked = namespace;
     return keeping == Keeping.OBJECTS
         ? map.keySet()
-        : () -> new View<>(walk(map), entry -> apart(entry.getKey()));
+        : () -> new View<>(walk(map, walked), entry -> apart(entry.getKey()));
   }
 
   @Override
   public Iterable<V> values() {
     Map<U, Cell<V>> map = map();
-    return () -> new View<>(walk(map), entry -> tracer.scanned(entry.getValue()));
+    N walked = namespace;
+    return () -> new View<>(walk(map, walked), entry -> tracer.scanned(entry.getValue()));
   }
 
   @Override
   public Iterable<Map.Entry<U, V>> entries() {
     Map<U, Cell<V>> map = map();
+    N walked = namespace;
     return () ->
         keeping == Keeping.OBJECTS
                 && map instanceof CompactMap<U, Cell<V>> compact
                 && compact.isDense()
             ? compact.<Map.Entry<U, V>>walk(HeapEntry::new)
-            : new View<>(walk(map), this::shown);
+            : new View<>(walk(map, walked), entry -> shown(entry, walked));
   }
 
   @Override
@@ -152,9 +183,9 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     }
   }
 
-  private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry) {
+  private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry, N walked) {
     return entry instanceof SortedEntries.Read<U, V> read
-        ? new SortedEntry(read)
+        ? new SortedEntry(read, walked)
         : new HeapEntry(0, CompactMap.held(entry.getKey()), entry.getValue());
   }
 
@@ -199,10 +230,12 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   private final class SortedEntry implements Map.Entry<U, V> {
     private final SortedEntries.Read<U, V> read;
     private final U key;
+    private final N walked;
     private @Nullable V value;
     private boolean isSet;
 
-    SortedEntry(SortedEntries.Read<U, V> read) {
+    SortedEntry(SortedEntries.Read<U, V> read, N walked) {
+      this.walked = walked;
       this.read = read;
       key = apart(read.getKey());
     }
@@ -232,7 +265,7 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
         throw new IllegalStateException("The entry has been removed.");
       }
       V before = isSet || value != null ? value : read.getValue().value;
-      put(read.getKey(), next);
+      changeWithin(walked, () -> put(read.getKey(), next));
       value = next;
       isSet = true;
       return before;
