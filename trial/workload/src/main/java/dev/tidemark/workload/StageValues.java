@@ -81,13 +81,28 @@ public final class StageValues {
 
   /** The inverse of {@link #describe}. It throws for a field or a value that does not fit. */
   long[] record(Layout layout, Map<String, ?> fields) {
+    @Nullable Object[] given = new Object[layout.size()];
+    int known = 0;
+    for (int place = 0; place < given.length; place++) {
+      given[place] = fields.get(layout.slots().get(place).name());
+      known += given[place] == null ? 0 : 1;
+    }
+    if (known < fields.size()) {
+      requireKnownNames(layout, fields);
+    }
+    long[] record = new long[given.length];
+    for (int place = 0; place < given.length; place++) {
+      Layout.Slot slot = layout.slots().get(place);
+      record[place] = Boxing.unbox(slot.name(), given[place], slot.type(), texts);
+    }
+    return record;
+  }
+
+  private static void requireKnownNames(Layout layout, Map<String, ?> fields) {
     for (String name : fields.keySet()) {
       if (layout.indexOf(name) < 0) {
         throw new IllegalArgumentException(Nearest.unknown("field", name, layout.names()));
       }
     }
-    return layout.slots().stream()
-        .mapToLong(slot -> Boxing.unbox(slot.name(), fields.get(slot.name()), slot.type(), texts))
-        .toArray();
   }
 }

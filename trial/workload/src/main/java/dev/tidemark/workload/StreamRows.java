@@ -42,6 +42,9 @@ public final class StreamRows extends UnreadRows {
   /** With no format stated and no field owed, a row that cannot be read just has no fields. */
   private final boolean anyFormat;
 
+  /** A bit for each place that {@link #readAhead} has filled. */
+  private long filledPlaces;
+
   StreamRows(
       String name,
       Contract.Output output,
@@ -85,9 +88,34 @@ public final class StreamRows extends UnreadRows {
 
   @Override
   public boolean read(byte[] bytes, int offset, int length, @Nullable Envelope envelope) {
+    return readInto(0, bytes, offset, length, envelope, false);
+  }
+
+  /**
+   * Reads a row into one of 64 places, from which it may be {@linkplain #recall recalled}. The
+   * places are filled by rising number, and any other read empties them all.
+   */
+  public boolean readAhead(
+      int place, byte[] bytes, int offset, int length, @Nullable Envelope envelope) {
+    return readInto(place, bytes, offset, length, envelope, opaque.isEmpty());
+  }
+
+  /** Takes the row of a place in hand again. It returns false if the place is empty. */
+  public boolean recall(int place) {
+    boolean kept = (filledPlaces >>> place & 1) != 0;
+    if (kept) {
+      row.select(place);
+    }
+    return kept;
+  }
+
+  private boolean readInto(
+      int place, byte[] bytes, int offset, int length, @Nullable Envelope envelope, boolean keep) {
+    row.select(place);
     opaque.read(bytes, offset, length);
     boolean readable =
         RowCells.read(row, reader, cells, recordCells, bytes, offset, length, envelope);
+    filledPlaces = (place == 0 ? 0 : filledPlaces) | (keep && readable ? 1L << place : 0);
     if (!readable && anyFormat) {
       row.clear();
     }

@@ -5,7 +5,7 @@ import dev.tidemark.oracle.model.LongRows;
 import dev.tidemark.oracle.model.Spill;
 import dev.tidemark.taps.Step;
 import dev.tidemark.taps.TaskView;
-import it.unimi.dsi.fastutil.objects.Object2IntLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -29,8 +29,9 @@ public final class StepLog {
 
   final ArrivalLog log;
   private final long[] entry = new long[WIDTH + 2];
-  private final Object2IntLinkedOpenHashMap<TaskView> taskNumbers =
-      new Object2IntLinkedOpenHashMap<>();
+
+  /** Those of the kept entries, by their numbers. */
+  private final List<TaskView> tasks = new ArrayList<>();
 
   /** Each entry is followed by its task and its watermark. */
   private @Nullable LongRows survivors;
@@ -100,21 +101,34 @@ public final class StepLog {
     Batch batch = new Batch(listener);
     log.takeSurvivors(
         (task, entries, from, to, watermark) -> {
-          for (int at = from; survivors != null && at < to; at += WIDTH) {
-            System.arraycopy(entries, at, entry, 0, WIDTH);
-            entry[WIDTH] = taskNumbers.computeIfAbsent(task, first -> taskNumbers.size());
+          if (survivors != null) {
+            entry[WIDTH] = numberOf(task);
             entry[WIDTH + 1] = watermark;
-            survivors.add(entry);
+            for (int at = from; at < to; at += WIDTH) {
+              System.arraycopy(entries, at, entry, 0, WIDTH);
+              survivors.add(entry);
+            }
           }
           batch.arrived(task, entries, from, to, watermark);
         });
     batch.play();
   }
 
+  /** A task's hash would walk the job's whole graph. Those that are running come last here. */
+  @SuppressWarnings("ReferenceEquality")
+  private int numberOf(TaskView task) {
+    for (int number = tasks.size() - 1; number >= 0; number--) {
+      if (tasks.get(number) == task) {
+        return number;
+      }
+    }
+    tasks.add(task);
+    return tasks.size() - 1;
+  }
+
   /** Plays a range of the kept entries again. */
   public void replay(long from, long to, StepListener listener) {
     Batch batch = new Batch(listener);
-    List<TaskView> tasks = List.copyOf(taskNumbers.keySet());
     Objects.requireNonNull(survivors)
         .forEach(
             from,

@@ -24,6 +24,11 @@ final class OutputRow {
   private final int output;
   private final PredictedRows predicted;
 
+  // The rows that were last read ahead, which follow each other.
+  private @Nullable Rows ahead;
+  private int firstAhead;
+  private int placesAhead;
+
   /**
    * @param unchecked whether its stream is, so that a row's lineage says nothing
    * @param byValues whether the lineage of rows was lost on their way to the sink
@@ -49,7 +54,26 @@ final class OutputRow {
 
   /** False if it is not in the output's format. */
   boolean read(Rows rows, int index) {
-    return fields == null || rows.read(index, fields);
+    return fields == null || recall(fields, rows, index) || rows.read(index, fields);
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private boolean recall(StreamRows shape, Rows rows, int index) {
+    int place = index - firstAhead;
+    return rows == ahead && place >= 0 && place < placesAhead && shape.recall(place);
+  }
+
+  /** As {@link #read}, for a row that will soon be read again, and need not be decoded then. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean readAhead(Rows rows, int index) {
+    if (rows != ahead || index != firstAhead + placesAhead || index % Long.SIZE == 0) {
+      ahead = rows;
+      firstAhead = index;
+      placesAhead = 0;
+    }
+    return fields == null
+        || fields.readAhead(
+            placesAhead++, rows.bytes(), rows.start(index), rows.length(index), rows.envelope(index));
   }
 
   /** Where a record waits for its row. */

@@ -150,7 +150,7 @@ final class StreamCheck implements Predictions, Reader {
     for (int index = from; upserts != null && index < to; index++) {
       if (upserts.deletes(rows, index)) {
         deletes |= 1L << (index - from);
-      } else if (row.read(rows, index)) {
+      } else if (row.readAhead(rows, index)) {
         upserts.written(rows, index);
       }
     }
