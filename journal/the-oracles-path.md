@@ -41,6 +41,12 @@ The rest lost its stack counters between the two rounds, so only figures of one 
 | **No garbage for a hop.** A waiting record's holder is used again, which spares about half of the oracle's bytes | 0.280 | No |
 | The JVM fetches 512 bytes ahead of each allocation | 0.277, and the trial was no faster | No |
 
+| Third round, with 1 million events and two seeds | Oracle ÷ rest | Kept |
+|---|---|---|
+| All that was kept above | 0.230 | |
+| Steps of four longs in place of five, no object for a join's partner, and no fetching for a record that is in hand | 0.234 | No |
+| Fetching 48 steps ahead, and 512, in place of 128 | 0.243, 0.231 | No |
+
 Forced inlining was not tried again after the methods that it helped had been shortened by hand.
 
 ### One table
@@ -65,6 +71,19 @@ These are the seconds of the lines that changed, in the profiles before and afte
 | Record keys are hashed, and JSON is scanned, a word at a time | `flink-sql` with a query | 4.16 | 3.54 |
 
 The corpus had the same bytes before and after, in 399 verdicts of 222 jobs. Those are all under `stages` or a model, and some of each other contract.
+
+## Jobs that nobody had profiled
+
+The two jobs above had been tuned for three releases. Profiles of a dozen other shapes, most from the generator, found more in ten minutes than the third round did.
+
+| Shape | What it paid for | The oracle's seconds, before and after |
+|---|---|---|
+| `stages` with an upsert or an at-least-once output: `flink-risk`, 500,000 events | Such a trial keeps every step, with its task's number. That came from a hash map, and a task's hash walks the job's whole graph | 3.6, 1.7. The rest of the trial took 2.7 |
+| The same | Each row was decoded twice, once as written and once as matched | 0.615 and 0.581 of the rest, which is within the noise. The second decoding had been a twentieth of the oracle |
+| A model as a stage that emits for each event: a team's `order-throttle`, 1 million events | Streams, and a search for each field's name, for every record that it emits | 4.4, 3.7 |
+| A seed of `flink-desks` with a long span | A stream whenever all of a task's channels went idle | 0.26 of 10. The change was not timed |
+
+That `flink-risk` writes no record keys, so it fails as an upsert. It still runs to its end, and was only used for its path.
 
 ## Wrong guesses
 

@@ -47,7 +47,9 @@ final class InputValve {
       if (active > 0) {
         advance();
       } else {
-        watermark = Math.max(watermark, Arrays.stream(watermarks).max().orElseThrow());
+        for (long each : watermarks) {
+          watermark = Math.max(watermark, each);
+        }
       }
     }
   }
