@@ -3,7 +3,7 @@
 **Problem.** The oracle took 8 of the 35 CPU-seconds of a warm trial of `exposure`, and 10.5 of the 40 of `flink-desks`, with 2 million events. [Flat rows](flat-stages.md) and [objects by their place in the log](records-in-flight.md) had left a flat profile.
 The guess was that one copy of each rule serves all stages, so that its calls have several targets and the JIT cannot inline them. The aim was to halve the oracle by specialising it, with no second judge.
 
-**Result.** That guess was wrong, and specialising gave nothing. Doing less for each step gave a quarter. **The aim is missed.**
+**Result.** That guess was wrong, and specialising gave nothing. Doing less for each step took a quarter off the oracle of `exposure`, and a sixth off that of `flink-desks`. **The aim is missed.**
 
 ## Roofline
 
@@ -70,7 +70,23 @@ These are the seconds of the lines that changed, in the profiles before and afte
 | Avro's decimals and strings are written with no object and no move | `exposure`, input | 1.33 | 1.08 |
 | Record keys are hashed, and JSON is scanned, a word at a time | `flink-sql` with a query | 4.16 | 3.54 |
 
-The corpus had the same bytes before and after, in 399 verdicts of 222 jobs. Those are all under `stages` or a model, and some of each other contract.
+The corpus had the same bytes before and after, in 399 verdicts of 222 jobs. Those are all under `stages` or a model, and some of each other contract. After the later changes, 205 verdicts of 119 jobs had the same bytes again.
+
+## On an idle machine
+
+These are CPU-seconds of a warm trial of 2 million events, on an AMD EPYC with JDK 17 and a profiler. Before and after ran alternately, three times each. Each figure is the mean of seeds 2 and 6, and ten trials ran at once on cores of their own.
+Every trial passed, with the same output in both builds. The changes of the next section came later.
+
+| Job | Oracle, before | After | Whole trial, before | After |
+|---|---|---|---|---|
+| `exposure` | 5.16, 5.11, 5.06 | 4.31, 3.79, 3.89 | 21.9, 22.6, 21.1 | 21.7, 19.6, 19.5 |
+| `flink-desks` | 6.96, 6.64, 7.13 | 5.68, 5.85, 5.89 | 26.5, 25.2, 26.8 | 24.7, 25.4, 25.5 |
+| `flink-sql` with a query | 2.75, 2.58, 2.52 | 2.02, 2.04, 1.97 | 17.2, 16.5, 15.9 | 16.4, 16.0, 15.4 |
+| `breach-alerts` | 3.30, 2.45, 2.44 | 2.81, 2.39, 2.56 | 11.0, 8.7, 8.5 | 9.3, 8.2, 9.0 |
+| `flink-json` | 0.78, 0.68, 0.78 | 0.74, 0.68, 1.00 | 6.9, 6.1, 6.4 | 6.5, 5.9, 8.4 |
+
+By the medians, a whole trial of `exposure` is 1.12 times as fast, and the next two are 1.04 times. The ranges of all whole trials overlap. The last two jobs gained nothing that shows, though `FlatRow` was changed for the first of them.
+The collector of `exposure` went from 1.05 to 0.7 s, and making its input from 0.9 to 0.7.
 
 ## Jobs that nobody had profiled
 

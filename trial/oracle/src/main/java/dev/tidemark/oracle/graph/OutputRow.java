@@ -73,7 +73,11 @@ final class OutputRow {
     }
     return fields == null
         || fields.readAhead(
-            placesAhead++, rows.bytes(), rows.start(index), rows.length(index), rows.envelope(index));
+            placesAhead++,
+            rows.bytes(),
+            rows.start(index),
+            rows.length(index),
+            rows.envelope(index));
   }
 
   /** Where a record waits for its row. */
