@@ -23,6 +23,7 @@ Running the same trials again was most of a fleet's work.
 | A set for each jar | It would spare a run only if a name that was read from one jar changes in another alone. One set needs no knowledge of chains or previous releases |
 
 A file that is on no class path, such as a recording, counts whole. That is the default, so a new kind of file is safe before anyone thinks of it.
+A runner forgets what its warm-up asked of the examples. Any cache that outlives a runner and depends on a user's jar must ask its questions again on a hit.
 
 **The version.** Every class's package is defined from the manifest, so at first sight every job reads `Implementation-Version`, and a release's commit would reuse nothing.
 The JDK's patch now tells when any code asks a `Package` for one of those values, and only that counts. `Multi-Release`, a manifest that cannot be parsed, or one that comes or goes, makes two jars incomparable.
@@ -75,8 +76,38 @@ A failure that only distrusted machines saved is not passed on. Before reuse, th
 A lender is kept by a count of its borrowers, and not by renewing it. A deployed commit is never renewed, and a lender that expired a tick early would leave an echo with no origin.
 Only lenders that are echoed, awaited or failing are kept, or each commit would keep the one before it for ever. A failure that nobody mends does keep such a chain.
 
+## Tests
+
+| Test | What it holds |
+|---|---|
+| `JarChangesTest` | Drawn changes to a multi-release jar, against what the JDK finds in each |
+| `JarQuestionsTest` | Eleven ways in which a job learns of its jar |
+| `ReuseTest`, `ReuseHistoriesTest` | The rules, and drawn submits, cancels and expiries. Every verdict that a run shows must be its own jar's, and in the end no row is left |
+| `ReusedVerdictsTest` | The simulated cluster, under faults. Keeping only the first trial's reads is caught in 27 of 40 histories |
+
+The first sweep of 1,500 histories found no fault in reuse, and [an older one](bugs/late-warm-copy-ends-the-clean-recheck.md). By hand, on real processes: a chain from a recording was reused until one record changed, and a run that waited got its echo though the leader was killed meanwhile.
+No test restores a backup or upgrades from 0.8.0 while commits reuse verdicts. `ReuseTest` has the lost basis and the verdict with no reads that those would bring.
+
+## Measured
+
+`exposure`, whose jar has 46 MB, with 16 small trials, three coordinators and two workers. All shared seven cores of a machine with a load of about 42, so the times are upper bounds.
+
+| The whole command | Seconds |
+|---|---|
+| The first commit | 45.4 |
+| A changed entry that no trial read, four commits in a row | 4.5, 4.1, 3.6, 3.5 |
+| The same, five more, as the load rose past 100 | 4.3 to 5.0 |
+| The very same jar under a new label | 2.1, 2.2 |
+
+The client then stopped digesting a new jar, which the leader does anyway. In five alternating pairs the upload fell from 1.8 to 1.9 s to 1.4 to 1.6 s. The choice of Flink moved to another thread in the same change, and was not timed by itself.
+Most of what is left is the leader unpacking the new jar for its content's digest, and the client's start.
+
+`checks/bench/day` submitted ten commits of eight real pipelines. **Of the 80 runs, 19 had trials of their own to execute,** which is just the number whose loaded classes had changed. Equal content alone would leave 45, by the mix of commits.
+That run gave no times. I had chosen a gap far too short for three slots on a busy machine, and stopped it with 28 runs still going or waiting. The gain in p95 and in CPU time is therefore not measured here.
+
 ## Limits
 
 - A failure that a commit finds later counts for the commits that borrowed from it, and for those submitted afterwards. It does not reach back to its own lender, or across to that lender's other borrowers.
+- A failure that is still unconfirmed at another size of the lender's build casts no doubt on a borrower. It counts once it is confirmed.
 - If two runs wait for one that is cancelled, both run, though they may agree with each other.
 - One set stands for all seeds. If one seed in 20,000 reads the changed class, all run again.
