@@ -58,6 +58,8 @@ I also began the burst with losses against three real coordinators, which shared
 
 I tried a narrower width for a run with others of its team behind it, so that each slot has 3, 6 or 12 starts' worth of work. The time lost was 34, 31 and 31%, and the p95 2.15, 2.54 and 2.25. It was not kept. For such cheap commits only a cheaper start will help, or runs that overlap while teams compete, which [failed before](fair-share.md).
 
+On a fleet of three slots, with real trials and more work than it could do, a begun run once had no core for about four minutes while five later runs of other teams ended. That fits turns of ten starts, but was not traced. Long turns are the price of few starts on a small fleet.
+
 Not measured: 9,000 stubs on cores of their own, and why saving once stopped for 46 s on busy cores.
 
 ## What failed
@@ -81,7 +83,7 @@ In cold runs of `flink-jdbc` on half a core, `desk-pnl` and a full-size `exposur
 
 A trial's cost was remembered by pipeline, whatever its size, and one untimed pipeline took the estimate from all runs behind it. A cost now goes by events, plus 50,000 for a trial's fixed cost. An untimed pipeline gets the mean rate of the timed ones, or 10 µs an event on an empty cluster. That is 20 s for a standard trial: four times too much for the examples, and half of `exposure`. It used to be 1 s. New runners and waiting failures now count, and a red run teaches its pipeline nothing.
 
-The first end that a burst's commit is shown is almost never right, since the other teams submit just after it. Half-way, all were within 25% with trials of 4.7 s, but only 28% with trials of 45 s, where it had been 83%. My untested guess is that a waiting run goes by its one probe, which is often a dear seed.
+The first end that a burst's commit is shown is almost never right, since the other teams submit just after it. Half-way, all were within 25%. With trials of 45 s that was at first only 28%, since a waiting run went by its one probe, which is often a dear seed. Such a probe now only bounds the guess, which brought it to 100%.
 
 ## Dear seeds
 

@@ -19,7 +19,7 @@ final class Pace {
   }
 
   private static final int WINDOW = 32;
-  private static final int COSTLY_GUESS = 3;
+  static final int COSTLY_GUESS = 3;
   private static final int FEWEST_SETTLED = 8;
 
   private final Mean all = new Mean();

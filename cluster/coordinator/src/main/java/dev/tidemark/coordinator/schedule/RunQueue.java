@@ -9,6 +9,7 @@ import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.TrialId;
+import dev.tidemark.verdict.Shortcuts;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -80,6 +81,8 @@ final class RunQueue {
 
   /** Of the last trial that ran cold, or 0. */
   double probeMillis;
+
+  boolean probeWasCostly;
 
   /** For how long every trial that it needs has been under way. */
   long lastTrialsAgeMillis;
@@ -301,6 +304,7 @@ final class RunQueue {
       pace.timed(agent.info, result, slotMillis, !roster.proven(agent));
     } else {
       probeMillis = wallMillis;
+      probeWasCostly = !Shortcuts.takenBy(seed);
       pace.timedIfFirst(agent.info, result, slotMillis);
     }
     begunAtMillis = begunAtMillis == 0 ? epochMillis - wallMillis : begunAtMillis;

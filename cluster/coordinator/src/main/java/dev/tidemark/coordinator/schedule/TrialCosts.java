@@ -125,9 +125,10 @@ final class TrialCosts {
     String pipeline = queue.plan.pipeline();
     Cost last = bySize.getOrDefault(new Sized(pipeline, size), byPipeline.get(pipeline));
     Cost usual = last == null ? null : last.warmed(start).at(size);
-    if (queue.pace.timedTrials() == 0 && queue.probeMillis == 0) {
-      Basis basis = queue.events > 0 ? Basis.EVENTS : Basis.NOTHING;
-      return usual != null ? usual : new Cost(millisPerEvent * size, size, basis);
+    Basis basis = queue.events > 0 ? Basis.EVENTS : Basis.NOTHING;
+    Cost guess = usual != null ? usual : new Cost(millisPerEvent * size, size, basis);
+    if (queue.pace.timedTrials() == 0 && !probeTellsMore(queue, guess, start)) {
+      return guess;
     }
     Cost cold = own(queue);
     Cost own = cold.warmed(start);
@@ -137,6 +138,15 @@ final class TrialCosts {
             || own.millis > UNLIKE * (usual.millis + start.millis())
         ? own
         : usual;
+  }
+
+  /** A costly seed takes up to three times as long as the rest, so it only bounds their cost. */
+  private static boolean probeTellsMore(RunQueue queue, Cost guess, StartCost start) {
+    if (queue.probeMillis == 0 || !queue.probeWasCostly || !guess.known()) {
+      return queue.probeMillis > 0;
+    }
+    double millis = own(queue).warmed(start).millis;
+    return millis < guess.millis || millis > Pace.COSTLY_GUESS * guess.millis;
   }
 
   private static Cost own(RunQueue queue) {
