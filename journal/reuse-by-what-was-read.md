@@ -86,7 +86,8 @@ Only lenders that are echoed, awaited or failing are kept, or each commit would 
 | `ReusedVerdictsTest` | The simulated cluster, under faults. Keeping only the first trial's reads is caught in 27 of 40 histories |
 
 The first sweep of 1,500 histories found no fault in reuse, and [an older one](bugs/late-warm-copy-ends-the-clean-recheck.md). By hand, on real processes: a chain from a recording was reused until one record changed, and a run that waited got its echo though the leader was killed meanwhile.
-No test restores a backup or upgrades from 0.8.0 while commits reuse verdicts. `ReuseTest` has the lost basis and the verdict with no reads that those would bring.
+A cluster that was restored from a backup, and had no worker, gave a new version its verdicts and its failure.
+No test restores under running workers, or upgrades from 0.8.0, while commits reuse verdicts. `ReuseTest` has the lost basis and the verdict with no reads that those would bring.
 
 ## Measured
 
