@@ -40,6 +40,9 @@ Each had shown once among 400 drawn compounds, on one release, and we took them 
 Four of the seventy still differ, on every release. With a NaN, Flink keeps the row under `x > 1 OR x <= 1` and `x > 1 OR x < 1`, and drops it under `x > 1.5 AND x <> 7.5`, and under `NOT f` where an earlier step computed `f`. A fifth is the sign of `-0.0 + 0e0`.
 Following those means having Flink's whole planner. Stopping on every NaN that meets a comparison would leave right jobs with `a / b > 1` without a verdict, since trials draw zeros. So the manual states them as a limit.
 
+With these changes, seed 1 of the comparison agrees on 1.20, 2.2 and 2.3. On 2.1 it drew one compound that differs: a `CONCAT_WS` of an `RPAD` that cuts an emoji in two.
+The two texts print alike, so they differ in what stands for the half letter. It was not traced, and may not be particular to 2.1.
+
 ## Scripts against their own text, in 0.8.0
 
 - All 300 scripts that `OwnQueryIT` draws with `-Dscripts=300` passed, 75 on each planner, in two trials of 600 events. They cover arithmetic and casts on drawn types, and no joins or windows.
