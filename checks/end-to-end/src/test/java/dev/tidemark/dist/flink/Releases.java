@@ -105,6 +105,28 @@ public final class Releases {
         "if (row.amount " + amount + ") throw new IllegalStateException(); sum.amount +=");
   }
 
+  /** A job with a public record, and a step that may use it. */
+  private static Map<String, String> withRecord(String step) {
+    return Map.of(
+        "public enum Kind",
+        "public record Note(long amount) {} public static class Box { public Note note; } public enum Kind",
+        "/*before*/",
+        step,
+        "Tally.class, Long.class",
+        "Box.class, Long.class",
+        "put(new Tally()",
+        "put(new Box()");
+  }
+
+  /** A main method that calls other code by reflection, and wraps what that throws. */
+  private static Map<String, String> launching(String code) {
+    return Map.of(
+        "public enum Kind",
+        "public static void job() throws Exception { " + code + " } public enum Kind",
+        "/*before*/",
+        "try { ReleasedJob.class.getMethod(\"job\").invoke(null); } catch (Exception e) { throw new RuntimeException(e); }");
+  }
+
   private static Map<String, String> byCard(String constant) {
     return Map.of(
         "events.keyBy(row -> row.key), ", "events.keyBy(Card::of), ",
@@ -126,6 +148,15 @@ public final class Releases {
               Map.of(
                   "Topics.read(flink, \"events\", false)",
                   "Topics.read(flink, \"events\", \"earliest\", Topics.watermarks(false).withTimestampAssigner((row, none) -> row.time - 60_000))")),
+          Map.entry("unused-record", withRecord("")),
+          Map.entry("record-in-state", withRecord(WITH_MAP)),
+          Map.entry(
+              "record-in-field",
+              withRecord(
+                  "events = events.union(events.map(row -> new Box()).filter(box -> false).map(box -> new Row()));")),
+          Map.entry("launched", launching("throw new IllegalStateException(\"No desk.\");")),
+          Map.entry(
+              "launched-sql", launching("Class.forName(\"org.apache.flink.table.api.Table\");")),
           Map.entry("clocked", Map.of("/*before*/", CLOCKED)),
           Map.entry("by-card", byCard("")),
           Map.entry("by-wider-card", byCard("ACCOUNT,")),

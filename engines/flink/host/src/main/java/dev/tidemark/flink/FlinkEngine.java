@@ -173,7 +173,7 @@ final class FlinkEngine implements Engine {
   }
 
   private void reportReleases(Hazards hazards) {
-    versions.own().own().release().report(spec.assume(), hazards);
+    versions.own().own().release().report(spec.assume(), trial.records().areInState(), hazards);
     PipelineSpec.Release previous = spec.pipeline().previous();
     if (previous != null && previous.flinkVersion() != null) {
       versions().get(0).own().release().reportAsPrevious(previous.flinkVersion(), hazards);

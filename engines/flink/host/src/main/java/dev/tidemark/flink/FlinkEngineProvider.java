@@ -11,6 +11,7 @@ import dev.tidemark.flink.sketch.Sketcher;
 import dev.tidemark.flink.state.AbandonedState;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
+import dev.tidemark.flink.state.JavaRecords;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
 import dev.tidemark.flink.task.GuardAggregates;
@@ -101,6 +102,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new LostWatermarks(spec),
             new Expiries(spec),
             new AbandonedState(spec),
+            new JavaRecords(),
             new EventTimers(spec.contract()),
             new WatermarkGroups(),
             new GuardAggregates(),

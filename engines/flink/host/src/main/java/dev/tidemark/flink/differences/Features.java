@@ -2,6 +2,7 @@ package dev.tidemark.flink.differences;
 
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.TableInternals;
+import dev.tidemark.flink.state.JavaRecords;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
@@ -53,8 +54,16 @@ public record Features(
 
   boolean passesRecords() {
     return steps.stream()
-        .map(Transformation::getOutputType)
-        .anyMatch(type -> type != null && type.getTypeClass().isRecord());
+            .map(Transformation::getOutputType)
+            .anyMatch(type -> type != null && type.getTypeClass().isRecord())
+        || graph.getStreamNodes().stream().anyMatch(Features::serializesRecords);
+  }
+
+  /** A side output has its serializer only where it is read. */
+  private static boolean serializesRecords(StreamNode node) {
+    return JavaRecords.areIn(node.getTypeSerializerOut())
+        || JavaRecords.areIn(node.getStateKeySerializer())
+        || Stream.of(node.getTypeSerializersIn()).anyMatch(JavaRecords::areIn);
   }
 
   boolean commitsAtTheEnd() {

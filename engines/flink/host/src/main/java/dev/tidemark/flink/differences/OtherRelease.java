@@ -6,6 +6,8 @@ import dev.tidemark.spec.Assumption;
 import dev.tidemark.verdict.GapKind;
 import dev.tidemark.verdict.Subject;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +24,8 @@ public final class OtherRelease {
   private final boolean hasSql;
   private final List<Difference> differences;
 
+  private final boolean differsOnRecords;
+
   /** The host's bugs that the job can meet, and that production may have too. */
   private final List<Difference> shared;
 
@@ -36,6 +40,7 @@ public final class OtherRelease {
     List<Difference> apart = deployed == null ? List.of() : between(deployed, host);
     Patch running = Patch.first(host);
     differences = apart.stream().filter(each -> each.bearsOn(job)).toList();
+    differsOnRecords = apart.contains(Difference.FLINK_32380);
     // A script's author did not write the operators, and would not think of blaming them.
     shared =
         Stream.of(Difference.values())
@@ -71,7 +76,12 @@ public final class OtherRelease {
     }
   }
 
-  public void report(Assume assume, Hazards hazards) {
+  /** Whether it matters that state holds a Java record, which only a running job shows. */
+  public boolean differsOnRecords() {
+    return differsOnRecords;
+  }
+
+  public void report(Assume assume, boolean recordsInState, Hazards hazards) {
     if (!host.equals(deployed)) {
       hazards.trusted(
           "%s acts as %s".formatted(deployed == null ? "your Flink" : "Flink " + deployed, host),
@@ -89,7 +99,11 @@ public final class OtherRelease {
           "The job is deployed on Flink %s, and Flink %s planned its SQL."
               .formatted(deployed, host));
     }
-    for (Difference each : differences) {
+    Set<Difference> met = new TreeSet<>(differences);
+    if (differsOnRecords && recordsInState) {
+      met.add(Difference.FLINK_32380);
+    }
+    for (Difference each : met) {
       String key = each.toString();
       if (each.isMendedIn(Patch.first(host))) {
         hazards.notModelled(

@@ -169,7 +169,7 @@ final class Capture {
           .getMethod("main", String[].class)
           .invoke(null, (Object) arguments(pipeline, consumer));
     } catch (InvocationTargetException | ExceptionInInitializerError e) {
-      thrown = e.getCause();
+      thrown = behindLaunchers(e.getCause());
     } catch (ReflectiveOperationException | NullPointerException e) {
       throw blockers.fatal(
           "The jars have no public class %s with a public static main method. Set pipeline.entry-point to the job's main class."
@@ -179,6 +179,19 @@ final class Capture {
     } finally {
       Context.remove();
       Submission.reset();
+    }
+    return thrown;
+  }
+
+  /** A launcher calls the job's own main method by reflection, and may wrap what that throws. */
+  private static @Nullable Throwable behindLaunchers(@Nullable Throwable thrown) {
+    for (Throwable each : ExceptionUtils.getThrowableList(thrown)) {
+      if (each instanceof InvocationTargetException && each.getCause() != null) {
+        thrown = each.getCause();
+      } else if (TableInternals.owns(each)) {
+        // The planner's own words say more than those of what it has called.
+        break;
+      }
     }
     return thrown;
   }
@@ -255,10 +268,10 @@ final class Capture {
     if (thrown instanceof OutOfMemoryError || thrown instanceof EngineFailure) {
       throw (Error) thrown;
     }
-    if (thrown instanceof LinkageError
+    if ((thrown instanceof LinkageError || thrown instanceof ClassNotFoundException)
         && !TableInternals.PRESENT
         && thrown.toString().matches("(?s).*flink[./]table.*")) {
-      return "The job uses the classes of Flink's Table API, but no class in its entry point's package names a TableEnvironment, so it was not given them. Name one there.";
+      return "The job uses the classes of Flink's Table API, but no class in its entry point's package names a TableEnvironment, so it was not given them. If the entry point is a launcher, set pipeline.entry-point to the job's own main class. Otherwise name one there.";
     }
     if (thrown instanceof LinkageError unlinked) {
       return Linking.advice(unlinked);

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.StreamSupport;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.state.OperatorStateBackend;
 
 /** Shows a task's operator and broadcast state to a {@link SerializerProbe} at each snapshot. */
@@ -16,6 +18,12 @@ public final class OperatorStateChecks {
 
   private final List<OperatorStateBackend> backends = new ArrayList<>();
   private final Map<Place, Optional<SerializerProbe>> probes = new HashMap<>();
+
+  private final Consumer<TypeSerializer<?>> onNewState;
+
+  public OperatorStateChecks(Consumer<TypeSerializer<?>> onNewState) {
+    this.onNewState = onNewState;
+  }
 
   void add(OperatorStateBackend backend) {
     backends.add(backend);
@@ -31,7 +39,8 @@ public final class OperatorStateChecks {
     }
   }
 
-  private static Optional<SerializerProbe> probeOf(OperatorStates.Part part) {
+  private Optional<SerializerProbe> probeOf(OperatorStates.Part part) {
+    onNewState.accept(part.serializer());
     return Optional.ofNullable(
         SerializerProbe.of(part.state(), part.serializer(), SerializerProbe.Written.LATER));
   }

@@ -66,7 +66,7 @@ final class SerializerParts {
   }
 
   /** The objects in its fields, but for those that the JDK's classes declare. */
-  private static List<Object> fieldsOf(Object owner) {
+  static List<Object> fieldsOf(Object owner) {
     List<@Nullable Object> values = new ArrayList<>();
     for (Class<?> type = owner.getClass();
         !type.getModule().isNamed();

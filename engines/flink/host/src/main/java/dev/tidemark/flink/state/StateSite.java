@@ -5,6 +5,7 @@ import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.flink.lineage.Tracing;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.TaskHost;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.runtime.jobgraph.OperatorID;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,9 @@ public interface StateSite {
   Expiries expiries();
 
   AbandonedState abandonedState();
+
+  /** The job keeps state that this serializer writes. */
+  void keeps(TypeSerializer<?> serializer);
 
   EventTimers eventTimers();
 

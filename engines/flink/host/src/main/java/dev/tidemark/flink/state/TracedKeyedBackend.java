@@ -154,6 +154,7 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
     if (state == null) {
       site.abandonedState().opened(site.host().consumer(), owner.id(), descriptor.getName());
       descriptor.initializeSerializerUnlessSet(executionConfig);
+      site.keeps(descriptor.getSerializer());
       String inSpec = TableInternals.owns(keys) ? Expiries.OF_TABLES : descriptor.getName();
       if (descriptor.getTtlConfig().isEnabled()) {
         lifetimesByState.put(

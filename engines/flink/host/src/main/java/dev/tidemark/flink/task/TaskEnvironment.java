@@ -29,6 +29,7 @@ import org.apache.flink.api.common.JobInfoImpl;
 import org.apache.flink.api.common.TaskInfo;
 import org.apache.flink.api.common.TaskInfoImpl;
 import org.apache.flink.api.common.operators.MailboxExecutor;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.configuration.Configuration;
 import org.apache.flink.runtime.accumulators.AccumulatorRegistry;
 import org.apache.flink.runtime.checkpoint.CheckpointException;
@@ -68,11 +69,12 @@ final class TaskEnvironment extends AbsentCluster
   private final AccumulatorRegistry accumulators;
   private final ExecutionConfig executionConfig;
   private final Map<OperatorID, OperatorWatermark> watermarks = new HashMap<>();
-  private final OperatorStateChecks operatorStateChecks = new OperatorStateChecks();
+  private final OperatorStateChecks operatorStateChecks = new OperatorStateChecks(this::keeps);
   private final List<LookupService> services = new ArrayList<>();
   private final List<ClockTimers> clockTimers = new ArrayList<>();
   private final AsynchronousState asynchronousState;
   private final boolean endless;
+  private final boolean recordsMatter;
   private @Nullable MailboxExecutor mailbox;
   private @Nullable Throwable failure;
   private @Nullable Runnable beforeOpening;
@@ -90,6 +92,7 @@ final class TaskEnvironment extends AbsentCluster
     this.network = network;
     graph = job.graph();
     endless = job.isEndless();
+    recordsMatter = job.own().release().differsOnRecords();
     asynchronousState =
         new AsynchronousState(
             trial.seed() + Objects.hash(host.stage(), host.subtask(), host.attempt()),
@@ -147,6 +150,13 @@ final class TaskEnvironment extends AbsentCluster
   @Override
   public AbandonedState abandonedState() {
     return trial.abandonedState();
+  }
+
+  @Override
+  public void keeps(TypeSerializer<?> serializer) {
+    if (recordsMatter) {
+      trial.records().stateOpened(serializer);
+    }
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.state.AbandonedState;
 import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
+import dev.tidemark.flink.state.JavaRecords;
 import dev.tidemark.flink.state.LostWatermarks;
 import java.util.List;
 
@@ -22,6 +23,7 @@ public record Trial(
     LostWatermarks lostWatermarks,
     Expiries expiries,
     AbandonedState abandonedState,
+    JavaRecords records,
     EventTimers eventTimers,
     WatermarkGroups watermarkGroups,
     GuardAggregates guardAggregates,
