@@ -7,6 +7,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [Another Flink runs than the team's](another-flink-runs-than-the-teams.md)
 - [A Java record inside another type, or in state, passed for Flink 1.18](nested-record-passes.md)
 - [A launcher hid why the main method failed](launcher-hides-cause.md)
+- [Another job's SQL in the jar refused a job on the team's own Flink](unused-sql-class-refuses.md)
 - [A hint at the end of a statement was dropped](last-hint-is-dropped.md)
 - [A draft took tables for logs, and replaced JDBC sinks](draft-ignores-what-connectors-know.md)
 - [A right job fails if it relies on each key's life cycle](keys-have-no-life-cycle.md)

@@ -56,10 +56,15 @@ final class FlinkReleases {
         best = best.size() == 1 ? best : fitting(classes.ofConnectors(), usesTables);
         return classPath(best.get(0), usesTables);
       }
-      List<Path> host = classPath(nearest(wanted), usesTables);
       if (jars.size() < own.size()) {
-        return new TeamsFlink(wanted, own.subList(jars.size(), own.size())).under(host, usesTables);
+        TeamsFlink teams = new TeamsFlink(wanted, own.subList(jars.size(), own.size()));
+        // A missing planner refuses the job, so another job's class in the same jar must not count.
+        usesTables =
+            usesTables
+                && (pipeline.isScript() || teams.hasPlanner() || classes.reachTableEnvironment());
+        return teams.under(classPath(nearest(wanted), usesTables), usesTables);
       }
+      List<Path> host = classPath(nearest(wanted), usesTables);
       String minor = wanted.replaceFirst("^(\\d+\\.\\d+).*", "$1");
       if (minor.matches("2\\.([4-9]|\\d\\d+)")) {
         return replaced(host, jarsIn(hosts.resolve(NEWEST)));

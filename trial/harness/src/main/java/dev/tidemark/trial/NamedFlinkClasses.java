@@ -117,7 +117,16 @@ final class NamedFlinkClasses implements AutoCloseable {
    */
   boolean nameTableEnvironment() throws IOException {
     String own = ownFolder(entryPoint);
-    return inEach(name -> name.startsWith(own)).stream()
+    return needTables(inEach(name -> name.startsWith(own)));
+  }
+
+  /** The same, of only the code that the main method can reach. */
+  boolean reachTableEnvironment() throws IOException {
+    return needTables(reached());
+  }
+
+  private static boolean needTables(Set<String> named) {
+    return named.stream()
         .anyMatch(
             name ->
                 name.matches(

@@ -27,13 +27,11 @@ record TeamsFlink(String wanted, List<Path> jars) {
   List<Path> under(List<Path> host, boolean usesTables) throws IOException {
     List<Path> all = new ArrayList<>(named(host, "(tidemark|slf4j)-.*"));
     String version = null;
-    boolean plans = false;
     for (Path jar : jars) {
       try (ZipFile zip = new ZipFile(jar.toFile())) {
         if (isWanted(zip, usesTables)) {
           all.add(jar);
           fetchResources(zip);
-          plans |= zip.getEntry(PLANNER) != null;
           version = version == null && zip.getEntry(VERSION) != null ? versionIn(zip) : version;
         }
       }
@@ -46,12 +44,23 @@ record TeamsFlink(String wanted, List<Path> jars) {
           "pipeline.flink-version is %s, but pipeline.flink-jars has Flink %s."
               .formatted(wanted, version));
     }
-    if (usesTables && !plans) {
+    if (usesTables && !hasPlanner()) {
       throw new BadInputException(
           "The job uses SQL, and pipeline.flink-jars has no planner. Add flink-table-planner_2.12, which is in Flink's folder opt.");
     }
     all.addAll(named(host, "flink-shaded-.*|(?!flink-|tidemark-|slf4j-).*"));
     return all;
+  }
+
+  boolean hasPlanner() throws IOException {
+    for (Path jar : jars) {
+      try (ZipFile zip = new ZipFile(jar.toFile())) {
+        if (zip.getEntry(PLANNER) != null && isWanted(zip, true)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Flink's lib folder also has Log4j, and a loader that would unpack the planner to a disk. */

@@ -271,7 +271,7 @@ final class Capture {
     if ((thrown instanceof LinkageError || thrown instanceof ClassNotFoundException)
         && !TableInternals.PRESENT
         && thrown.toString().matches("(?s).*flink[./]table.*")) {
-      return "The job uses the classes of Flink's Table API, but no class in its entry point's package names a TableEnvironment, so it was not given them. If the entry point is a launcher, set pipeline.entry-point to the job's own main class. Otherwise name one there.";
+      return "The job uses the classes of Flink's Table API, but no class in its entry point's package names a TableEnvironment, so it was not given them. If the entry point is a launcher, set pipeline.entry-point to the job's own main class. Otherwise name one there. If the spec has pipeline.flink-jars, they need the planner.";
     }
     if (thrown instanceof LinkageError unlinked) {
       return Linking.advice(unlinked);
