@@ -21,6 +21,20 @@ The twin must pass as it is. But a trial runs each piece of work whole, so letti
 So an executor with one thread is let off, unless the work and the task use one field of the function while work is pending. No lock excuses that, as with [statics](one-rule-for-statics.md). Several threads and timers always need the line.
 An object that is passed to the work, and that the task goes on using, is not watched. The delay shows it if the task changes the object first. A finer race is a limit, and each pass says so.
 
+## A run owes the moment
+
+At 300 events, a sink that waits for one of its two threads passed all of eight seeds. The manual said to use more events, which is no fix.
+Now each executor has up to three targets. Each is owed only once its risk has been seen, so a task that waits for every piece at once owes nothing.
+
+| Seen in some trial | Then some trial must have |
+|---|---|
+| Its work outlasts a step of the task | Work pending as a barrier comes |
+| It has work beside another executor | Both pending at a barrier, or a wait for the latest would look like a wait for both |
+| A snapshot leaves its work pending | A crash that drops such work after the checkpoint is complete |
+
+The first alone would not do: work can be pending at a barrier with no crash after it. An executor is known across trials by the class that uses it and the order of first use.
+Of three executors, not every pair need meet. Work that `open` hands on owes nothing, since a restore does it again.
+
 ## A driver that never returned
 
 MySQL's driver 5.1 hands an endless clean-up loop to an executor as it loads. Run in place, that hung the trial, since only the job's own work was kept from waiting.

@@ -3,8 +3,12 @@ package dev.tidemark.sinks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Target;
+import dev.tidemark.verdict.Verdict;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SinkThreadIT {
@@ -41,6 +45,34 @@ class SinkThreadIT {
       assertThat(job.verdicts(SEEDS))
           .anyMatch(verdict -> verdict.outcome() == Outcome.FAIL && Job.has(verdict, "lost"));
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "latest"})
+  void thinTrafficDoesNotLetItPass(String how) {
+    try (Job job = open("two-threads", how, "assume.harmless-pools=[]")) {
+      List<Verdict> verdicts = job.verdicts(SEEDS).toList();
+      if (verdicts.stream().noneMatch(verdict -> verdict.outcome() == Outcome.FAIL)) {
+        assertThat(missed(verdicts)).anyMatch(target -> target.what().contains("executor"));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"two-threads, both", "threaded, waits"})
+  void oneThatWaitsOwesNothingWithOrdinaryTraffic(String sink, String how) {
+    try (Job job = open(sink, how, "workload.events=4000")) {
+      List<Verdict> verdicts = job.verdicts(SEEDS).toList();
+      assertThat(verdicts).allSatisfy(Job::assertPass);
+      assertThat(missed(verdicts)).noneMatch(target -> target.what().contains("executor"));
+    }
+  }
+
+  private static List<Target> missed(List<Verdict> verdicts) {
+    return Target.together(verdicts.stream().flatMap(each -> each.targets().stream()).toList())
+        .stream()
+        .filter(target -> !target.met())
+        .toList();
   }
 
   @Test

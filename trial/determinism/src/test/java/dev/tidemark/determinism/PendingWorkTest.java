@@ -2,6 +2,7 @@ package dev.tidemark.determinism;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.determinism.pools.Exposure;
 import dev.tidemark.determinism.pools.PendingWork;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -158,6 +159,14 @@ class PendingWorkTest {
               public int draw(int bound) {
                 return bound - 1;
               }
+
+              @Override
+              public boolean isAtABarrier() {
+                return false;
+              }
+
+              @Override
+              public void exposed(Exposure executor, Exposure.Event event) {}
             });
     try {
       Object job = loader.loadClass("com.example.Job").getConstructor().newInstance();

@@ -35,6 +35,7 @@ public enum GapKind {
   UPGRADE(Effect.BARS, "faults.exclude: [upgrade]"),
   LAST_RESTART(Effect.BARS, "assume.resubmitted-after-failure"),
   UNNAMED_DEPLOYMENT(Effect.BARS, "a name in tidemark.guard.timeline"),
+  PENDING_WORK(Effect.BARS, "more workload.events, or the class in assume.harmless-pools"),
 
   // What the spec leaves out in so many words.
   COPIED_CONTRACT(Effect.STATED, "the marks that confirm took off"),

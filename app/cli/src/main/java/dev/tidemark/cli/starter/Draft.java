@@ -49,6 +49,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Pattern.compile("was emitted twice in one firing|was not emitted when its window fired");
   private static final String THROWS =
       "The job keeps throwing. If production has no such records, describe their fields or write a generator. ";
+  private static final String HAZARD = "bears on the job's results and is not simulated";
   private static final String SMALL = "workload.events=4000";
   private static final String CONFIRMED = "assume.unconfirmed-draft=true";
 
@@ -73,25 +74,47 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
     do {
       first = of(forms.get(0), ignored, job, survey, slot);
     } while (first.obstacle.filter(why -> ignoresMore(why, ignored)).isPresent());
-    if (first.obstacle.isEmpty() || first.obstacle.get().startsWith(THROWS) || forms.size() == 1) {
+    boolean comparesSamples = forms.get(0) == StarterSpec.Form.COMPARE && !job.samples.isEmpty();
+    if (first.stands(comparesSamples) || forms.size() == 1) {
       return first;
     }
     Draft other = of(forms.subList(1, forms.size()), job, survey, slot);
     if (other.obstacle.isPresent()) {
       return first;
     }
+    String why = first.obstacle.orElseThrow();
+    if (forms.get(0) == StarterSpec.Form.STAGES) {
+      return other.insteadOfStages(why);
+    }
     // A draft of stages with no window says itself what it leaves out.
-    return forms.get(0) == StarterSpec.Form.STAGES
-        ? other.insteadOfStages(first.obstacle.get())
-        : other;
+    return StarterStages.fits(survey.job()) ? other.insteadOfComparing(why) : other;
+  }
+
+  /**
+   * Whether no other form need be tried. Stages would need the same cure for a hazard as a
+   * comparison of samples does, and would then not find lost state.
+   */
+  boolean stands(boolean comparesSamples) {
+    return obstacle
+        .map(why -> why.startsWith(THROWS) || (comparesSamples && why.contains(HAZARD)))
+        .orElse(true);
+  }
+
+  Draft insteadOfComparing(String why) {
+    return marked(
+        "stages:", "a comparison", "lost state, since a comparison got no verdict: " + why);
   }
 
   private Draft insteadOfStages(String why) {
     String what = "windows and late events, since a draft of stages got no verdict: " + why;
+    return marked("compare: fault-free", "stages", what);
+  }
+
+  private Draft marked(String line, String replaced, String what) {
     return new Draft(
         yaml.replaceFirst(
-            "(?m)^(  compare: fault-free +# )",
-            "$1" + DraftMark.BY_HAND + ": in place of stages, "),
+            "(?m)^(  " + line + " +# )",
+            "$1" + DraftMark.BY_HAND + ": in place of " + replaced + ", "),
         Stream.concat(leftOut.stream(), Stream.of(what)).toList(),
         hazards,
         obstacle);

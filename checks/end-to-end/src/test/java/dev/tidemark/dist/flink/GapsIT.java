@@ -197,6 +197,12 @@ class GapsIT {
               WINDOW,
               List.of(PLAIN, "unnamed=true", "workload.too-late=0.000001"),
               "pipeline.configuration={tidemark.guard.timeline: first, tidemark.guard.drop-late: true}");
+      case PENDING_WORK ->
+          lifts(
+              "no work pending at any barrier",
+              WINDOW,
+              List.of("then=hand-off"),
+              "assume.harmless-pools=[HandOff]");
       default -> throw new AssertionError(kind + " needs a case here");
     }
   }

@@ -152,6 +152,7 @@ final class FlinkEngine implements Engine {
               versions().get(newer - 1).guards().all(), versions().get(newer).guards().all())
           .forEach(hazards::untested);
     }
+    trial.executors().report(hazards);
     trial.expiries().report(hazards);
     PipelineSpec pipeline = spec.pipeline();
     AgreedTables.gapsInPlan(

@@ -14,6 +14,7 @@ import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.JavaRecords;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.task.ExecutorTargets;
 import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
@@ -100,6 +101,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             bindings,
             new Doubts(spec.contract().basis() != Contract.Basis.FAULT_FREE),
             new LostWatermarks(spec),
+            new ExecutorTargets(spec),
             new Expiries(spec),
             new AbandonedState(spec),
             new JavaRecords(),

@@ -63,7 +63,7 @@ public final class HandOffs implements Pools.Later, HolderUses.Listener {
     } else {
       untested.putIfAbsent(method, "hands work to a pool of several threads");
     }
-    task.add(work);
+    task.add(work, method);
     return true;
   }
 

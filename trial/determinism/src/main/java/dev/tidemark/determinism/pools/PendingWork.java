@@ -2,11 +2,14 @@ package dev.tidemark.determinism.pools;
 
 import dev.tidemark.determinism.hooks.HolderUses;
 import dev.tidemark.determinism.hooks.HolderUses.Use;
+import dev.tidemark.determinism.pools.Exposure.Event;
 import dev.tidemark.determinism.runtime.Pools;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -29,13 +32,20 @@ public final class PendingWork {
 
     /** A number below the bound, from the seed. */
     int draw(int bound);
+
+    /** Whether the task is taking a checkpoint right now. */
+    boolean isAtABarrier();
+
+    /** Is told of each event once for each executor. */
+    void exposed(Exposure executor, Event event);
   }
 
   /**
    * @param queue the pool, if the work lies in its queue. The job then sees it there, and can take
    *     it out, as {@code shutdownNow} does
+   * @param number how much work the task had handed on before
    */
-  private record Entry(Pools.Work work, @Nullable ThreadPoolExecutor queue) {}
+  private record Entry(Pools.Work work, @Nullable ThreadPoolExecutor queue, long number) {}
 
   private record FieldUse(@Nullable Object owner, String field, Use use) {
     boolean repeats(FieldUse other) {
@@ -58,6 +68,9 @@ public final class PendingWork {
 
     boolean awaitsStep;
 
+    /** Null until it gets work after the task has opened, since a restore opens the task again. */
+    @Nullable Exposure exposure;
+
     /** Whether another executor has had work since this one last had none. */
     boolean overlaps;
 
@@ -72,6 +85,14 @@ public final class PendingWork {
   private final List<Pools.Work> running = new ArrayList<>();
   private boolean hasSlept;
   private boolean closes;
+  private boolean isOpen;
+  private long handedOn;
+
+  /** By each checkpoint that left work pending, how much had been handed on before it. */
+  private final NavigableMap<Long, Long> handedOnBefore = new TreeMap<>();
+
+  /** Work with a lower number was handed on before a checkpoint that is complete. */
+  private long checkpointed;
 
   /** The executor that goes on while the task waits. */
   private @Nullable Lane favoured;
@@ -120,7 +141,7 @@ public final class PendingWork {
             <= 1;
   }
 
-  void add(Pools.Work work) {
+  void add(Pools.Work work, String method) {
     // A job may make an executor for each batch, so those that have finished are forgotten.
     lanes.removeIf(
         lane ->
@@ -133,11 +154,82 @@ public final class PendingWork {
         other.overlaps = true;
       }
     }
-    entries.add(new Entry(work, enqueue(work)));
+    if (isOpen && own.exposure == null) {
+      own.exposure = exposureOf(method.substring(0, Math.max(0, method.lastIndexOf('.'))));
+    }
+    entries.add(new Entry(work, enqueue(work), handedOn++));
     announce();
     hasSlept = false;
     favoured = null;
     askForAStep(own);
+  }
+
+  /** Executors that are made for one batch, and shut down, all count as the first. */
+  private Exposure exposureOf(String owner) {
+    long before =
+        lanes.stream()
+            .filter(lane -> lane.exposure != null && lane.exposure.owner.equals(owner))
+            .filter(lane -> !(lane.pool instanceof ThreadPoolExecutor pool && pool.isShutdown()))
+            .count();
+    return new Exposure(owner, (int) before + 1);
+  }
+
+  private void noteOfPending(Event event, Event besideAnother) {
+    List<Lane> pending =
+        lanes.stream().filter(lane -> lane.exposure != null && hasWork(lane)).toList();
+    for (Lane lane : pending) {
+      note(lane, event);
+      if (pending.size() > 1) {
+        note(lane, besideAnother);
+      }
+    }
+  }
+
+  private void note(Lane lane, Event event) {
+    if (lane.exposure != null) {
+      lane.exposure.note(event, task);
+    }
+  }
+
+  /** The task's code has returned. Its first step is the one in which it opens. */
+  public void stepEnds() {
+    isOpen = true;
+    if (!isEmpty()) {
+      noteOfPending(Event.OUTLASTS_A_STEP, Event.PENDING_BESIDE_ANOTHER);
+    }
+  }
+
+  /** The task has taken its snapshot, so it has not waited for what is pending now. */
+  public void snapshotTaken(long checkpoint) {
+    if (!isEmpty()) {
+      noteOfPending(Event.PENDING_AT_A_BARRIER, Event.PENDING_AT_A_BARRIER_BESIDE_ANOTHER);
+      noteOfPending(Event.LEFT_BY_A_SNAPSHOT, Event.LEFT_BY_A_SNAPSHOT);
+      handedOnBefore.put(checkpoint, handedOn);
+    }
+  }
+
+  public void checkpointCompleted(long checkpoint) {
+    var complete = handedOnBefore.headMap(checkpoint, true);
+    if (!complete.isEmpty()) {
+      checkpointed = complete.lastEntry().getValue();
+      complete.clear();
+    }
+  }
+
+  /** The engine finds that out from the stack, so it is asked only while the answer matters. */
+  private void noteAWaitAtABarrier() {
+    boolean matters =
+        lanes.stream()
+            .anyMatch(
+                lane ->
+                    lane.exposure != null
+                        && !lane.exposure.has(
+                            lanes.size() > 1
+                                ? Event.PENDING_AT_A_BARRIER_BESIDE_ANOTHER
+                                : Event.PENDING_AT_A_BARRIER));
+    if (matters && task.isAtABarrier()) {
+      noteOfPending(Event.PENDING_AT_A_BARRIER, Event.PENDING_AT_A_BARRIER_BESIDE_ANOTHER);
+    }
   }
 
   private Lane laneOf(@Nullable Executor pool) {
@@ -258,7 +350,11 @@ public final class PendingWork {
   /** The task has died. A pool in a static field may outlive it. */
   public void drop() {
     while (!entries.isEmpty()) {
-      takeFromQueue(entries.remove());
+      Entry entry = entries.remove();
+      takeFromQueue(entry);
+      if (entry.number < checkpointed) {
+        note(laneOf(entry.work.pool), Event.LOST_AFTER_ITS_CHECKPOINT);
+      }
     }
   }
 
@@ -266,6 +362,7 @@ public final class PendingWork {
     for (var all = entries.iterator(); all.hasNext(); ) {
       Entry entry = all.next();
       if (wanted.test(entry) && !isBusy(entry.work.pool)) {
+        noteAWaitAtABarrier();
         all.remove();
         run(entry);
         return true;

@@ -44,6 +44,7 @@ final class TimeSteps {
       case "expiring" -> rows.keyBy(row -> row.key).map(new Expiring(millis));
       case "latest" -> rows.keyBy(row -> row.key).reduce((older, newer) -> newer);
       case "slots" -> rows.transform("slots", rows.getType(), new Slots(millis));
+      case "hand-off" -> rows.map(new HandOff());
       default -> rows;
     };
   }

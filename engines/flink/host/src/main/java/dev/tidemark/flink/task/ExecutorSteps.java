@@ -1,5 +1,6 @@
 package dev.tidemark.flink.task;
 
+import dev.tidemark.determinism.pools.Exposure;
 import dev.tidemark.determinism.pools.PendingWork;
 import dev.tidemark.flink.lineage.Register;
 import dev.tidemark.sim.spi.TaskHost;
@@ -18,16 +19,18 @@ final class ExecutorSteps implements PendingWork.Task {
   final PendingWork pending = new PendingWork(this);
 
   private final TaskHost host;
+  private final ExecutorTargets targets;
   private final Register register;
   private final SimulatedTimers.Caller caller;
   private final SplittableRandom random;
 
-  ExecutorSteps(TaskHost host, long seed, Register register, SimulatedTimers.Caller caller) {
+  ExecutorSteps(TaskHost host, Trial trial, Register register, SimulatedTimers.Caller caller) {
     this.host = host;
+    targets = trial.executors();
     this.register = register;
     this.caller = caller;
     long task = ((long) host.restarts() << 32) + (host.stage() << 16) + host.subtask();
-    random = new SplittableRandom(new SplittableRandom(seed ^ STREAM).nextLong() + task);
+    random = new SplittableRandom(new SplittableRandom(trial.seed() ^ STREAM).nextLong() + task);
   }
 
   @Override
@@ -48,6 +51,23 @@ final class ExecutorSteps implements PendingWork.Task {
   @Override
   public int draw(int bound) {
     return random.nextInt(bound);
+  }
+
+  /** Flink has no hook before a barrier's flush, so this looks for the method that does both. */
+  @Override
+  public boolean isAtABarrier() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.anyMatch(ExecutorSteps::takesACheckpoint));
+  }
+
+  private static boolean takesACheckpoint(StackWalker.StackFrame frame) {
+    return frame.getClassName().endsWith(".SubtaskCheckpointCoordinatorImpl")
+        && frame.getMethodName().equals("checkpointState");
+  }
+
+  @Override
+  public void exposed(Exposure executor, Exposure.Event event) {
+    targets.note(executor, event);
   }
 
   /** A trial ends with its last checkpoint, but in production the executors would go on. */

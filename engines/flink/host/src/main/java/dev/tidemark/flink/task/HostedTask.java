@@ -85,7 +85,7 @@ public final class HostedTask implements SimTask {
     running.onWatermarkRead(trial.eventTimers()::aWatermarkIsRead);
     tapped = new TappedOperators(host, job);
     register = new Register(running);
-    executors = new ExecutorSteps(host, trial.seed(), register, this::call);
+    executors = new ExecutorSteps(host, trial, register, this::call);
     running.handWorkTo(executors.pending);
     network = new TaskNetwork(running, stage, register);
     timers =
@@ -255,6 +255,7 @@ public final class HostedTask implements SimTask {
 
   @Override
   public void notifyComplete(long checkpoint) throws Exception {
+    executors.pending.checkpointCompleted(checkpoint);
     post(() -> started().notifyCheckpointCompleteAsync(checkpoint));
   }
 
@@ -277,6 +278,7 @@ public final class HostedTask implements SimTask {
         .ifPresentOrElse(
             snapshot -> {
               running.heldRows().barrierPassed();
+              executors.pending.snapshotTaken(snapshot.checkpoint());
               environment.operatorStateChecks().snapshotTaken();
               var watermarks = environment.watermarksToSave();
               List<InFlight> inFlight =
@@ -349,6 +351,9 @@ public final class HostedTask implements SimTask {
             runMailbox();
           }
           network.flush();
+          if (callDepth == 1) {
+            executors.pending.stepEnds();
+          }
         });
   }
 

@@ -21,6 +21,7 @@ public record Trial(
     List<Binding> bindings,
     Doubts doubts,
     LostWatermarks lostWatermarks,
+    ExecutorTargets executors,
     Expiries expiries,
     AbandonedState abandonedState,
     JavaRecords records,
