@@ -349,7 +349,8 @@ public final class Harness implements AutoCloseable {
                     (hosted, shown) -> judge(hosted, withDigits, seed, progress, shown))
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
-    return HostsBugs.review(scenes == null ? verdict : scenes.after(verdict, progress, recording));
+    verdict = scenes == null ? verdict : scenes.after(verdict, progress, recording);
+    return LostForms.namedIn(HostsBugs.review(verdict), reading.spec().contract());
   }
 
   /** Does ahead of time what the first trial would begin with. Empty unless that was cut short. */

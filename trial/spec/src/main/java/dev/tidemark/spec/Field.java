@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param min the least value, unscaled; for numbered strings, the least number
  * @param scale of {@code min} and {@code max}, also when the values are floating-point
- * @param pattern for numbered strings, their text with {@code #} in the number's place
+ * @param pattern for numbered strings, their text with {@code #} in the number's place, or that of
+ *     an {@link IdForm}
  * @param nulls whether some events have no value
  * @param usualMax if given, only a few values lie between it and {@code max}
  * @param alphabet for numbered strings, what some of them end in; null if they are only the pattern
@@ -149,6 +150,12 @@ public record Field(
         false,
         0,
         null);
+  }
+
+  /** The same, with strings of one form, of which a range has at most so many. */
+  Field inForm(IdForm form, long count) {
+    long last = draw == Draw.RANGE ? Math.min(count, form.room()) - 1 : max;
+    return new Field(name, type, draw, 0, last, 0, form.pattern(), List.of());
   }
 
   public Field named(String other) {

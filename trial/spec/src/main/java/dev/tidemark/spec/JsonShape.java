@@ -1,6 +1,7 @@
 package dev.tidemark.spec;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import java.math.BigDecimal;
 import java.time.DateTimeException;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
@@ -46,6 +47,31 @@ final class JsonShape {
           }
         });
     return members;
+  }
+
+  /**
+   * Strings that count a time near each record's event time are numbers, as Protobuf's JSON writes
+   * those. A copy keeps their quotes.
+   *
+   * @param time the path of the event time, or empty
+   */
+  static String typeOfStrings(List<JsonNode> records, String path, String time) {
+    int scale = 0;
+    for (JsonNode record : records) {
+      JsonNode value = record.at(pointerTo(path));
+      if (value.isTextual()) {
+        String text = value.asText();
+        if (time.isEmpty() || !RoughTimes.isNear(text, record.at(pointerTo(time)).asText())) {
+          return "string";
+        }
+        scale = Math.max(scale, new BigDecimal(text).scale());
+      }
+    }
+    return scale == 0 ? "long" : "decimal 0..1." + "0".repeat(scale);
+  }
+
+  private static String pointerTo(String path) {
+    return "/" + path.replace("~", "~0").replace("/", "~1").replace('.', '/');
   }
 
   private static void collect(String prefix, JsonNode object, Map<String, List<JsonNode>> values) {

@@ -8,8 +8,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The values of some fields of the samples that are keys or ids of one kind of thing. A copy
@@ -17,11 +19,17 @@ import java.util.regex.Pattern;
  */
 final class NameGroup {
   private static final Pattern NUMBERED = Pattern.compile("([^\\d#\\s]*)\\d+([^\\d#\\s]*)");
-  private static final Pattern UUID =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final Pattern PADDED = Pattern.compile("\\D*0\\d.*");
+  private static final Pattern UUID = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
   private final Field first;
   private final Map<String, Integer> places = new LinkedHashMap<>();
+
+  /** Null unless the copies keep the width of the values. */
+  private @Nullable IdForm form;
+
+  /** What to do about a form that the copies do not keep. */
+  private @Nullable String cure;
 
   NameGroup(Field first) {
     this.first = first;
@@ -44,22 +52,79 @@ final class NameGroup {
     return Objects.requireNonNull(places.get(value));
   }
 
+  private boolean isNumbered() {
+    return first.type().kind() == Type.Kind.TEXT
+        && first.draw() != Draw.UUID
+        && !values().stream().allMatch(UUID.asMatchPredicate());
+  }
+
+  /** Keeps the form of the values, if that has room for so many copies of them. */
+  void chooseForm(long needed) {
+    if (!isNumbered()) {
+      return;
+    }
+    Optional<IdForm> shared = IdForm.sharedBy(values(), needed);
+    form = shared.filter(each -> each.room() >= needed).orElse(null);
+    if (shared.isPresent() && form == null) {
+      cure =
+          "Their form has room for %d values, and a trial needs %d. Lower workload.events, or keep"
+              .formatted(shared.get().room(), needed);
+    } else if (form == null
+        && (sharedPattern().isEmpty() || values().stream().anyMatch(PADDED.asMatchPredicate()))) {
+      cure = "They share no form that has room for more. Keep";
+    }
+  }
+
+  /** A string has one number, so two patterns must not spell it. True if it gave its form up. */
+  boolean givesWayTo(Collection<String> patterns) {
+    if (form == null || patterns.stream().noneMatch(form::clashesWith)) {
+      return false;
+    }
+    form = null;
+    cure = "Their form overlaps that of another field. Keep";
+    return true;
+  }
+
+  /** Empty if its values are integers or UUIDs. */
+  Optional<String> chosenPattern() {
+    return isNumbered() ? Optional.of(form == null ? pattern() : form.pattern()) : Optional.empty();
+  }
+
+  /** Empty if the copies look like the values. */
+  Optional<String> lostForm(boolean asKey) {
+    return Optional.ofNullable(cure)
+        .map(
+            how ->
+                "The cause may be that the sample has '%s' as %s, and its copies as %s. %s the sample's values %s."
+                    .formatted(
+                        first.name(),
+                        values().get(0),
+                        pattern().replace("#", "7"),
+                        how,
+                        asKey ? "with 'keep-keys: true'" : "by taking the field out of 'ids'"));
+  }
+
   /** A member's description, with room for the values of all copies, spelled like the real ones. */
   Field describe(Field member, boolean asKey) {
     int keys = asKey ? (int) Field.OPEN_KEY_VALUES : 0;
     Field field;
     if (first.type().kind() != Type.Kind.TEXT) {
       field = FieldSyntax.described(member.name(), asKey ? "long" : "id", "", keys);
-    } else if (first.draw() == Draw.UUID || values().stream().allMatch(UUID.asMatchPredicate())) {
+    } else if (!isNumbered()) {
       field = FieldSyntax.described(member.name(), "uuid", "", keys);
     } else {
       field =
           FieldSyntax.described(member.name(), "string", pattern() + (asKey ? "" : " id"), keys);
+      field = form == null ? field : field.inForm(form, keys);
     }
     return member.type().nullable() ? field.allowingNull(member.nulls()) : field;
   }
 
   private String pattern() {
+    return sharedPattern().orElse(first.name().replaceAll("[^A-Za-z]", "") + "-#");
+  }
+
+  private Optional<String> sharedPattern() {
     List<String> patterns =
         values().stream()
             .map(NUMBERED::matcher)
@@ -67,8 +132,8 @@ final class NameGroup {
             .distinct()
             .toList();
     return patterns.size() == 1 && !patterns.get(0).isEmpty()
-        ? patterns.get(0)
-        : first.name().replaceAll("[^A-Za-z]", "") + "-#";
+        ? Optional.of(patterns.get(0))
+        : Optional.empty();
   }
 
   private static String patternOf(Matcher parts) {

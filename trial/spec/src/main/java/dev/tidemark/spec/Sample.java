@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -47,18 +48,29 @@ public record Sample(
    *
    * @param values how many it has in one copy, with the fields that share some of them
    * @param asKey whether those are the keys
+   * @param lostForm null if they look like the sample's, and otherwise what a failure says of that
    */
-  public record Renamed(String field, int values, boolean asKey) {}
+  public record Renamed(
+      String field,
+      int values,
+      boolean asKey,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lostForm) {}
 
   /**
    * A time beside the event time, which moves with it.
    *
    * @param unitMillis what its true value counts
+   * @param finerDigits how many digits it has below that unit, as 3 for microseconds
    * @param stepMillis all its values are multiples of this
    * @param withItsOwnRecord whether it is always its record's event time, rounded down. Any other
    *     value moves as far as the first of its key's records that has it
    */
-  public record Shifted(String field, long unitMillis, long stepMillis, boolean withItsOwnRecord) {}
+  public record Shifted(
+      String field,
+      long unitMillis,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int finerDigits,
+      long stepMillis,
+      boolean withItsOwnRecord) {}
 
   /** Whether each copy has keys of its own. */
   public boolean renamesKeys() {
@@ -79,6 +91,10 @@ public record Sample(
 
   /** How many copies may begin among so many events, in so many partitions. */
   public int mostCopies(long events, int partitions) {
-    return Math.toIntExact(2 * (events / rows.size() + partitions));
+    return mostCopies(events, rows.size(), partitions);
+  }
+
+  static int mostCopies(long events, int rows, int partitions) {
+    return Math.toIntExact(2 * (events / rows + partitions));
   }
 }

@@ -49,7 +49,7 @@ final class SampleReader {
                 reader.tables.put(name, tableOf(node, spec, name, folder));
               }
             });
-    return reader.tables.isEmpty() ? spec.contract() : reader.withSamples();
+    return reader.tables.isEmpty() ? spec.contract() : reader.withSamples(spec.workload());
   }
 
   private static SampleTable tableOf(Node node, Spec spec, String name, SpecFolder folder) {
@@ -64,13 +64,64 @@ final class SampleReader {
     return new SampleTable(node, input, spec.contract().hasEventTime(name), rows);
   }
 
-  private Contract withSamples() {
+  private Contract withSamples(WorkloadSpec workload) {
     tables.forEach(this::groupKey);
     tables.forEach((name, table) -> table.ids.forEach(id -> groupId(name, table, id)));
+    chooseForms(workload);
     Map<String, Contract.Input> inputs = new LinkedHashMap<>(contract.inputs());
     inputs.replaceAll(
         (name, input) -> tables.containsKey(name) ? sampled(name) : withTheKeys(input));
     return contract.withInputs(inputs);
+  }
+
+  private List<NameGroup> renamedGroups() {
+    return groups.values().stream()
+        .distinct()
+        .filter(group -> !(keepsKeys && group.equals(keys)))
+        .toList();
+  }
+
+  private void chooseForms(WorkloadSpec workload) {
+    List<NameGroup> renamed = renamedGroups();
+    for (NameGroup group : renamed) {
+      long needed = group.equals(keys) ? workload.keys() : 0;
+      for (List<String> member : groups.keySet()) {
+        if (group.equals(groups.get(member))) {
+          int copies =
+              Sample.mostCopies(
+                  workload.events() + 2L,
+                  requireNonNull(tables.get(member.get(0))).rows.size(),
+                  requireNonNull(workload.inputs().get(member.get(0))).partitions());
+          needed = Math.max(needed, (long) copies * group.values().size());
+        }
+      }
+      group.chooseForm(needed);
+    }
+    boolean changed = true;
+    while (changed) {
+      List<String> patterns = new ArrayList<>(drawnPatterns());
+      renamed.forEach(group -> group.chosenPattern().ifPresent(patterns::add));
+      changed = renamed.stream().anyMatch(group -> group.givesWayTo(patterns));
+    }
+  }
+
+  /** Those of the fields whose strings do not come from a sample. */
+  private List<String> drawnPatterns() {
+    List<String> patterns = new ArrayList<>();
+    contract
+        .inputs()
+        .forEach(
+            (name, input) -> {
+              SampleTable table = tables.get(name);
+              boolean shares = keys != null && input.hasTheKeysOf(main);
+              input.fields().stream()
+                  .filter(field -> table == null || table.drawn.contains(field.name()))
+                  .filter(field -> !(shares && field.name().equals(input.key())))
+                  .map(Field::pattern)
+                  .filter(pattern -> !pattern.isEmpty())
+                  .forEach(patterns::add);
+            });
+    return patterns;
   }
 
   private void groupKey(String name, SampleTable table) {
@@ -151,7 +202,9 @@ final class SampleReader {
       boolean asKey = group.equals(keys);
       if (!asKey || !keepsKeys) {
         bySlot.put(fields.size(), group);
-        renamed.add(new Sample.Renamed(field.name(), group.values().size(), asKey));
+        renamed.add(
+            new Sample.Renamed(
+                field.name(), group.values().size(), asKey, group.lostForm(asKey).orElse(null)));
       }
       fields.add(asKey ? keyLike(field) : group.describe(field, false));
     }

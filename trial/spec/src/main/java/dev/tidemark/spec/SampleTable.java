@@ -4,6 +4,7 @@ import dev.tidemark.spec.Field.Draw;
 import dev.tidemark.spec.Sample.Row;
 import dev.tidemark.spec.expression.Type;
 import dev.tidemark.spec.yaml.Node;
+import java.math.BigDecimal;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,6 +15,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,9 +27,6 @@ final class SampleTable {
 
   /** With event times that are any coarser, all the events of a trial would have the same. */
   private static final long COARSEST_EVENT_MILLIS = 60_000;
-
-  /** A plain number is a time if it is this near to the event time in every record. */
-  private static final long NEAR_MILLIS = 400 * DAY_MILLIS;
 
   private static final long EARLIEST_MILLIS = Instant.parse("1980-01-01T00:00:00Z").toEpochMilli();
   private static final long LATEST_MILLIS = Instant.parse("2100-01-01T00:00:00Z").toEpochMilli();
@@ -131,32 +130,40 @@ final class SampleTable {
     if (!byTime
         || having.isEmpty()
         || field.name().equals(input.time())
-        || !field.type().orNull(false).equals(Type.INTEGER)) {
+        || !field.type().numeric()) {
       return Optional.empty();
     }
-    return Stream.of(1L, 1_000L)
-        .filter(
-            unit ->
-                field.draw() == Draw.TIME
-                    || having.stream()
-                        .allMatch(
-                            row ->
-                                Math.abs((double) numberIn(row, slot) * unit - row.time())
-                                    < NEAR_MILLIS))
-        .findFirst()
-        .map(
-            unit -> {
-              long step =
-                  stepOf(having.stream().mapToLong(row -> numberIn(row, slot) * unit).toArray());
-              boolean own =
-                  having.stream()
-                      .allMatch(row -> numberIn(row, slot) * unit == row.time() / step * step);
-              return new Sample.Shifted(field.name(), unit, step, own);
-            });
+    boolean floating = field.type().kind() == Type.Kind.FLOATING;
+    for (int digits : List.of(0, -3, 3, 6)) {
+      int finer = digits + field.type().scale();
+      ToLongFunction<Row> millis = row -> millisIn(row, slot, floating, finer);
+      if (field.draw() == Draw.TIME
+          || having.stream()
+              .allMatch(
+                  row ->
+                      Math.abs((double) millis.applyAsLong(row) - row.time())
+                          < RoughTimes.NEAR_MILLIS)) {
+        long unit = Type.powerOfTen(Math.max(0, -finer));
+        long step = stepOf(having.stream().mapToLong(millis).toArray());
+        long moves = floating ? step : Math.max(step, unit);
+        boolean own =
+            having.stream().allMatch(row -> millis.applyAsLong(row) == row.time() / moves * moves);
+        return Optional.of(new Sample.Shifted(field.name(), unit, Math.max(0, finer), moves, own));
+      }
+    }
+    return Optional.empty();
   }
 
-  private static long numberIn(Row row, int slot) {
-    return Long.parseLong(Objects.requireNonNull(row.values().get(slot)));
+  /** A value in whole milliseconds, if it has so many digits below those. */
+  private static long millisIn(Row row, int slot, boolean floating, int finer) {
+    long held = Long.parseLong(Objects.requireNonNull(row.values().get(slot)));
+    if (floating) {
+      // To the microsecond first, since 0.773 is a little less than that as a double.
+      return Math.round(Double.longBitsToDouble(held) * Math.pow(10, 3 - finer)) / 1_000;
+    }
+    return finer < 0
+        ? (long) (held * Math.pow(10, -finer))
+        : BigDecimal.valueOf(held, finer).longValue();
   }
 
   /** A field as the sample has it, so that the contract's boundaries are judged by real ranges. */
@@ -167,7 +174,9 @@ final class SampleTable {
       return field;
     }
     if (shift != null) {
-      return field.between(0, LATEST_MILLIS / shift.unitMillis());
+      int digits = shift.finerDigits() + field.scale() - field.type().scale();
+      long latest = LATEST_MILLIS / shift.unitMillis();
+      return field.between(0, within((long) (latest * Math.pow(10, digits))));
     }
     if (field.type().kind() == Type.Kind.TEXT) {
       return field.oneOf(List.copyOf(values));

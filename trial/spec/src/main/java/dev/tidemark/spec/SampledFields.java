@@ -1,5 +1,6 @@
 package dev.tidemark.spec;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.tidemark.spec.yaml.Draft;
 import dev.tidemark.spec.yaml.Node;
 import java.nio.file.Path;
@@ -58,7 +59,9 @@ final class SampledFields {
     }
     Draft mapped =
         versions.at(versions.keys().isEmpty() ? "v1" : versions.keys().get(0)).at("fields");
-    JsonShape.of(records.stream().map(Dumps.Glance::value).filter(Objects::nonNull).toList())
+    List<JsonNode> values =
+        records.stream().map(Dumps.Glance::value).filter(Objects::nonNull).toList();
+    JsonShape.of(values)
         .forEach(
             (path, member) -> {
               Draft field = input.at("fields").at(path);
@@ -74,7 +77,14 @@ final class SampledFields {
               } else if (path.equals(input.at("deduplicate-by").text())) {
                 field.fill(member.type().equals("long") ? "id" : "string id");
               } else if (!path.equals(input.at("time").text())) {
-                field.fill(member.type() + (member.nullable() ? " or null" : ""));
+                boolean free =
+                    member.type().equals("string")
+                        && !input.at("sample").at("ids").texts().contains(path);
+                String type =
+                    free
+                        ? JsonShape.typeOfStrings(values, path, input.at("time").text())
+                        : member.type();
+                field.fill(type + (member.nullable() ? " or null" : ""));
               }
             });
   }

@@ -39,7 +39,12 @@ public final class Texts {
   private static final byte[] LETTERS = "ë東".getBytes(UTF_8);
   private static final byte[] ESCAPES = "\"\\".getBytes(UTF_8);
 
-  private record Family(String pattern, byte[] prefix, byte[] suffix, @Nullable Alphabet alphabet) {
+  private record Family(
+      String pattern,
+      byte[] prefix,
+      byte[] suffix,
+      @Nullable Alphabet alphabet,
+      @Nullable IdForm form) {
     /** What follows the number. Only a pattern that ends in its number has an alphabet. */
     byte[] ending(int place) {
       if (alphabet == null) {
@@ -162,6 +167,9 @@ public final class Texts {
       return stored.get(family - FIRST_STORED).get((int) number).length;
     }
     Family numbered = families.get(family - UUIDS - 1);
+    if (numbered.form != null) {
+      return numbered.form.maxLength();
+    }
     return numbered.prefix.length + MAX_DIGITS + numbered.ending((int) number).length;
   }
 
@@ -176,6 +184,9 @@ public final class Texts {
       return copy(stored.get(family - FIRST_STORED).get(place), into, at);
     }
     Family numbered = families.get(family - UUIDS - 1);
+    if (numbered.form != null) {
+      return numbered.form.write(place, into, at);
+    }
     int end = Digits.whole(place, into, copy(numbered.prefix, into, at));
     byte[] ending = numbered.ending(place);
     return ending.length == 0 ? end : copy(ending, into, end);
@@ -223,10 +234,14 @@ public final class Texts {
         pattern,
         pattern.substring(0, hash).getBytes(UTF_8),
         pattern.substring(hash + 1).getBytes(UTF_8),
-        alphabet);
+        alphabet,
+        IdForm.ofPattern(pattern).orElse(null));
   }
 
   private static long placeIn(Family family, byte[] bytes, int from, int to) {
+    if (family.form != null) {
+      return family.form.placeOf(bytes, from, to);
+    }
     int start = from + family.prefix.length;
     int end = to - family.suffix.length;
     while (family.alphabet != null

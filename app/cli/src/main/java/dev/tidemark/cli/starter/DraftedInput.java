@@ -67,7 +67,7 @@ final class DraftedInput {
             field ->
                 field.draw() == Field.Draw.TIME
                     || ((topic.hasSchema() || samples.given != null)
-                        && isWhole(field)
+                        && (isWhole(field) || samples.countsInText(field))
                         && field.name().matches(Layouts.LIKE_A_TIME)))
         .map(Field::name)
         .findFirst();
@@ -223,7 +223,7 @@ final class DraftedInput {
 
   private List<Field> ids(DraftedInput first, Set<String> renamed) {
     List<String> grouped = samples.keys().stream().flatMap(List::stream).toList();
-    return Objects.requireNonNull(samples.given).ids(grouped, renamed).stream()
+    return Objects.requireNonNull(samples.given).ids(grouped, renamed, time.orElse(null)).stream()
         .filter(field -> !(sharesKeysWith(first) && key.contains(field)))
         .filter(field -> !time.equals(Optional.of(field.name())))
         .toList();

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
 /** Reads the resource of Flink's Kubernetes operator. The command line goes before it. */
@@ -29,7 +30,8 @@ final class FlinkDeployment {
       job.entryPoint = submitted.path("entryClass").textValue();
     }
     if (job.flinkVersion == null && spec.hasNonNull("flinkVersion")) {
-      job.flinkVersion = spec.path("flinkVersion").asText().replace("v", "").replace('_', '.');
+      String minor = spec.path("flinkVersion").asText().replace("v", "").replace('_', '.');
+      job.flinkVersion = withPatch(minor, spec.path("image").asText());
     }
     if (submitted.path("parallelism").asInt() > 0) {
       job.parallelism = submitted.path("parallelism").asInt();
@@ -48,6 +50,19 @@ final class FlinkDeployment {
         }
       }
     }
+  }
+
+  /** The patch is that of the image's tag, if that names one of the release and no other. */
+  static String withPatch(String minor, String image) {
+    String name = image.replaceFirst("@.*", "").replaceFirst(".*/", "");
+    List<String> named =
+        Pattern.compile("(?<![\\d.])" + Pattern.quote(minor) + "\\.\\d{1,2}(?![\\d.])")
+            .matcher(name.replaceFirst("[^:]*", ""))
+            .results()
+            .map(MatchResult::group)
+            .distinct()
+            .toList();
+    return named.size() == 1 ? named.get(0) : minor;
   }
 
   private static void addSettings(String name, JsonNode value, Map<String, String> settings) {

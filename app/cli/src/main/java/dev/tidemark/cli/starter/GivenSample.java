@@ -5,6 +5,7 @@ import static dev.tidemark.cli.starter.Yaml.quoted;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Dumps;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.RoughTimes;
 import dev.tidemark.spec.Sample;
 import dev.tidemark.spec.expression.Type;
 import java.util.Collection;
@@ -68,8 +69,9 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
    *
    * @param grouped the fields that the job was seen to group by
    * @param renamed the strings that the draft renames anyway, in this input or another
+   * @param time the field of the event time, if there is one
    */
-  List<Field> ids(Collection<String> grouped, Set<String> renamed) {
+  List<Field> ids(Collection<String> grouped, Set<String> renamed, @Nullable String time) {
     return input.fields().stream()
         .filter(field -> field.draw() != Field.Draw.TIME && !isAnEnum(field))
         .filter(field -> isText(field) || field.type().orNull(false).equals(Type.INTEGER))
@@ -77,7 +79,7 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
             field ->
                 (isText(field) && !Collections.disjoint(valuesOf(field), renamed))
                     || (mostlyDiffers(field)
-                        && (grouped.contains(field.name()) || looksLikeAnId(field))))
+                        && (grouped.contains(field.name()) || looksLikeAnId(field, time))))
         .toList();
   }
 
@@ -85,10 +87,37 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
     return rows().size() >= FEWEST_TO_SHOW_AN_ID && valuesOf(field).size() * 2 > rows().size();
   }
 
-  private boolean looksLikeAnId(Field field) {
+  private boolean looksLikeAnId(Field field, @Nullable String time) {
     return field.name().matches("(?i:id|.*[_.]id)|.*(Id|ID)")
         || (isText(field)
+            && !isATimeInText(field, time)
             && valuesOf(field).stream().allMatch(value -> value.matches(SPELLED_LIKE_AN_ID)));
+  }
+
+  /** Whether all its strings could count a time, as a 64-bit integer does in Protobuf's JSON. */
+  boolean countsInText(Field field) {
+    return isText(field)
+        && !valuesOf(field).isEmpty()
+        && valuesOf(field).stream().allMatch(RoughTimes::isACount);
+  }
+
+  private boolean isATimeInText(Field field, @Nullable String time) {
+    if (!countsInText(field)) {
+      return false;
+    }
+    if (time == null) {
+      return field.name().matches(Layouts.LIKE_A_TIME);
+    }
+    String near = String.valueOf(sizeOf(input.fields().get(input.indexOf(time))));
+    return valuesOf(field).stream().allMatch(value -> RoughTimes.isNear(value, near));
+  }
+
+  /** The first value of a number, or of a count in a string. */
+  private double sizeOf(Field field) {
+    String first = valuesOf(field).iterator().next();
+    return field.type().kind() == Type.Kind.FLOATING
+        ? Double.longBitsToDouble(Long.parseLong(first))
+        : Double.parseDouble(first);
   }
 
   private boolean isAnEnum(Field field) {
@@ -105,12 +134,10 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
    * the job's own reading is no evidence, since it may have the unit wrong.
    */
   void writeUnitOf(Field time, Yaml yaml) {
-    if (time.draw() == Field.Draw.TIME || !time.type().numeric()) {
+    if (time.draw() == Field.Draw.TIME || !(time.type().numeric() || countsInText(time))) {
       return;
     }
-    long first = Long.parseLong(valuesOf(time).iterator().next());
-    double size =
-        time.type().kind() == Type.Kind.FLOATING ? Double.longBitsToDouble(first) : (double) first;
+    double size = sizeOf(time);
     int thousands =
         IntStream.of(11, 14, 17).map(digits -> size >= Math.pow(10, digits) ? 1 : 0).sum();
     if (thousands < 2) {

@@ -4,6 +4,7 @@ import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Dumps;
 import dev.tidemark.spec.Field;
+import dev.tidemark.spec.RoughTimes;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.workload.Event;
@@ -39,6 +40,10 @@ final class Samples {
 
   private final List<Map<String, Object>> truths = new ArrayList<>();
   private final List<Field> fields;
+
+  /** Whether a string may be its event time. With a schema, only a mapping can say that. */
+  private boolean countsInStrings;
+
   private @Nullable String refusal;
   private List<JobSketch.Reading> readings = List.of();
 
@@ -75,6 +80,7 @@ final class Samples {
             List.of());
     Contract.Input input = spec.contract().inputs().values().iterator().next();
     fields = input.fields();
+    countsInStrings = sample != null && !topic.hasSchema();
     given =
         sample == null
             ? null
@@ -111,6 +117,10 @@ final class Samples {
   /** Takes its own from the readings of all samples. */
   void read(Iterator<JobSketch.Reading> all) {
     readings = records.stream().map(each -> all.next()).toList();
+  }
+
+  boolean countsInText(Field field) {
+    return countsInStrings && given != null && given.countsInText(field);
   }
 
   List<Field> fields() {
@@ -200,7 +210,11 @@ final class Samples {
     List<Long> distances = new ArrayList<>();
     for (int at = 0; at < readings.size(); at++) {
       Long read = time.apply(readings.get(at));
-      if (read != null && truths.get(at).get(field) instanceof Number truth) {
+      Object held = truths.get(at).get(field);
+      if (countsInStrings && held instanceof String text && RoughTimes.isACount(text)) {
+        held = new BigDecimal(text);
+      }
+      if (read != null && held instanceof Number truth) {
         distances.add(millisOf(truth, unitDigits) - read);
       }
     }

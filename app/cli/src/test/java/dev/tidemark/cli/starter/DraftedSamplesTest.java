@@ -58,6 +58,9 @@ class DraftedSamplesTest {
       value = {
         "1718000000; time-unit: seconds",
         "1718000000123; time-unit: millis",
+        "\"1718000000123\"; time-unit: millis",
+        "\"1718000000\"; time-unit: seconds",
+        "\"1718000000123456\"; `ts` * 1000\"",
         "1718000000123456; `ts` * 1000\"",
         "1718000000123456789; `ts` * 1000000\"",
         "\"2024-06-10 06:13:20\"; time: ts",
@@ -65,6 +68,15 @@ class DraftedSamplesTest {
       })
   void theUnitOfATimeIsThatOfTheRecords(String time, String line) throws IOException {
     assertThat(draft(input("trades", row -> "", row -> "\"ts\": " + time))).contains(line);
+  }
+
+  @Test
+  void aTimeInAStringIsNoId() throws IOException {
+    String members =
+        "\"ts\": \"17180000001%1$02d\", \"sent\": \"17180000002%1$02d\", \"phone\": \"30055501%1$02d\"";
+
+    assertThat(draft(input("trades", row -> "", members::formatted)))
+        .contains("time: ts", "ids: [phone]");
   }
 
   @Test

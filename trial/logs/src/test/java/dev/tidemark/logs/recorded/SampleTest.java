@@ -13,6 +13,7 @@ import dev.tidemark.api.contract.Values;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.SpecJson;
+import dev.tidemark.spec.Texts;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.workload.Event;
 import dev.tidemark.workload.EventIds;
@@ -279,6 +280,80 @@ class SampleTest {
           .allMatch(each -> each.json.path("ts").asLong() * 1_000 == each.time)
           .allMatch(each -> "desk".equals(each.truth.get("header_from")));
     }
+  }
+
+  /** Forty orders, whose members have their row as the first argument and their time as second. */
+  private static String[] ordersWith(String members) throws IOException {
+    Path file = Files.createTempFile(folder, "orders", ".jsonl");
+    Files.write(
+        file,
+        IntStream.range(0, 40)
+            .mapToObj(
+                row ->
+                    ("{\"order\": \"O-%1$05d\", \"ts\": \"%2$d\", " + members + "}")
+                        .formatted(
+                            row, START + row * 1_001L, START / 1_000 + row, row * 0x3d5a7b91))
+            .toList());
+    return new String[] {
+      ORDERS + "sample.file=" + file.getFileName(),
+      "contract.inputs.payments={key: order, sample: %s}".formatted(file.getFileName())
+    };
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          T-0041%1$02d; T-[0-9]{6}
+          9000%1$02d; [1-9][0-9]{5}
+          7afff23a766f4868%4$08x; [0-9a-f]{24}
+          2026-01-05-%1$05d; 2026-01-05-[0-9]{5}
+          ord %4$08X/eu; ord [0-9A-F]{8}/eu
+          """)
+  void keysAndIdsKeepTheFormThatTheyShare(String id, String form) throws IOException {
+    Scenario scenario = scenario(8, ordersWith("\"event\": \"" + id + "\""));
+    Texts texts = new Texts(spec(ordersWith("\"event\": \"" + id + "\"")).contract());
+
+    assertThat(sent(scenario, 0))
+        .allMatch(each -> each.get("order").matches("O-[0-9]{5}"))
+        .allMatch(each -> each.get("event").equals(each.truth.get("event")))
+        .extracting(each -> each.get("event"))
+        .doesNotHaveDuplicates()
+        .allMatch(each -> each.matches(form))
+        .allMatch(
+            each -> texts.text(texts.find(each.getBytes(UTF_8), 0, each.length())).equals(each));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"T-%1$02d, has room for 100 values", "T-%1$d-%4$x, share no form"})
+  void aFormThatCannotBeKept_isNamedWithItsCure(String id, String why) throws IOException {
+    Spec spec = spec(ordersWith("\"event\": \"" + id + "\""));
+
+    assertThat(SpecJson.write(spec)).contains(why, "by taking the field out of 'ids'");
+  }
+
+  @Test
+  void timesInAnyUnitMoveWithTheEventTime_inStringsToo() throws IOException {
+    String members =
+        """
+        "event": %1$d, "text": "%2$d", "micros": %2$d017, "nanos": "%2$d000017", \
+        "seconds": %3$d.%1$03d, "quoted": "%3$d.%1$03d", "phone": "3005550100"\
+        """;
+
+    assertThat(sent(scenario(9, ordersWith(members)), 0))
+        .allSatisfy(
+            each -> {
+              assertThat(each.text)
+                  .contains(
+                      "\"ts\": \"%d\"".formatted(each.time),
+                      "\"text\": \"%d\"".formatted(each.time),
+                      "\"micros\": %d017,".formatted(each.time),
+                      "\"nanos\": \"%d000017\"".formatted(each.time),
+                      "\"quoted\": \"%d.%03d\"".formatted(each.time / 1_000, each.time % 1_000));
+              assertThat(each.json.path("seconds").asDouble()).isEqualTo(each.time / 1e3);
+              assertThat(each.truth).containsEntry("phone", "3005550100");
+            });
   }
 
   @Test

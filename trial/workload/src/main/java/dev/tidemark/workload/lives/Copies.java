@@ -154,11 +154,20 @@ public final class Copies implements Histories {
                 : input.timeAt(copies.get(copyAt[place]).places[anchor]);
         long step = field.stepMillis();
         long steps = Math.floorDiv(time, step) - Math.floorDiv(rows.times[anchor], step);
-        column[index] =
-            fields.nearest(
-                run.versions()[index],
-                shiftedSlots[each],
-                column[index] + steps * step / field.unitMillis());
+        long finer = Type.powerOfTen(field.finerDigits());
+        if (input.rules.fields().get(shiftedSlots[each]).type().kind() == Type.Kind.FLOATING) {
+          // In whole microseconds, so that the sum gains no digits.
+          double micros = 1e3 * field.unitMillis() / finer;
+          double moved =
+              Math.rint(Double.longBitsToDouble(column[index]) * micros) + 1e3 * steps * step;
+          column[index] = Type.bits(moved / micros);
+        } else {
+          column[index] =
+              fields.nearest(
+                  run.versions()[index],
+                  shiftedSlots[each],
+                  column[index] + steps * step / field.unitMillis() * finer);
+        }
       }
     }
   }

@@ -29,6 +29,9 @@ public final class OtherRelease {
   /** The host's bugs that the job can meet, and that production may have too. */
   private final List<Difference> shared;
 
+  /** The bugs that the job can meet on some patches of an unpatched name, and not on the host. */
+  private final List<Difference> ofSomePatches;
+
   /**
    * @param deployed as the spec names it
    * @param hasSql whether a planner made some of the job's operators
@@ -41,6 +44,10 @@ public final class OtherRelease {
     Patch running = Patch.first(host);
     differences = apart.stream().filter(each -> each.bearsOn(job)).toList();
     differsOnRecords = apart.contains(Difference.FLINK_32380);
+    ofSomePatches =
+        deployed == null
+            ? List.of()
+            : inSomePatches(deployed, host).stream().filter(each -> each.bearsOn(job)).toList();
     // A script's author did not write the operators, and would not think of blaming them.
     shared =
         Stream.of(Difference.values())
@@ -58,6 +65,18 @@ public final class OtherRelease {
             each ->
                 Stream.of(Patch.first(deployed), Patch.last(deployed))
                     .noneMatch(end -> each.isMendedIn(end) == each.isMendedIn(Patch.first(host))))
+        .toList();
+  }
+
+  static List<Difference> inSomePatches(String deployed, String host) {
+    if (!deployed.contains(".")) {
+      return List.of();
+    }
+    return Stream.of(Difference.values())
+        .filter(each -> each.isMendedIn(Patch.first(host)))
+        .filter(
+            each ->
+                !each.isMendedIn(Patch.first(deployed)) && each.isMendedIn(Patch.last(deployed)))
         .toList();
   }
 
@@ -86,6 +105,11 @@ public final class OtherRelease {
       hazards.trusted(
           "%s acts as %s".formatted(deployed == null ? "your Flink" : "Flink " + deployed, host),
           "trials ran on Flink " + host);
+    }
+    for (Difference each : ofSomePatches) {
+      hazards.trusted(
+          "your patch of Flink %s has mended %s".formatted(deployed, each),
+          "an early one %s. Name the patch in pipeline.flink-version".formatted(each.bug()));
     }
     for (Difference each : shared) {
       hazards.untested(

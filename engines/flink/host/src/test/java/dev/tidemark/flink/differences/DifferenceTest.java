@@ -29,6 +29,13 @@ class DifferenceTest {
     assertThat(OtherRelease.between(deployed, host).contains(bug)).isEqualTo(differs);
   }
 
+  @ParameterizedTest
+  @CsvSource({"1.20, true", "1.19, true", "1.18, false", "1.20.0, false", "1.20.1, false"})
+  void aNameWithNoPatchAssumesTheFixesOfItsLaterPatches(String deployed, boolean assumed) {
+    assertThat(OtherRelease.inSomePatches(deployed, "1.20.5").contains(Difference.FLINK_35886))
+        .isEqualTo(assumed);
+  }
+
   @Test
   void theManualHasEachDifference() throws IOException {
     String page = Files.readString(Path.of("../../../docs/flink-releases.md"));
