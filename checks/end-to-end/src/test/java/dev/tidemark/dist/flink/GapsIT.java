@@ -198,11 +198,11 @@ class GapsIT {
               List.of(PLAIN, "unnamed=true", "workload.too-late=0.000001"),
               "pipeline.configuration={tidemark.guard.timeline: first, tidemark.guard.drop-late: true}");
       case PENDING_WORK ->
-          lifts(
+          check(
               "no work pending at any barrier",
-              WINDOW,
-              List.of("then=hand-off"),
-              "assume.harmless-pools=[HandOff]");
+              TimeRun.inARunner(folder, WINDOW, "then=hand-off"),
+              TimeRun.inARunner(
+                  folder, WINDOW, "then=hand-off", "assume.harmless-pools=[HandOff]"));
       default -> throw new AssertionError(kind + " needs a case here");
     }
   }

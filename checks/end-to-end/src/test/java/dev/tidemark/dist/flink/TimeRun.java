@@ -2,12 +2,14 @@ package dev.tidemark.dist.flink;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.dist.Tidemark;
 import dev.tidemark.dist.flink.jobs.TimeJob;
 import dev.tidemark.spec.LoadedSpec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.SpanCells;
@@ -78,25 +80,40 @@ record TimeRun(List<Verdict> verdicts) {
     return of(folder, basis, LongStream.of(seed), settings);
   }
 
+  /** Runs seed 0 through the command. Only a runner's JVM can keep an executor's work for later. */
+  static TimeRun inARunner(Path folder, Basis basis, String... settings) throws Exception {
+    Path spec = Files.writeString(folder.resolve("tidemark.yaml"), yaml(folder, basis));
+    Path out = Files.createTempDirectory(folder, "replay");
+    List<String> sets = sets(settings).stream().map(each -> "--set=" + each).toList();
+    new Tidemark(folder).run("replay", spec, "--seed=0", "--out", out, sets).expect(0);
+    return new TimeRun(
+        List.of(Json.MAPPER.readValue(out.resolve("verdict.json").toFile(), Verdict.class)));
+  }
+
   private static TimeRun of(Path folder, Basis basis, LongStream seeds, String... settings)
       throws Exception {
-    String yaml =
-        SPEC.formatted(
-            HostedJob.pack(folder),
-            Examples.file("flink-risk", "target/flink-risk.jar"),
-            TimeJob.class.getName(),
-            basis.job,
-            basis.output);
-    return of(folder, yaml, seeds, settings);
+    return of(folder, yaml(folder, basis), seeds, settings);
+  }
+
+  private static String yaml(Path folder, Basis basis) throws Exception {
+    return SPEC.formatted(
+        HostedJob.pack(folder),
+        Examples.file("flink-risk", "target/flink-risk.jar"),
+        TimeJob.class.getName(),
+        basis.job,
+        basis.output);
+  }
+
+  private static List<String> sets(String... settings) {
+    return Stream.of(settings)
+        .map(each -> each.matches("[\\w-]+=.*") ? "pipeline.options." + each : each)
+        .toList();
   }
 
   static TimeRun of(Path folder, String yaml, LongStream seeds, String... settings)
       throws Exception {
-    List<String> sets =
-        Stream.of(settings)
-            .map(each -> each.matches("[\\w-]+=.*") ? "pipeline.options." + each : each)
-            .toList();
-    LoadedSpec spec = SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), sets);
+    LoadedSpec spec =
+        SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), sets(settings));
     try (Harness harness = Harness.open(spec.spec(), spec.jars())) {
       return new TimeRun(seeds.mapToObj(seed -> harness.run(seed, new Progress())).toList());
     }
