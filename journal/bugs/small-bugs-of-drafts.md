@@ -12,3 +12,5 @@ Found by models, testing public jobs and jobs written after public reports.
 | A right job on a recording of six hours was inconclusive, as its rows were "stamped over an hour ahead" | Under `compare` a recording is played faster, so that no partition goes idle. The wall clock is not | A stamp must also be an hour ahead of when the newest record so far was really written | `PacesTest` |
 
 For the last, running the wall clock faster too was ruled out. A source's idleness goes by that clock, so the partitions would go idle again.
+
+The first fix took "no task" to mean "in `main`". But a library's timers run between steps, with no task either, and HikariCP's opens spare connections there. The driver then reached for the network, and a right job was inconclusive, which `ConnectionPoolIT` showed. The hook now asks what the referee asks: whether the client's disk is mounted. A connection between steps fails as it did before, without a socket, and the pool opens one when a task borrows it.

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.jdbc.postgres;
 
 import dev.tidemark.determinism.hooks.PostgresDriver;
+import dev.tidemark.determinism.runtime.ClientFiles;
 import dev.tidemark.flink.bind.RunningTask;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -27,7 +28,8 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
   @Override
   public Properties connects(Properties settings, Class<?> driver) {
     // The main method has no database. It looks for the job's own address, and finds no server.
-    if (RunningTask.currentOrNull() == null) {
+    // A pool's timer runs outside any task too, but there a socket would end the trial.
+    if (ClientFiles.mounted() != null) {
       return settings;
     }
     Properties used = new Properties();
