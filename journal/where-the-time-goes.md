@@ -77,3 +77,37 @@ The two builds took turns. None of these seeds is the one in 16 that takes no sh
 |---|---|---|
 | `exposure` | 36.0, 31.5, 32.8 | 32.3, 31.9, 33.7 |
 | `flink-sql`, by its query | 30.7, 27.3, 28.6 | 28.6, 27.5, 29.3 |
+
+## After the work on speed
+
+`8e59ed6a2` took turns with 0.8.0 (`d581d6e7`) on an idle machine of 32 cores (AMD EPYC, JDK 17). There were three rounds, each with new seeds that both builds shared. No run is left out.
+
+**A warm trial.** 32 JVMs ran at once, each pinned on a core with 3 GiB: one for each job and each of 16 consecutive seeds, from 731,000,000. Each first ran one plain seed, unmeasured.
+One warm-up leaves about 2 s of compiling in each figure. On the new build the dear seed also plays the scenes. The floors are from a profile on another machine.
+
+| CPU-s | 0.8.0 | `8e59ed6a2` | Times as fast | Floor |
+|---|---|---|---|---|
+| `exposure`, the mean | 46.1, 41.2, 40.7 | 26.8, 29.0, 27.7 | 1.72, 1.42, 1.47 | 13 |
+| Its dear seed | 81.0, 83.6, 69.6 | 46.6, 53.6, 46.9 | 1.74, 1.56, 1.48 | |
+| `flink-sql` by its query, the mean | 43.9, 38.1, 36.0 | 22.4, 22.4, 22.4 | 1.96, 1.70, 1.60 | 12 |
+| Its dear seed | 47.7, 37.4, 38.8 | 27.9, 30.1, 32.7 | 1.71, 1.24, 1.19 | |
+
+By the medians `exposure` is 1.49 times as fast, which **misses the goal of 1.6**, and costs 2.1 times its floor. The host was busiest in the first round of 0.8.0, which flatters that round.
+All 96 trials of the new build passed. On 0.8.0, 6 of the 48 of `exposure` failed, and are timed all the same. The three whose findings I read had `window-reopened`, as its guard's bug gives. 0.7.0 and the other eight jobs were not timed.
+
+**A whole commit, at one trial a core.** Each run had a new local cluster from `checks/bench/fleet`: three coordinators, and eight workers pinned on 4 cores each, with 3 GiB a runner. It ran 32 full-size trials of `exposure`, from seed 732,000,000.
+The client started once the machine was quiet, or after 70 s. That was 9 s on 0.8.0. The new build's runners were still warming up on every core at 70 s, and had spent about 2,150 CPU-s, which is not counted. The run's status was read about once a second.
+
+| Seconds from the client's start | 0.8.0 | `8e59ed6a2` | Share of the time, by medians |
+|---|---|---|---|
+| Half of the trials have ended | 109, 88, 88 | 51, 59, 48 | 0.58 |
+| 90% | 138, 111, 93 | 55, 62, 53 | 0.50 |
+| All | 159, 131, 127 | 105, 91, 76 | 0.69 |
+| **The client has its verdict** | 187, 158, 129 | **195, 186, over 205** | **1.23** |
+| The cores' idle share until then | 38%, 40%, 30% | 42%, 37%, 45% | |
+
+**The goal was 0.55, and the verdict is slower than on 0.8.0.** The floor is 13 s. Every trial of the new build passed, but the run then said "rechecking" for 90 s, 95 s and over 129 s, when my limit of 205 s ended the client.
+The first two runs of 0.8.0 each had a failed seed to confirm. In the third all passed, and the verdict came 2 s after the last trial.
+
+I did not trace the cause. It looks as if the one recheck starts only late, and cold. The cores were also far busier than one recheck explains, probably with idle runners that warm up again, which would slow it on a shared machine.
+The next step is to log when the recheck is handed out, and to repeat this with `--no-warm-up`. A commit of 12.5 trials a core was not timed.
