@@ -54,3 +54,10 @@ Next: start the corpus beside the others, give the simulation's tests several fo
 | The start-up cache is made before the tests | Hundreds of commands started without it |
 | The replay matrix has one JVM with the quick compiler and one with the patient one | They are no less unlike. It also started a JVM for each cell only to print its flags |
 | The generated jobs and the planted causes are split over forks | They took 1,119 and 882 s in one fork each, which is longer than the aim for all of CI |
+
+With these, the product's tests end after 16 minutes, where they took 24. But the whole still takes 27, since it now waits for the other part, on a machine that is mostly idle.
+That part is a chain: a module's tests start only once those that it needs have passed. The simulation comes last and takes 9 minutes in one fork, of which `PlantedMistakesTest` is 5. The corpus then takes 4 on 8 cores.
+Next: give the simulation forks, and run the corpus as soon as the product is packaged.
+
+One run of the units failed, and nobody could tell why, since only the end of the output was kept. The same commit then passed. So the script now repeats the failures at its end.
+A nearly full disk may have been the cause: it later failed three tests in another run. A run needs about 7 GB.
