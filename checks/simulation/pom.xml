@@ -11,6 +11,10 @@
   <artifactId>tidemark-simulation</artifactId>
   <description>Runs the cluster on one thread from a seed, and holds it to its promises.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
@@ -23,4 +27,12 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+      </plugin>
+    </plugins>
+  </build>
 </project>

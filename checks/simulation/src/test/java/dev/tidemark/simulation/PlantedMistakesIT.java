@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.EnumSource;
  * own source, which is compiled and loaded in front of the real class, so the product holds no
  * switch for it.
  */
-class PlantedMistakesTest {
+class PlantedMistakesIT {
   private static final int MOST_HISTORIES = 3_000;
 
   enum Mistake {
