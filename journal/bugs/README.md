@@ -898,7 +898,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [A job that windowed by the wrong timestamp field passed](wrong-timestamp-field-passes.md)
 - [Some rows of a rolled-back history were not held to that history](zombie-rows-unchecked.md)
 - [A right job that drops stale events failed over the longer span, even without faults](longer-span-sends-old-events.md)
-- [A walk of map state moved to another namespace](walk-of-a-map-changes-its-namespace.md)
+- [A walk of map state moved to another key or namespace](walk-of-a-map-changes-its-namespace.md)
 - [A sample's ids lost their form in its copies](sample-ids-lose-width.md)
 - [A sample's time in a string was drafted as an id, and finer times did not move](sample-time-as-text.md)
 - [A draft ignored the patch of a deployment's image](deployment-patch-ignored.md)

@@ -99,6 +99,11 @@ public final class CallTracers extends Tracer {
   }
 
   @Override
+  public void moved(Cell<?> from, Cell<?> to) {
+    current.moved(from, to);
+  }
+
+  @Override
   public void merged(Cell<?> into, Cell<?> from) {
     current.merged(into, from);
   }

@@ -63,6 +63,13 @@ final class ListMarks {
     return touched.add(cell);
   }
 
+  void moved(Cell<?> from, Cell<?> to) {
+    int index = touched.indexOf(from);
+    if (index >= 0) {
+      touched.set(index, to);
+    }
+  }
+
   /** An append needs no search, unless the element may be one that the call has read. */
   void appended(Cell<?> cell, List<?> list, @Nullable Mark inHand) {
     int size = list.size();

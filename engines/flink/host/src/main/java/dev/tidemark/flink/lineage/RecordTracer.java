@@ -192,6 +192,11 @@ final class RecordTracer extends Tracer {
   }
 
   @Override
+  public void moved(Cell<?> from, Cell<?> to) {
+    lists.moved(from, to);
+  }
+
+  @Override
   public void added(Cell<?> cell) {
     List<?> list = values.of(cell.value);
     if (list != null) {

@@ -126,6 +126,12 @@ final class SumTracer extends Tracer {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
+  public void moved(Cell<?> from, Cell<?> to) {
+    used.replaceAll(use -> use.cell == from ? new Use(to, use.value, use.mark, use.looks) : use);
+  }
+
+  @Override
   public void added(Cell<?> cell) {
     if (holdsRecord) {
       add(cell, markOf(cell));

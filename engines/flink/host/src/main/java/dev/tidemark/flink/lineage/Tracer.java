@@ -68,6 +68,9 @@ public class Tracer {
   /** The operator has replaced a value. */
   public void written(Cell<?> cell) {}
 
+  /** A cell's contents have gone into another, which takes its place in state. */
+  public void moved(Cell<?> from, Cell<?> to) {}
+
   /** The record in hand has been folded into a value, or appended to a list. */
   public void added(Cell<?> cell) {}
 

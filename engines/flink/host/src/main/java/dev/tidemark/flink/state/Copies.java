@@ -86,6 +86,11 @@ final class Copies extends Tracer {
   }
 
   @Override
+  public void moved(Cell<?> from, Cell<?> to) {
+    tracer.moved(from, to);
+  }
+
+  @Override
   public void merged(Cell<?> into, Cell<?> from) {
     tracer.merged(into, from);
   }

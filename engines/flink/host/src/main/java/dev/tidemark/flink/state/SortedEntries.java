@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Walks a sorted map as Flink does on RocksDB. It reads a batch of entries at once, and does not
- * see what is done to those afterwards.
+ * see what is done to those afterwards, because the map puts a new value into a new cell.
  */
 final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
   private static final int BATCH = 128;
@@ -19,7 +19,6 @@ final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
 
   private final Supplier<Map<K, Cell<V>>> map;
   private final Consumer<K> removal;
-  private final OpenBatches open;
   private @Nullable ByteOrderedMap<K, Cell<V>> source;
   private SortedRun batch = NO_ENTRIES;
   private int next;
@@ -30,8 +29,7 @@ final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
   /**
    * @param map gives it as it is now: sorted, or else empty
    */
-  SortedEntries(Supplier<Map<K, Cell<V>>> map, Consumer<K> removal, OpenBatches open) {
-    this.open = open;
+  SortedEntries(Supplier<Map<K, Cell<V>>> map, Consumer<K> removal) {
     this.map = map;
     this.removal = removal;
   }
@@ -53,7 +51,6 @@ final class SortedEntries<K, V> implements Iterator<Map.Entry<K, Cell<V>>> {
     batch = last == null ? sorted.first(BATCH + 1) : sorted.from(last.key, BATCH + 2);
     next = last != null && !last.removed ? Math.min(1, batch.size) : 0;
     end = Math.min(batch.size, next + BATCH);
-    open.add(batch);
     ended = end == batch.size;
   }
 

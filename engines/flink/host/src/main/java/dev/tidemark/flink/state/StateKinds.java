@@ -25,7 +25,7 @@ record StateKinds<K, N>(
     TypeSerializer<N> namespaces,
     Tracer tracer,
     Keeping keeping,
-    OpenBatches batches) {
+    CurrentKey<K> key) {
 
   @SuppressWarnings({"unchecked", "rawtypes"})
   InternalKvState<K, N, ?> create(StateDescriptor descriptor) throws Exception {
@@ -56,7 +56,7 @@ record StateKinds<K, N>(
     return switch (descriptor.getType()) {
       case VALUE -> new TracedValue<>(parts, descriptor);
       case LIST -> new TracedList<>(parts);
-      case MAP -> new TracedMap<>(parts, keeping, orderOf(descriptor), batches);
+      case MAP -> new TracedMap<>(parts, keeping, orderOf(descriptor), key);
       case REDUCING ->
           new TracedReduction<>(parts, ((ReducingStateDescriptor) descriptor).getReduceFunction());
       case AGGREGATING ->

@@ -46,6 +46,11 @@ abstract class StateWatcher extends Tracer {
   }
 
   @Override
+  public final void moved(Cell<?> from, Cell<?> to) {
+    tracer.moved(from, to);
+  }
+
+  @Override
   public final void merged(Cell<?> into, Cell<?> from) {
     tracer.merged(into, from);
   }

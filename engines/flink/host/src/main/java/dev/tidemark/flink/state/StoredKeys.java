@@ -85,6 +85,16 @@ final class StoredKeys<K> implements Storage<K> {
   }
 
   @Override
+  public Object held(K unused) {
+    return Objects.requireNonNull(current);
+  }
+
+  @Override
+  public void setHeldKey(Object held) {
+    storage.setKey((StoredKey) held);
+  }
+
+  @Override
   public void prefetch(int[] keyHashes, int from, int to) {
     storage.prefetch(keyHashes, from, to);
   }

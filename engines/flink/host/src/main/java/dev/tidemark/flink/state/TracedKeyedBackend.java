@@ -60,10 +60,9 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
   private final Map<String, Expiries.Lifetime> lifetimesByState = new HashMap<>();
   private final List<KeySelectionListener<K>> listeners = new ArrayList<>();
   private final Keeping keeping;
-  private final OpenBatches batches = new OpenBatches();
+  private final CurrentKey<K> key;
   private Tracer tracer;
   private Expiries.Owner owner = new Expiries.Owner(new OperatorID(0, 0), "");
-  private @Nullable K key;
   private @Nullable Overlap overlap;
 
   TracedKeyedBackend(StateBackend.KeyedStateBackendParameters<K> task, Keeping keeping)
@@ -74,6 +73,7 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
     executionConfig = task.getEnv().getExecutionConfig();
     site = (StateSite) task.getEnv();
     storage = StoredKeys.open(task, keeping.copies());
+    key = new CurrentKey<>(storage);
     site.addLookahead(storage::prefetch);
     tracer = new Tracer(site.register());
     this.keeping = keeping;
@@ -121,29 +121,20 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
     for (int i = 0; i < listeners.size(); i++) {
       listeners.get(i).keySelected(current);
     }
-    key = current;
-    batches.callEnds();
-    storage.setKey(current);
+    key.set(current);
     tracer.beginRecord(current);
   }
 
   @Override
   @SuppressWarnings("unchecked")
   public OverlappingCalls overlap() {
-    overlap =
-        new Overlap(
-            site,
-            keeping,
-            visited -> {
-              key = (K) visited;
-              storage.setKey(key);
-            });
+    overlap = new Overlap(site, keeping, visited -> key.set((K) visited));
     return overlap;
   }
 
   @Override
   public @Nullable K getCurrentKey() {
-    return key;
+    return key.get();
   }
 
   @Override
@@ -202,7 +193,7 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
     Tracer own =
         lifetime == null ? tracer.of(name) : new ExpiredReads(tracer.of(name), site, lifetime);
     return (I)
-        new StateKinds<>(storage, getKeySerializer(), namespaces, own, keeping, batches)
+        new StateKinds<>(storage, getKeySerializer(), namespaces, own, keeping, key)
             .create(descriptor);
   }
 

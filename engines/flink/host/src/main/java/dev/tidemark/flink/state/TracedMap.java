@@ -16,17 +16,17 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     implements InternalMapState<K, N, U, V> {
   private final Keeping keeping;
   private final ByteOrder<U> order;
-  private final OpenBatches batches;
+  private final CurrentKey<K> currentKey;
 
   TracedMap(
       Parts<K, N, Map<U, V>, Map<U, Cell<V>>> parts,
       Keeping keeping,
       ByteOrder<U> order,
-      OpenBatches batches) {
+      CurrentKey<K> currentKey) {
     super(parts);
     this.keeping = keeping;
     this.order = order;
-    this.batches = batches;
+    this.currentKey = currentKey;
   }
 
   private Map<U, Cell<V>> map() {
@@ -49,38 +49,52 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   }
 
   /**
-   * A walk stays in the namespace in which it began. Flink merges slices by walking one while it
-   * writes another, through the same state.
+   * The key and the namespace in which a walk began, and in which it stays. For example, Flink
+   * merges slices by walking one while it writes another, through the same state.
    */
-  private <T> T within(N walked, Supplier<T> step) {
-    N current = namespace;
-    namespace = walked;
-    try {
-      return step.get();
-    } finally {
-      namespace = current;
+  private final class Origin {
+    private final Object key = currentKey.held();
+    private final N walked = getNamespaceSerializer().copy(namespace);
+
+    @SuppressWarnings("ReferenceEquality")
+    <T> T within(Supplier<T> step) {
+      Object keyNow = currentKey.held();
+      N namespaceNow = namespace;
+      namespace = walked;
+      if (keyNow != key) {
+        currentKey.visit(key);
+      }
+      try {
+        return step.get();
+      } finally {
+        namespace = namespaceNow;
+        if (keyNow != key) {
+          currentKey.visit(keyNow);
+        }
+      }
+    }
+
+    void change(Runnable change) {
+      within(
+          () -> {
+            change.run();
+            return this;
+          });
+    }
+
+    Iterator<Map.Entry<U, Cell<V>>> walk() {
+      return new SortedEntries<>(
+          () -> within(TracedMap.this::map), removed -> change(() -> remove(removed)));
     }
   }
 
-  private void changeWithin(N walked, Runnable change) {
-    within(
-        walked,
-        () -> {
-          change.run();
-          return walked;
-        });
-  }
-
-  private Iterator<Map.Entry<U, Cell<V>>> walk(Map<U, Cell<V>> map, N walked) {
-    return switch (keeping) {
-      case OBJECTS -> map.entrySet().iterator();
-      case OBJECTS_IN_BYTE_ORDER -> new LiveEntries<>(map, order);
-      case BYTES, BYTES_ALWAYS, FORST ->
-          new SortedEntries<>(
-              () -> within(walked, this::map),
-              key -> changeWithin(walked, () -> remove(key)),
-              batches);
-    };
+  /** Walks of the map of the current key and namespace, whenever they are begun. */
+  private Iterable<Map.Entry<U, Cell<V>>> walks() {
+    if (keeping.copies()) {
+      return new Origin()::walk;
+    }
+    Map<U, Cell<V>> map = map();
+    return keeping == Keeping.OBJECTS ? map.entrySet() : () -> new LiveEntries<>(map, order);
   }
 
   /** A backend that keeps bytes shares no key with the job. */
@@ -102,8 +116,13 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     if (cell == null) {
       cell = new Cell<>(value);
       map.put(apart(key), cell);
-    } else {
-      batches.beforeChange(cell);
+    } else if (keeping.copies()) {
+      // A walk that has read the old cell goes on seeing the old value.
+      Cell<V> old = cell;
+      cell = new Cell<>(value);
+      cell.assign(old);
+      map.put(key, cell);
+      tracer.moved(old, cell);
     }
     cell.value = value;
     tracer.written(cell);
@@ -135,30 +154,38 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
 
   @Override
   public Iterable<U> keys() {
-    Map<U, Cell<V>> map = map();
-    N walked = namespace;
-    return keeping == Keeping.OBJECTS
-        ? map.keySet()
-        : () -> new View<>(walk(map, walked), entry -> apart(entry.getKey()));
+    if (keeping == Keeping.OBJECTS) {
+      return map().keySet();
+    }
+    var walks = walks();
+    return () -> new View<>(walks.iterator(), entry -> apart(entry.getKey()));
   }
 
   @Override
   public Iterable<V> values() {
-    Map<U, Cell<V>> map = map();
-    N walked = namespace;
-    return () -> new View<>(walk(map, walked), entry -> tracer.scanned(entry.getValue()));
+    var walks = walks();
+    return () -> new View<>(walks.iterator(), entry -> tracer.scanned(entry.getValue()));
   }
 
   @Override
   public Iterable<Map.Entry<U, V>> entries() {
+    if (keeping.copies()) {
+      // Unlike its keys and values, RocksDB's entries take the key only when a walk begins.
+      return () -> {
+        Origin origin = new Origin();
+        return new View<>(
+            origin.walk(), entry -> new SortedEntry((SortedEntries.Read<U, V>) entry, origin));
+      };
+    }
     Map<U, Cell<V>> map = map();
-    N walked = namespace;
-    return () ->
-        keeping == Keeping.OBJECTS
-                && map instanceof CompactMap<U, Cell<V>> compact
-                && compact.isDense()
-            ? compact.<Map.Entry<U, V>>walk(HeapEntry::new)
-            : new View<>(walk(map, walked), entry -> shown(entry, walked));
+    return () -> {
+      if (keeping != Keeping.OBJECTS) {
+        return new View<>(new LiveEntries<>(map, order), this::shown);
+      }
+      return map instanceof CompactMap<U, Cell<V>> compact && compact.isDense()
+          ? compact.<Map.Entry<U, V>>walk(HeapEntry::new)
+          : new View<>(map.entrySet().iterator(), this::shown);
+    };
   }
 
   @Override
@@ -183,10 +210,8 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
     }
   }
 
-  private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry, N walked) {
-    return entry instanceof SortedEntries.Read<U, V> read
-        ? new SortedEntry(read, walked)
-        : new HeapEntry(0, CompactMap.held(entry.getKey()), entry.getValue());
+  private Map.Entry<U, V> shown(Map.Entry<U, Cell<V>> entry) {
+    return new HeapEntry(0, CompactMap.held(entry.getKey()), entry.getValue());
   }
 
   private final class HeapEntry implements Map.Entry<U, V> {
@@ -230,12 +255,12 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
   private final class SortedEntry implements Map.Entry<U, V> {
     private final SortedEntries.Read<U, V> read;
     private final U key;
-    private final N walked;
+    private final Origin origin;
     private @Nullable V value;
     private boolean isSet;
 
-    SortedEntry(SortedEntries.Read<U, V> read, N walked) {
-      this.walked = walked;
+    SortedEntry(SortedEntries.Read<U, V> read, Origin origin) {
+      this.origin = origin;
       this.read = read;
       key = apart(read.getKey());
     }
@@ -265,7 +290,7 @@ final class TracedMap<K, N, U, V> extends TracedState<K, N, Map<U, V>, Map<U, Ce
         throw new IllegalStateException("The entry has been removed.");
       }
       V before = isSet || value != null ? value : read.getValue().value;
-      changeWithin(walked, () -> put(read.getKey(), next));
+      origin.change(() -> put(read.getKey(), next));
       value = next;
       isSet = true;
       return before;

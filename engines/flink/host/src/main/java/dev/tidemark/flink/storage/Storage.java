@@ -21,6 +21,17 @@ public interface Storage<K> extends Closeable {
   /** Throws if the key belongs to another task. */
   void setKey(K key);
 
+  /** The key that was set last, in the form in which it is kept. */
+  default Object held(K current) {
+    return current;
+  }
+
+  /** As {@link #setKey}, for one that {@link #held} gave. */
+  @SuppressWarnings("unchecked")
+  default void setHeldKey(Object held) {
+    setKey((K) held);
+  }
+
   /** A hint that keys with these hash codes come next. */
   void prefetch(int[] keyHashes, int from, int to);
 

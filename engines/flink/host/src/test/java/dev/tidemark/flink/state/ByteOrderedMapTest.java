@@ -9,7 +9,6 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
-import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -18,22 +17,6 @@ import org.apache.flink.api.common.typeutils.base.LongSerializer;
 import org.apache.flink.api.common.typeutils.base.StringSerializer;
 
 class ByteOrderedMapTest {
-  @Example
-  void aWalkSeesTheValueThatItsBatchHad_andTheMapKeepsItsCell() {
-    Map<Long, Cell<Integer>> map = new ByteOrderedMap<>(new ByteOrder<>(LongSerializer.INSTANCE));
-    Cell<Integer> cell = new Cell<>(1);
-    map.put(7L, cell);
-    OpenBatches batches = new OpenBatches();
-    var entry = new SortedEntries<Long, Integer>(() -> map, map::remove, batches).next();
-    assertThat(entry.getValue()).isSameAs(cell);
-
-    batches.beforeChange(cell);
-    cell.value = 2;
-
-    assertThat(entry.getValue().value).isEqualTo(1);
-    assertThat(map.get(7L)).isSameAs(cell);
-  }
-
   @Property(tries = 20, seed = "1")
   void itAgreesWithATree_andSoDoesItsWalk(@ForAll long seed) {
     agree(seed, LongSerializer.INSTANCE, number -> number - 100L);
@@ -68,8 +51,7 @@ class ByteOrderedMapTest {
   private static <K> List<Map.Entry<K, Cell<Integer>>> walk(
       Map<K, Cell<Integer>> map, Map<K, Cell<Integer>> tree, int removals) {
     List<Map.Entry<K, Cell<Integer>>> seen = new ArrayList<>();
-    for (var walk = new SortedEntries<K, Integer>(() -> map, map::remove, new OpenBatches());
-        walk.hasNext(); ) {
+    for (var walk = new SortedEntries<K, Integer>(() -> map, map::remove); walk.hasNext(); ) {
       var entry = walk.next();
       seen.add(Map.entry(entry.getKey(), entry.getValue()));
       if (seen.size() <= removals) {
