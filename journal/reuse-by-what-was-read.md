@@ -71,6 +71,8 @@ A lender with no verdict yet has read nothing, and everything would wait for it.
 My first version compared only commits with an equal spec. A model, testing sizes, showed the hole: a build failed at its nightly size, which made its small run red, and the next version then reused that small run and was green.
 So the failures of a lender's whole build count, each by the reads of its own run. A failing commit of another size, or after another release, is compared by the build's own jars and lends only its failure.
 
+A failure that is found later [reaches back](bugs/late-failure-does-not-reach-back.md) to the commits that are alike.
+
 A failure that only distrusted machines saved is not passed on. Before reuse, the next commit cured such a failure, and it still does.
 
 A lender is kept by a count of its borrowers, and not by renewing it. A deployed commit is never renewed, and a lender that expired a tick early would leave an echo with no origin.
@@ -108,7 +110,6 @@ That run gave no times. I had chosen a gap far too short for three slots on a bu
 
 ## Limits
 
-- A failure that a commit finds later counts for the commits that borrowed from it, and for those submitted afterwards. It does not reach back to its own lender, or across to that lender's other borrowers.
 - A failure that is still unconfirmed at another size of the lender's build casts no doubt on a borrower. It counts once it is confirmed.
 - If two runs wait for one that is cancelled, both run, though they may agree with each other.
 - One set stands for all seeds. If one seed in 20,000 reads the changed class, all run again.

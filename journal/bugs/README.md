@@ -13,6 +13,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [A right job fails if it relies on each key's life cycle](keys-have-no-life-cycle.md)
 - [Four small bugs of drafts and recordings](small-bugs-of-drafts.md)
 - [A list of known problems hid a failure that waited for a witness](known-ignores-unconfirmed.md)
+- [A failure did not reach the commits that were there before it](late-failure-does-not-reach-back.md)
 - [A run passed with no clean recheck after a cancel](late-warm-copy-ends-the-clean-recheck.md)
 - [A job that reads a manifest's stamp as of a map passes](manifest-get-is-not-refused.md)
 - [A script that mishandles nulls passes if its query tests an expression for them](null-test-on-an-expression-draws-no-null.md)

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.http.Refusals;
 import dev.tidemark.coordinator.schedule.NodeClock;
+import dev.tidemark.coordinator.service.FailureSpreader;
 import dev.tidemark.coordinator.service.Leadership;
 import dev.tidemark.coordinator.service.Proposer;
 import dev.tidemark.coordinator.service.RunService;
@@ -97,7 +98,13 @@ final class CoordinatorNode {
             new RunService(proposer, queries, leadership, watchers, pool),
             new WorkService(proposer, queries, leadership, pool));
     cluster.log.join(log);
-    tick(process, () -> leadership.tick(proposer));
+    FailureSpreader spreader = new FailureSpreader(proposer, queries, Rebuilder::changes);
+    tick(
+        process,
+        () -> {
+          leadership.tick(proposer);
+          spreader.tick();
+        });
   }
 
   private void tick(EventLoop process, Runnable duties) {

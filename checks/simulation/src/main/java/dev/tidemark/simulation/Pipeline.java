@@ -55,7 +55,7 @@ record Pipeline(String spec, Nature nature, String jar) {
         : new Reads(HOSTS, entries(IntStream.range(0, readBy(seed).length())));
   }
 
-  Questions changesFrom(String other) {
+  static Questions changesBetween(String jar, String other) {
     return entries(IntStream.range(0, jar.length()).filter(i -> jar.charAt(i) != other.charAt(i)));
   }
 

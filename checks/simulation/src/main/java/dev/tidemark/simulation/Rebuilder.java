@@ -9,6 +9,7 @@ import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.protocol.message.Submission;
+import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.stream.EventLoop;
 import dev.tidemark.verdict.Outcome;
 import java.util.ArrayList;
@@ -84,6 +85,11 @@ final class Rebuilder {
     return all;
   }
 
+  /** A rebuilt jar's name spells its entries. No other commit's trials say what they read. */
+  static Optional<Questions> changes(List<Jar> one, List<Jar> other) {
+    return Optional.of(Pipeline.changesBetween(one.get(0).name(), other.get(0).name()));
+  }
+
   boolean isDone() {
     return done;
   }
@@ -94,7 +100,7 @@ final class Rebuilder {
             node.runs()
                 .submit(
                     new Command.Submit(submission, node.queries().counters().epoch(), 0),
-                    (earlier, own) -> Optional.of(pipeline.changesFrom(earlier.get(0).name())),
+                    Rebuilder::changes,
                     Ownership.tokenOf(Ownership.OWNER)),
         run -> {
           if (run.waitingFor() != null && run.waitingFor().contains("reused")) {

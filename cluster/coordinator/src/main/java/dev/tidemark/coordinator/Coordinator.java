@@ -21,6 +21,7 @@ import dev.tidemark.coordinator.http.TeamMetrics;
 import dev.tidemark.coordinator.schedule.NodeClock;
 import dev.tidemark.coordinator.service.AccessService;
 import dev.tidemark.coordinator.service.BackupService;
+import dev.tidemark.coordinator.service.FailureSpreader;
 import dev.tidemark.coordinator.service.Handover;
 import dev.tidemark.coordinator.service.HarnessService;
 import dev.tidemark.coordinator.service.InquestQueue;
@@ -291,6 +292,8 @@ public final class Coordinator implements AutoCloseable {
     StopService stops =
         own(new StopService(config.cluster(), proposer, queries, node, versions, permits));
     stops.start();
+    JarIntake intake = new JarIntake(proposer, queries, replicator, localChunks, versions);
+    spreadFailures(new FailureSpreader(proposer, queries, intake::changes));
     Ownership ownership = new Ownership(database, queries);
     Api api =
         new Api(
@@ -299,7 +302,7 @@ public final class Coordinator implements AutoCloseable {
             ownership,
             new Uploads(queries, ownership),
             restored,
-            new JarIntake(proposer, queries, replicator, localChunks, versions),
+            intake,
             new RunService(proposer, queries, leadership, watchers, executor),
             work,
             new InquestService(proposer, queries, new Accounts(database), queue, leadership),
@@ -316,6 +319,15 @@ public final class Coordinator implements AutoCloseable {
         own(
             new Handover(
                 log, peers, () -> room.takesJars(room.freeBytes() - harnesses.awaitedBytes()))));
+  }
+
+  private void spreadFailures(FailureSpreader spreader) {
+    ScheduledExecutorService thread =
+        Executors.newSingleThreadScheduledExecutor(Threads.named("late-failures"));
+    parts.push(thread::shutdownNow);
+    Future<?> unused =
+        thread.scheduleWithFixedDelay(
+            spreader::tick, 0, Leadership.TICK_MILLIS, TimeUnit.MILLISECONDS);
   }
 
   /** A member of this release is ready only with room for the part that it lacks. */

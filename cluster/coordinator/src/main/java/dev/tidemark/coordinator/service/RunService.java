@@ -56,10 +56,7 @@ public final class RunService {
     Submission submission = admitted.submission();
     var share = new Command.Share(new Command.Accept(admitted, Command.SLICE_BYTES));
     String hosts = submission.hosts();
-    Command command =
-        hosts == null
-            ? share
-            : new Command.Reuse(share, queries.lendersFor(submission, hosts, changes));
+    Command command = hosts == null ? share : queries.withLenders(share, hosts, changes);
     return change(as(caller, submission.pipeline(), command));
   }
 

@@ -4,6 +4,7 @@ import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.Digests;
+import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.message.Submission;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +40,13 @@ final class Builds {
    */
   record Tested(Map<String, Joined> builds, @Nullable String previous) {}
 
+  /** A build's spec, and how many of a commit's first jars are the build's own. */
+  record Own(String spec, int jars) {
+    List<Jar> among(List<Jar> all) {
+      return all.stream().limit(jars).toList();
+    }
+  }
+
   private Builds() {}
 
   static void join(Change change, String commit, String harness, Submission submission) {
@@ -63,16 +72,28 @@ final class Builds {
     }
   }
 
-  /** Whether the commit tested the submission's build, but for what these jars of its hold. */
-  static boolean differOnlyIn(
-      Rows rows, String commit, List<Jar> own, Submission submission, Submission.Build build) {
+  /** Whether the commit tested a build of this spec and harness, whatever its own jars hold. */
+  static boolean hasTested(Rows rows, Commit commit, String harness, Own own) {
     String name =
         digest(
-            own.stream().map(Jar::contentSha256),
-            submission.pipeline(),
-            submission.harness(),
-            build.specSha256());
-    return testedBy(rows, commit).builds.containsKey(name);
+            own.among(commit.jars()).stream().map(Jar::contentSha256),
+            commit.pipeline(),
+            harness,
+            own.spec);
+    return testedBy(rows, commit.id()).builds.containsKey(name);
+  }
+
+  /** The number of a build's own jars is not stored, but only one number gives its name. */
+  static List<Own> ownOf(Rows rows, Commit commit) {
+    return testedBy(rows, commit.id()).builds.values().stream()
+        .map(Joined::spec)
+        .distinct()
+        .flatMap(
+            spec ->
+                IntStream.rangeClosed(1, commit.jars().size())
+                    .mapToObj(jars -> new Own(spec, jars)))
+        .filter(own -> hasTested(rows, commit, commit.harness(), own))
+        .toList();
   }
 
   /** For a commit that expires. */

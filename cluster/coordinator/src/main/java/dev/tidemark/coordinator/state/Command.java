@@ -43,6 +43,7 @@ import org.jspecify.annotations.Nullable;
   @JsonSubTypes.Type(value = Command.Accept.class, name = "submit-2"),
   @JsonSubTypes.Type(value = Command.Share.class, name = "submit-3"),
   @JsonSubTypes.Type(value = Command.Reuse.class, name = "submit-4"),
+  @JsonSubTypes.Type(value = Command.Spread.class, name = "spread-1"),
   @JsonSubTypes.Type(value = Command.Count.class, name = "count-1"),
   @JsonSubTypes.Type(value = Command.Retain.class, name = "retain-1"),
   @JsonSubTypes.Type(value = Command.Complete.class, name = "complete-harness-1"),
@@ -81,8 +82,26 @@ public sealed interface Command {
   /** An {@link Accept} whose label, if it is new, shares a commit that has the same content. */
   record Share(Accept accept) implements Command {}
 
-  /** A {@link Share} that may take the verdicts of other jars. See {@link ReuseRule}. */
-  record Reuse(Share share, List<Likeness> offers) implements Command {
+  /**
+   * A {@link Share} that may take the verdicts of other jars. See {@link ReuseRule}.
+   *
+   * @param failuresSeen the pipeline's count of {@link LateFailures} before the offers were sought
+   */
+  record Reuse(Share share, List<Likeness> offers, long failuresSeen) implements Command {
+    @Override
+    public ClusterVersion needs() {
+      return ClusterVersion.V0_9;
+    }
+  }
+
+  /**
+   * Makes a run's failure count against other commits. See {@link LateFailures}.
+   *
+   * @param below the commits of runs with a lower number are still to be compared; 0 if none is
+   */
+  record Spread(long run, List<Link> links, long below) implements Command {
+    record Link(String commit, Likeness likeness) {}
+
     @Override
     public ClusterVersion needs() {
       return ClusterVersion.V0_9;

@@ -134,6 +134,10 @@ public final class Ledger implements ReplicatedState {
     if (command instanceof Command.Reuse reuse) {
       return Command.Reply.ofRun(new SubmitRule(change, effects, reuse).apply(true));
     }
+    if (command instanceof Command.Spread spread) {
+      LateFailures.spread(change, spread);
+      return Command.Reply.ofRun(null);
+    }
     if (command instanceof Command.Count count) {
       Run run = Run.load(change, count.run());
       if (run != null && run.isCounting()) {

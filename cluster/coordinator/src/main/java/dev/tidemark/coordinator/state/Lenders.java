@@ -3,14 +3,21 @@ package dev.tidemark.coordinator.state;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * The earlier commits that a commit depends on: those whose run it echoes or awaits, and those
- * whose failures count against it. A lender does not expire before the last commit that lists it.
- * It is always the older of the two, so no two commits keep each other.
+ * The commits that a commit depends on: those whose run it echoes or awaits, and those whose
+ * failures count against it. A lender does not expire before the last commit that lists it. Through
+ * {@link LateFailures} two commits may list each other, and they then expire together.
  */
 final class Lenders {
   private record Row(List<Likeness> all) {}
@@ -45,18 +52,57 @@ final class Lenders {
     }
   }
 
-  static boolean isNeeded(Rows rows, Book lender) {
-    return rows.get(Key.borrowersOf(lender.number())) != null;
+  /**
+   * The commits that may expire now with this one, or none if a commit that stays needs it.
+   *
+   * @param isDue whether a commit would expire if nobody listed it. It holds for this one
+   */
+  static Set<String> toExpireWith(Rows rows, String commit, Predicate<String> isDue) {
+    if (borrowers(rows, commit) == 0) {
+      return Set.of(commit);
+    }
+    Set<String> due = reachedFrom(rows, List.of(commit), isDue);
+    Map<String, Integer> listedAmongThem = new HashMap<>();
+    due.stream()
+        .flatMap(each -> of(rows, each).stream())
+        .forEach(each -> listedAmongThem.merge(each.lender(), 1, Integer::sum));
+    List<String> neededOutside =
+        due.stream()
+            .filter(each -> borrowers(rows, each) > listedAmongThem.getOrDefault(each, 0))
+            .toList();
+    due.removeAll(reachedFrom(rows, neededOutside, due::contains));
+    return due.contains(commit) ? due : Set.of();
+  }
+
+  private static Set<String> reachedFrom(Rows rows, List<String> first, Predicate<String> through) {
+    Set<String> reached = new TreeSet<>(first);
+    Deque<String> next = new ArrayDeque<>(first);
+    while (!next.isEmpty()) {
+      for (Likeness each : of(rows, next.remove())) {
+        if (!reached.contains(each.lender()) && through.test(each.lender())) {
+          reached.add(each.lender());
+          next.add(each.lender());
+        }
+      }
+    }
+    return reached;
+  }
+
+  private static int borrowers(Rows rows, String lender) {
+    byte[] key = Key.borrowersOf(Book.of(rows, lender).number());
+    return Objects.requireNonNullElse(rows.get(key, Integer.class), 0);
   }
 
   private static void addBorrowers(Change change, String lender, int added) {
     Book book = Book.of(change, lender);
     byte[] key = Key.borrowersOf(book.number());
-    int borrowers = Objects.requireNonNullElse(change.get(key, Integer.class), 0) + added;
+    int borrowers = borrowers(change, lender) + added;
     if (borrowers > 0) {
       change.putJson(key, borrowers);
     } else {
       change.delete(key);
+    }
+    if (added < 0) {
       RetentionRule.requeue(change, lender, book);
     }
   }

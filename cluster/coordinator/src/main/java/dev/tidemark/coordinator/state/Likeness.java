@@ -5,14 +5,16 @@ import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * How a commit differs from an earlier one with the same pipeline, harness and spec, its
- * <i>lender</i>. A trial of the lender that asked none of these questions is a trial of both.
+ * How a commit differs from another with the same pipeline, harness and spec, its <i>lender</i>. A
+ * trial of the lender that asked none of these questions is a trial of both.
  *
- * @param hosts as {@link Reads#hosts}, of the later commit
+ * @param hosts as {@link Reads#hosts}, of the commit that borrows
  * @param failuresOnly the lender is of another size or follows another release. Only the two
  *     builds' own jars were compared, and it lends no verdict
  * @param disregarded the runs whose failures only distrusted machines had saved
@@ -62,5 +64,29 @@ public record Likeness(
     return runsOfItsBuilds(rows)
         .filter(run -> run.isSpoilt() && !disregarded.contains(run.plan.number()))
         .filter(run -> Readings.atFailure(rows, run.plan).filter(this::covers).isPresent());
+  }
+
+  boolean brings(Rows rows, Run spoilt) {
+    return spoiltRuns(rows).anyMatch(run -> run.plan.number() == spoilt.plan.number());
+  }
+
+  /** A sick machine's failure stays with its build, but must not spread to every other one. */
+  Likeness withoutDistrustedFailures(Rows rows) {
+    Set<Integer> distrusted = ReuseRule.distrusted(rows);
+    List<Long> runs =
+        runsOfItsBuilds(rows)
+            .filter(run -> run.tally.failed > 0)
+            .filter(
+                run ->
+                    run.failedSeeds()
+                        .allMatch(seed -> wasSavedBy(distrusted, rows, run.plan, seed)))
+            .map(run -> run.plan.number())
+            .toList();
+    return new Likeness(lender, hosts, changed, failuresOnly, runs);
+  }
+
+  private static boolean wasSavedBy(Set<Integer> machines, Rows rows, Plan run, long seed) {
+    return machines.contains(
+        Objects.requireNonNull(Saved.load(rows, run.commitNumber(), seed)).worker());
   }
 }

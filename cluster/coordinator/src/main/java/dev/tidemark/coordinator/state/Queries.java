@@ -86,10 +86,17 @@ public final class Queries {
     return new PipelinePast(rows, commits, pipeline);
   }
 
-  /** See {@link LenderSearch}. */
-  public List<Likeness> lendersFor(
-      Submission submission, String hosts, Likeness.Comparison changes) {
-    return new LenderSearch(rows, commits, submission, hosts, changes).offers();
+  /** The submit with the offers of a {@link LenderSearch}. */
+  public Command.Reuse withLenders(Command.Share share, String hosts, Likeness.Comparison changes) {
+    Submission submission = share.accept().submit().submission();
+    long failures = LateFailures.countOf(rows, submission.pipeline());
+    return new Command.Reuse(
+        share, new LenderSearch(rows, commits, submission, hosts, changes).offers(), failures);
+  }
+
+  /** The next step for the {@link LateFailures}, if any is due. */
+  public Optional<Command.Spread> toSpread(Likeness.Comparison changes) {
+    return LateFailures.oldest(rows).map(new BorrowerSearch(rows, commits, changes)::pay);
   }
 
   /** The same reads in fewer bytes, if the commit has this very set. */

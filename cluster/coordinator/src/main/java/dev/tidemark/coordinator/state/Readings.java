@@ -83,6 +83,16 @@ public final class Readings {
     return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class)).map(Row::reads);
   }
 
+  static void noteHosts(Change change, long commitNumber, String hosts) {
+    change.putJson(Key.hostsOf(commitNumber), hosts);
+  }
+
+  /** As {@link Reads#hosts}, from the commit's submit, or else from its trials. */
+  static Optional<String> hostsOf(Rows rows, long commitNumber) {
+    return Optional.ofNullable(rows.get(Key.hostsOf(commitNumber), String.class))
+        .or(() -> of(rows, commitNumber).map(Reads::hosts));
+  }
+
   static boolean haveBegun(Rows rows, long commitNumber) {
     return rows.get(Key.readsOf(commitNumber)) != null;
   }
@@ -94,7 +104,12 @@ public final class Readings {
   static void keepIfSpoilt(Change change, Run run) {
     byte[] key = Key.readsAtFailure(run.plan.commitNumber(), run.plan.number());
     if (run.echoOf == null && run.isSpoilt() && change.get(key) == null) {
-      of(change, run.plan.commitNumber()).ifPresent(reads -> change.putJson(key, reads));
+      of(change, run.plan.commitNumber())
+          .ifPresent(
+              reads -> {
+                change.putJson(key, reads);
+                LateFailures.note(change, run.plan);
+              });
     }
   }
 

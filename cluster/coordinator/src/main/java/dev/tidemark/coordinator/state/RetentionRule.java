@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -35,19 +36,27 @@ final class RetentionRule {
     }
     int most = Settings.load(change).expiriesPerTick();
     long retentionMillis = Math.max(tick.retentionMillis(), Retention.load(change).millis());
+    long dueAtMillis = ageMillis - retentionMillis;
+    Predicate<String> isDue = commit -> isDue(change, commit, dueAtMillis);
     AtomicInteger expired = new AtomicInteger();
     change.scan(
         Key.expiries(),
         Key.expiries(),
         (key, value) -> {
           String commit = new String(value, UTF_8);
-          Book book = requireNonNull(change.get(Key.book(commit), Book.class));
-          if (ageMillis - book.usedAtAgeMillis() < retentionMillis) {
+          Book book = Book.find(change, commit);
+          if (book == null) {
+            // It has just expired together with another, and a scan does not see that.
+            return true;
+          }
+          if (book.usedAtAgeMillis() > dueAtMillis) {
             return false;
           }
-          if (book.runs().stream().allMatch(run -> change.get(Key.activeRun(run)) == null)) {
+          if (isIdle(change, book)) {
             change.delete(key);
-            expire(change, commit, book);
+            if (isDue.test(commit)) {
+              expire(change, Lenders.toExpireWith(change, commit, isDue));
+            }
             expired.incrementAndGet();
           }
           return expired.get() < most;
@@ -92,10 +101,14 @@ final class RetentionRule {
   }
 
   private static List<String> othersOfContent(Change change, String id, Book book) {
-    String pipeline = requireNonNull(Run.load(change, book.runs().get(0))).plan.pipeline();
-    List<String> others = Sharing.commitsOf(change, pipeline, book.harness(), book.content());
+    List<String> others =
+        Sharing.commitsOf(change, pipelineOf(change, book), book.harness(), book.content());
     others.remove(id);
     return others;
+  }
+
+  private static String pipelineOf(Rows rows, Book book) {
+    return requireNonNull(Run.load(rows, book.runs().get(0))).plan.pipeline();
   }
 
   private static void renewAlone(Change change, String id, Book book) {
@@ -110,14 +123,28 @@ final class RetentionRule {
     change.put(Key.expiry(book.usedAtAgeMillis(), book.number()), id.getBytes(UTF_8));
   }
 
+  private static boolean isIdle(Rows rows, Book book) {
+    return book.runs().stream().allMatch(run -> rows.get(Key.activeRun(run)) == null);
+  }
+
+  private static boolean isDue(Change change, String id, long dueAtMillis) {
+    Book book = Book.of(change, id);
+    if (book.usedAtAgeMillis() > dueAtMillis || !isIdle(change, book)) {
+      return false;
+    }
+    Set<String> deployed = Deployments.commitsOf(change, pipelineOf(change, book));
+    return !deployed.contains(id)
+        && othersOfContent(change, id, book).stream().noneMatch(deployed::contains);
+  }
+
+  private static void expire(Change change, Set<String> commits) {
+    commits.forEach(id -> Lenders.set(change, Book.of(change, id).number(), List.of()));
+    commits.forEach(id -> expire(change, id, Book.of(change, id)));
+  }
+
   private static void expire(Change change, String id, Book book) {
     Commit commit = requireNonNull(change.get(Key.commit(id), Commit.class));
-    Set<String> deployed = Deployments.commitsOf(change, commit.pipeline());
-    if (deployed.contains(id)
-        || Lenders.isNeeded(change, book)
-        || othersOfContent(change, id, book).stream().anyMatch(deployed::contains)) {
-      return;
-    }
+    change.delete(Key.expiry(book.usedAtAgeMillis(), book.number()));
     Jar.digests(commit.jars()).forEach(sha256 -> addUsers(change, sha256, -1));
     List<Long> runs = Sharing.withdraw(change, commit, book);
     runs.addAll(book.runs());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
+import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import java.util.ArrayList;
@@ -44,38 +45,29 @@ final class ReuseRule {
     this.change = change;
     this.effects = effects;
     this.book = book;
-    distrusted =
-        TrustRule.load(change).distrusted().stream()
-            .map(String::hashCode)
-            .collect(Collectors.toSet());
+    distrusted = distrusted(change);
     all = new ArrayList<>(Lenders.of(change, book.number()));
     for (Likeness offer : offered) {
       Book lender = Book.find(change, offer.lender());
       if (lender != null
-          && lender.number() < book.number()
+          && lender.number() != book.number()
           && all.stream().noneMatch(had -> had.lender().equals(offer.lender()))) {
-        all.add(withoutDistrustedFailures(offer));
+        all.add(offer.withoutDistrustedFailures(change));
       }
     }
-    holding = all.stream().filter(each -> each.holds(change)).toList();
-  }
-
-  /** A sick machine's failure stays with its build, but must not spread to every later one. */
-  private Likeness withoutDistrustedFailures(Likeness offer) {
-    List<Long> disregarded =
-        offer
-            .runsOfItsBuilds(change)
-            .filter(run -> run.tally.failed > 0)
-            .filter(run -> run.failedSeeds().allMatch(seed -> isDistrusted(run.plan, seed)))
-            .map(run -> run.plan.number())
+    // Verdicts go only from older commits to newer ones, so no two runs wait for each other.
+    holding =
+        all.stream()
+            .filter(each -> Book.of(change, each.lender()).number() < book.number())
+            .filter(each -> each.holds(change))
             .toList();
-    return new Likeness(
-        offer.lender(), offer.hosts(), offer.changed(), offer.failuresOnly(), disregarded);
   }
 
-  private boolean isDistrusted(Plan run, long seed) {
-    return distrusted.contains(
-        requireNonNull(Saved.load(change, run.commitNumber(), seed)).worker());
+  /** The hashes of those machines' ids, as a saved verdict has them. */
+  static Set<Integer> distrusted(Rows rows) {
+    return TrustRule.load(rows).distrusted().stream()
+        .map(String::hashCode)
+        .collect(Collectors.toSet());
   }
 
   /** The lenders' runs, with those first that have failed, and then those that have saved most. */
@@ -187,9 +179,8 @@ final class ReuseRule {
             .toList());
   }
 
-  /** Drops all that an expiring commit has to do with reuse. */
+  /** Drops the rows of reuse of an expiring commit, which has no lenders by now. */
   static void forget(Change change, Book book) {
-    Lenders.set(change, book.number(), List.of());
     change.deleteRange(Key.reuseOf(book.number()), Key.reuseOf(book.number() + 1));
   }
 }

@@ -42,6 +42,7 @@ final class SubmitRule {
   /** Null unless the run may take the verdicts of other jars. */
   private @Nullable List<Likeness> offers;
 
+  private long failuresSeen;
   private @Nullable ReuseRule reuse;
 
   SubmitRule(Change change, Effects effects, Command.Submit command) {
@@ -59,6 +60,7 @@ final class SubmitRule {
   SubmitRule(Change change, Effects effects, Command.Reuse command) {
     this(change, effects, command.share());
     offers = command.offers();
+    failuresSeen = command.failuresSeen();
   }
 
   private SubmitRule(
@@ -97,11 +99,15 @@ final class SubmitRule {
         return answered;
       }
     }
+    if (offers != null) {
+      LateFailures.requireAllSeen(change, submission.pipeline(), failuresSeen);
+    }
     Revisions.of(change, submission.pipeline()).note(change, submission);
     Plan plan = findOrBegin(mayRebind).plan;
     Provenances.note(change, plan, submission.options().provenance());
     if (reuse != null) {
       reuse.finish();
+      Readings.noteHosts(change, plan.commitNumber(), requireNonNull(submission.hosts()));
     }
     if (id != null) {
       change.putJson(Key.submission(plan.commitNumber(), id), plan.id());

@@ -248,6 +248,25 @@ public final class Key {
     return then(thenText(reuseOf(commitNumber), "f"), run);
   }
 
+  /** To the digest of the Flinks that the commit's submitter chose for it. */
+  public static byte[] hostsOf(long commitNumber) {
+    return thenText(reuseOf(commitNumber), "h");
+  }
+
+  /** Under it lie the runs whose failure has not yet reached all commits that it counts against. */
+  public static byte[] failuresToSpread() {
+    return new byte[] {'f'};
+  }
+
+  public static byte[] failureToSpread(long run) {
+    return then(failuresToSpread(), run);
+  }
+
+  /** To the number of the pipeline's runs that have been among those. */
+  public static byte[] failuresOf(String pipeline) {
+    return text('i', pipeline);
+  }
+
   public static byte[] lendersOf(long commitNumber) {
     return thenText(reuseOf(commitNumber), "l");
   }

@@ -34,6 +34,10 @@ final class ReuseFixture implements AutoCloseable {
   static final long RETENTION = 100;
 
   final LedgerFixture state;
+
+  /** Runs between a submit's search for lenders and its command. */
+  Runnable beforeSubmit = () -> {};
+
   private final Map<String, String> jarByDigest = new HashMap<>();
 
   ReuseFixture(Path folder) throws IOException {
@@ -81,18 +85,22 @@ final class ReuseFixture implements AutoCloseable {
     if (hosts == null) {
       return state.share(submission);
     }
-    List<Likeness> offers =
-        state.queries.lendersFor(
-            submission,
-            hosts,
-            (earlier, own) -> {
-              String was = jarByDigest.get(earlier.get(0).contentSha256());
-              return Optional.of(
-                  entries(IntStream.range(0, 3).filter(i -> was.charAt(i) != jar.charAt(i))));
-            });
     var submit = new Command.Submit(submission, state.queries.counters().epoch(), 1_000);
     var share = new Command.Share(new Command.Accept(submit, Command.SLICE_BYTES));
-    return state.status(state.apply(new Command.Reuse(share, offers)).run());
+    Command reuse = state.queries.withLenders(share, hosts, this::changes);
+    beforeSubmit.run();
+    return state.status(state.apply(reuse).run());
+  }
+
+  private Optional<Questions> changes(List<Jar> one, List<Jar> other) {
+    String was = jarByDigest.get(one.get(0).contentSha256());
+    String now = jarByDigest.get(other.get(0).contentSha256());
+    return Optional.of(entries(IntStream.range(0, 3).filter(i -> was.charAt(i) != now.charAt(i))));
+  }
+
+  /** Takes one step as the leader would. Returns false if no failure has further to go. */
+  boolean spread() {
+    return state.queries.toSpread(this::changes).map(state::apply).isPresent();
   }
 
   String jarOf(String commit) {
@@ -147,6 +155,9 @@ final class ReuseFixture implements AutoCloseable {
         execute(run.plan.commit(), seedsLeft(run).get(0));
         executed++;
       }
+    }
+    while (spread()) {
+      // Each step is a page of runs.
     }
     return executed;
   }

@@ -11,9 +11,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class ReuseHistoriesTest {
   private final Map<String, RunStatus> shown = new HashMap<>();
   private final List<String> runs = new ArrayList<>();
+  private final Set<String> reusing = new HashSet<>();
   private ReuseFixture cluster;
   private Random random;
 
@@ -43,6 +46,7 @@ class ReuseHistoriesTest {
       cluster.work();
       runs.removeIf(run -> !isKeptAndRight(run));
       assertThat(runs).allMatch(run -> shown.get(run).ended());
+      assertEachFailureHasReachedTheCommitsThatAreAlike();
 
       for (int tick = 0; tick < 40; tick++) {
         cluster.age(ReuseFixture.RETENTION);
@@ -61,6 +65,8 @@ class ReuseHistoriesTest {
       cluster.state.apply(new Command.Stop(run, RunStatus.State.CANCELLED, "Cancelled", 3_000));
     } else if (draw < 30) {
       cluster.age(random.nextInt(90));
+    } else if (draw < 36) {
+      cluster.spread();
     } else {
       List<Run> active = cluster.count();
       if (!active.isEmpty()) {
@@ -82,10 +88,25 @@ class ReuseHistoriesTest {
             random.nextInt(4) == 0,
             random.nextInt(3) == 0 ? "main" : null);
     String hosts = random.nextInt(10) == 0 ? null : ReuseFixture.HOSTS;
-    runs.add(
-        cluster
-            .submitAt(random.nextInt(5) == 0 ? "large" : "usual", label, jar, options, hosts)
-            .run());
+    RunStatus run =
+        cluster.submitAt(random.nextInt(5) == 0 ? "large" : "usual", label, jar, options, hosts);
+    runs.add(run.run());
+    if (hosts != null) {
+      reusing.add(run.run());
+    }
+  }
+
+  /** No trial reads the third entry, so two jars that differ only there fail or pass together. */
+  private void assertEachFailureHasReachedTheCommitsThatAreAlike() {
+    Set<String> failed = new HashSet<>();
+    runs.stream().filter(id -> shown.get(id).failed() > 0).forEach(id -> failed.add(read(id)));
+    assertThat(runs)
+        .filteredOn(id -> reusing.contains(id) && failed.contains(read(id)))
+        .allMatch(id -> shown.get(id).outcome() == RunStatus.Result.FAIL);
+  }
+
+  private String read(String run) {
+    return cluster.jarOf(shown.get(run).commitId()).substring(0, 2);
   }
 
   private char oneOf(String choices) {

@@ -19,6 +19,7 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -126,6 +127,78 @@ class ReuseTest {
       cluster.age(ReuseFixture.RETENTION - 1);
     }
     assertThat(gated("aaa", THREE).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aBorrowersLaterFailureReachesItsLenderAndTheOtherBorrowers() {
+    RunStatus lender = gated("aXa", THREE);
+    RunStatus other = cluster.submit("aXb", THREE);
+    RunStatus mended = cluster.submit("aab", THREE);
+    cluster.submit("aXc", THREE);
+    RunStatus later = cluster.submit("aXd", THREE);
+
+    gated("aXc", TEN);
+
+    for (RunStatus alike : List.of(lender, other, later)) {
+      assertThat(cluster.now(alike).outcome()).as(alike.commit()).isEqualTo(Result.FAIL);
+      assertThat(cluster.now(alike).reason()).contains("seed 4");
+      assertThat(cluster.now(alike).revision()).isGreaterThan(alike.revision());
+    }
+    assertThat(cluster.now(mended).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aLaterFailureAtAnotherSizeReachesThoseWithTheFaultyEntry_andNotTheirLenderWithoutIt() {
+    RunStatus lender = gated("aaa", THREE);
+    RunStatus faulty = cluster.submit("aXb", THREE);
+    cluster.submit("aXc", THREE);
+
+    cluster.submitAt("large", "aXc@large", "aXc", TEN, ReuseFixture.HOSTS);
+    cluster.work();
+
+    assertThat(cluster.now(faulty).outcome()).isEqualTo(Result.FAIL);
+    assertThat(cluster.now(lender).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aLaterFailureReachesBorrowersBeyondOnePageOfRuns() {
+    gated("aXa", THREE);
+    List<RunStatus> borrowers = new ArrayList<>();
+    for (char unread = 'b'; borrowers.size() < 120; unread++) {
+      borrowers.add(cluster.submit("c" + (int) unread, "aX" + unread, THREE, ReuseFixture.HOSTS));
+    }
+
+    gated("aXA", TEN);
+
+    assertThat(borrowers).allMatch(run -> cluster.now(run).outcome() == Result.FAIL);
+  }
+
+  @Test
+  void aSubmitIsSentAgainIfAFailureWasSavedAfterItsSearch() {
+    gated("aXa", THREE);
+    cluster.submit("aXb", TEN);
+    cluster.beforeSubmit = cluster::work;
+
+    assertThatThrownBy(() -> cluster.submit("aXc", THREE)).hasMessageContaining("compared again");
+    assertThat(cluster.submit("aXc", THREE).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
+  void commitsThatNeedEachOtherStayWhileOneIsDeployed_andThenExpireTogether() {
+    RunStatus lender = gated("aXa", THREE);
+    cluster.submit("aXb", THREE);
+    RunStatus failed = gated("aXb", TEN);
+    cluster.state.apply(new Command.Deploy(new Deployment.Request("risk", "aXa", null), 0));
+    cluster.age(2 * ReuseFixture.RETENTION);
+    assertThat(cluster.now(lender).outcome()).isEqualTo(Result.FAIL);
+    assertThat(cluster.now(failed).failed()).isEqualTo(2);
+
+    gated("baa", THREE);
+    cluster.state.apply(new Command.Deploy(new Deployment.Request("risk", "baa", null), 0));
+    cluster.age(2 * ReuseFixture.RETENTION);
+
+    assertThatThrownBy(() -> cluster.now(lender)).hasMessageContaining("expired");
+    assertThatThrownBy(() -> cluster.now(failed)).hasMessageContaining("expired");
   }
 
   @Test
