@@ -269,6 +269,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Formulas past 64 bits](wide-formulas.md)
 - [A chart for Kubernetes](a-chart-for-kubernetes.md)
 - [Results that people read](results-that-people-read.md)
+- [State that grows](state-that-grows.md)
 
 ## Bugs
 

@@ -101,6 +101,11 @@ record Host(
   }
 
   @Override
+  public double shareOfRecords() {
+    return world.pace.shareOfRecordsBy(nowMillis());
+  }
+
+  @Override
   public long producersNowMillis() {
     Workload workload = world.scenario.workload();
     return workload.epochMillis() + workload.writtenByMillis(nowMillis());

@@ -3,6 +3,7 @@ package dev.tidemark.sim;
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.workload.Traffic;
 import dev.tidemark.workload.Workload;
+import java.util.stream.IntStream;
 
 /**
  * How long things take when nothing is wrong. Each seed draws its own bounds, whichever search is
@@ -94,6 +95,13 @@ final class Pace {
     long fromMillis = traffic.atMillis(evenTickMillis);
     evenTickMillis += gapAround(evenIntervalMillis);
     return Math.max(LEAST_INTERVAL_MILLIS * 9 / 10, traffic.atMillis(evenTickMillis) - fromMillis);
+  }
+
+  double shareOfRecordsBy(long nowMillis) {
+    return IntStream.rangeClosed(1, 100)
+            .filter(percent -> traffic.atMillis(durationMillis * percent / 100) <= nowMillis)
+            .count()
+        / 100.0;
   }
 
   private long gapAround(long intervalMillis) {

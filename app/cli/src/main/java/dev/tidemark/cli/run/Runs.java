@@ -12,6 +12,7 @@ import dev.tidemark.protocol.message.Label;
 import dev.tidemark.protocol.message.Problem;
 import dev.tidemark.protocol.message.Problems;
 import dev.tidemark.protocol.message.RunOptions;
+import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Submission;
 import dev.tidemark.report.text.Lapses;
@@ -27,11 +28,13 @@ import dev.tidemark.worker.runner.ReadsSoFar;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The life of a run as a client sees it: submit, follow, print. */
@@ -115,19 +118,26 @@ public final class Runs {
             : reports.problems(seen, client, runners);
     RunStatus run =
         seen.ended() && reports.isGiven() && !problems.isEmpty() ? withAlarms(client, seen) : seen;
-    return new RunReport(run, problems, command, json ? null : lapses(client, run));
+    RunReport alone = new RunReport(run, problems, command);
+    return json || run.outcome() != RunStatus.Result.PASS ? alone : besideEarlier(client, alone);
   }
 
   /** The verdict is known, so a cluster that has just gone away must not hide it. */
-  private static @Nullable Lapses lapses(ClusterClient client, RunStatus run) {
-    if (run.outcome() != RunStatus.Result.PASS) {
-      return null;
-    }
+  private static RunReport besideEarlier(ClusterClient client, RunReport alone) {
+    RunStatus run = alone.run();
     try {
-      return Lapses.of(run, client.runs(run.pipeline(), run.run(), EARLIER_RUNS).runs())
-          .orElse(null);
+      List<RunPage.Summary> earlier = client.runs(run.pipeline(), run.run(), EARLIER_RUNS).runs();
+      RunStatus deployed =
+          Stream.concat(earlier.stream(), client.pipelines().deployedRuns().stream())
+              .filter(each -> each.deployed() && each.pipeline().equals(run.pipeline()))
+              .filter(each -> Objects.equals(each.size(), run.scope().size()))
+              .findFirst()
+              .map(each -> client.status(each.run()))
+              .orElse(null);
+      return new RunReport(
+          run, alone.problems(), alone.command(), Lapses.of(run, earlier).orElse(null), deployed);
     } catch (ApiException unavailable) {
-      return null;
+      return alone;
     }
   }
 

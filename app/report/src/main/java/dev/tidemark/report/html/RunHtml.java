@@ -16,6 +16,7 @@ import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
+import dev.tidemark.report.text.StateText;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.verdict.Finding;
 import java.util.ArrayList;
@@ -117,6 +118,8 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
             });
     return facts.add(
         fact("shortcuts", RunText.shortcuts(run)),
+        fact("state", StateText.sizes(run)),
+        fact("growing", StateText.growing(run)),
         fact("waiting for", run.waitingFor()),
         fact("queue", QueueText.unlessBlocked(run)),
         fact("team", Team.DEFAULT.equals(run.team()) ? null : run.team()),

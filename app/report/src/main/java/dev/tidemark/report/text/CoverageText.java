@@ -3,6 +3,7 @@ package dev.tidemark.report.text;
 import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Proof;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.StateSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +30,8 @@ public final class CoverageText {
     // What holds of every trial stands next to the outcome.
     Map<String, Number> rest = new TreeMap<>(trialsByCell);
     Scope.ofRun(trialsByCell).cells().forEach(rest::remove);
-    rest.keySet().removeIf(cell -> Proof.isCell(cell) || MutantCount.isCell(cell));
+    rest.keySet()
+        .removeIf(cell -> Proof.isCell(cell) || MutantCount.isCell(cell) || StateSize.isCell(cell));
     rest.forEach((cell, trials) -> coverage.add(cell, trials.longValue()));
     StringBuilder text =
         new StringBuilder(style.bold("Coverage"))

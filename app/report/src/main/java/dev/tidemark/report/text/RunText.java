@@ -140,6 +140,8 @@ public final class RunText {
         + verdicts.line("contract", caveat(run))
         + scope(run)
         + verdicts.line("shortcuts", shortcuts(run))
+        + verdicts.line("state", StateText.sizes(run))
+        + verdicts.line("growing", StateText.growing(run))
         + verdicts.line("waiting", run.waitingFor())
         + verdicts.line("queue", QueueText.unlessBlocked(run))
         + verdicts.line("run", run.run() + ", seeds from " + run.firstSeed() + extras(run))

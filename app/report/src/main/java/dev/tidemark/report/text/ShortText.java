@@ -37,6 +37,8 @@ public final class ShortText {
         + text.line("contract", RunText.caveat(run))
         + whole.proof(run)
         + text.line("shortcuts", RunText.shortcuts(run))
+        + text.line("growing", StateText.growing(run))
+        + text.line("grown", report.grownState())
         + news()
         + scope()
         + text.line("waiting", run.waitingFor())

@@ -11,6 +11,7 @@ import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Scope;
+import dev.tidemark.verdict.StateSize;
 import dev.tidemark.verdict.Verdict;
 import java.util.HashMap;
 import java.util.List;
@@ -75,8 +76,31 @@ class ShortTextTest {
   private static String text(RunStatus run, RunPage.Summary... earlier) {
     Lapses lapses = Lapses.of(run, List.of(earlier)).orElse(null);
     var report =
-        new RunReport(run, Problems.unexplained(run), (name, seed) -> name + " " + seed, lapses);
+        new RunReport(
+            run, Problems.unexplained(run), (name, seed) -> name + " " + seed, lapses, null);
     return new ShortText(report, Style.PLAIN).render();
+  }
+
+  private static RunStatus runWith(StateSize... states) {
+    Map<String, Integer> coverage = new HashMap<>();
+    List.of(states).forEach(state -> state.cells().forEach(cell -> coverage.put(cell, 1)));
+    return run("pass", Map.of("coverage", coverage));
+  }
+
+  @Test
+  void aPassNamesTheStatesThatKeepGrowing_andThoseThatHaveGrownSinceTheDeployedCommit() {
+    StateSize steady = new StateSize("a/b", "sums", 21_000, 19_000, false);
+    RunStatus deployed = runWith(steady, new StateSize("mark", "mids", 5_000, 5_000, false));
+    RunStatus run = runWith(steady, new StateSize("mark", "mids", 140_000, 310_000, true));
+    var report = new RunReport(run, List.of(), (name, seed) -> name, null, deployed);
+
+    assertThat(new ShortText(report, Style.PLAIN).render())
+        .contains(
+            "\"mids\" of mark is never cleared, and keeps growing: 150 kB half-way, 300 kB at the end",
+            "\"mids\" of mark has 300 kB, and had 5 kB at the deployed commit")
+        .doesNotContain("sums");
+    assertThat(report.text(Style.PLAIN).brief(run, List.of()))
+        .contains("\"sums\" of a/b: 20 kB half-way, 20 kB at the end");
   }
 
   @Test

@@ -277,6 +277,7 @@ final class FlinkEngine implements Engine {
   @Override
   public List<String> coverage() {
     List<String> cells = new ArrayList<>(trial.lostWatermarks().cells());
+    cells.addAll(trial.scales().cells());
     cells.add(Shortcuts.cell(trial.shortcuts()));
     if (clusterCopiesState && leavesBackendOpen()) {
       cells.add(COPIED_STATE_CELL);

@@ -14,6 +14,7 @@ import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.JavaRecords;
 import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.state.StateScales;
 import dev.tidemark.flink.task.ExecutorTargets;
 import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
@@ -104,6 +105,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new ExecutorTargets(spec),
             new Expiries(spec),
             new AbandonedState(spec),
+            new StateScales(),
             new JavaRecords(),
             new EventTimers(spec.contract()),
             new WatermarkGroups(),

@@ -57,6 +57,9 @@ public interface TaskHost extends TaskView {
     return epochNowMillis();
   }
 
+  /** About how many of the trial's records have been produced by now, from 0 to 1. */
+  double shareOfRecords();
+
   /**
    * The time by which an outside system times transactions out. It counts the job's own checkpoint
    * period for each of the trial's, and outages as they are.

@@ -29,6 +29,8 @@ public interface StateSite {
 
   AbandonedState abandonedState();
 
+  StateScales scales();
+
   /** The job keeps state that this serializer writes. */
   void keeps(TypeSerializer<?> serializer);
 

@@ -8,6 +8,7 @@ import dev.tidemark.flink.storage.SlotStorage;
 import dev.tidemark.flink.storage.Storage;
 import dev.tidemark.flink.storage.Table;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.RunnableFuture;
 import java.util.stream.Stream;
@@ -108,6 +109,11 @@ final class StoredKeys<K> implements Storage<K> {
   @Override
   public <N> Stream<Tuple2<K, N>> entries(String table) {
     return storage.<N>entries(table).map(entry -> Tuple2.of((K) keys.keyOf(entry.f0), entry.f1));
+  }
+
+  @Override
+  public Map<String, Long> weigh() {
+    return storage.weigh();
   }
 
   @Override

@@ -234,6 +234,8 @@ final class TracedKeyedBackend<K> implements ReleaseKeyedBackend<K>, Overlapping
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
     tracer.settle();
+    site.scales()
+        .snapshotTaken(owner, site.host(), checkpoint, lifetimesByState.keySet(), storage::weigh);
     return storage.snapshot(checkpoint, timestamp, streams, options);
   }
 

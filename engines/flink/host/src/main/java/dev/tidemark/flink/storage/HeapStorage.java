@@ -7,7 +7,9 @@ import dev.tidemark.flink.lineage.CellSerializer;
 import dev.tidemark.flink.release.TimerFactory;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.RunnableFuture;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.state.ValueState;
@@ -102,6 +104,20 @@ public final class HeapStorage<K> implements Storage<K> {
   @Override
   public <N> Stream<Tuple2<K, N>> entries(String table) {
     return heap.getKeysAndNamespaces(table);
+  }
+
+  @Override
+  public Map<String, Long> weigh() {
+    Map<String, Long> bytesByTable = new LinkedHashMap<>();
+    try {
+      for (HeapTable<?, ?> table : tables) {
+        bytesByTable.put(table.name(), table.weigh());
+      }
+    } catch (IOException | RuntimeException unwritable) {
+      // The snapshot meets the same value, and fails as it would on a cluster.
+      return Map.of();
+    }
+    return bytesByTable;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.storage;
 
 import dev.tidemark.flink.lineage.Cell;
+import dev.tidemark.flink.lineage.CellSerializer;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import org.apache.flink.runtime.state.VoidNamespaceSerializer;
@@ -23,6 +24,18 @@ final class HeapTable<N, V> implements Table<N, V> {
     this.state = state;
     entries = ((AbstractHeapState<?, ?, ?>) state).getStateTable();
     hasNamespaces = !(state.getNamespaceSerializer() instanceof VoidNamespaceSerializer);
+  }
+
+  String name() {
+    return entries.getMetaInfo().getName();
+  }
+
+  long weigh() throws IOException {
+    return Weight.of(
+        entries,
+        entries.getKeySerializer().duplicate(),
+        entries.getNamespaceSerializer().duplicate(),
+        (CellSerializer<?>) entries.getStateSerializer().duplicate());
   }
 
   StateMap<?, ?, ?> entriesOf(int keyGroup) {

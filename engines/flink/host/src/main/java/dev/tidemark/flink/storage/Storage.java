@@ -3,6 +3,7 @@ package dev.tidemark.flink.storage;
 import dev.tidemark.flink.internals.TimerSetting;
 import dev.tidemark.flink.lineage.CellSerializer;
 import java.io.Closeable;
+import java.util.Map;
 import java.util.concurrent.RunnableFuture;
 import java.util.stream.Stream;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -41,6 +42,11 @@ public interface Storage<K> extends Closeable {
 
   /** The keys and namespaces under which a table has cells. */
   <N> Stream<Tuple2<K, N>> entries(String table);
+
+  /** The bytes of each table, by its name. Only Flink's own heap backend is weighed. */
+  default Map<String, Long> weigh() {
+    return Map.of();
+  }
 
   InternalTimeServiceManager<K> timers(TimerSetting setting) throws Exception;
 

@@ -14,6 +14,7 @@ import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.OperatorStateChecks;
 import dev.tidemark.flink.state.OperatorWatermark;
+import dev.tidemark.flink.state.StateScales;
 import dev.tidemark.flink.state.StateSite;
 import dev.tidemark.flink.storage.Lookahead;
 import dev.tidemark.sim.spi.TaskHost;
@@ -145,6 +146,11 @@ final class TaskEnvironment extends AbsentCluster
   @Override
   public Expiries expiries() {
     return trial.expiries();
+  }
+
+  @Override
+  public StateScales scales() {
+    return trial.scales();
   }
 
   @Override

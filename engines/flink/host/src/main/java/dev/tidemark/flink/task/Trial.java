@@ -8,6 +8,7 @@ import dev.tidemark.flink.state.EventTimers;
 import dev.tidemark.flink.state.Expiries;
 import dev.tidemark.flink.state.JavaRecords;
 import dev.tidemark.flink.state.LostWatermarks;
+import dev.tidemark.flink.state.StateScales;
 import java.util.List;
 
 /**
@@ -24,6 +25,7 @@ public record Trial(
     ExecutorTargets executors,
     Expiries expiries,
     AbandonedState abandonedState,
+    StateScales scales,
     JavaRecords records,
     EventTimers eventTimers,
     WatermarkGroups watermarkGroups,
