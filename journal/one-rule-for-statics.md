@@ -42,8 +42,29 @@ The first rule watched a list of the fields that known setters change. So a task
 | A barrier at each write in a library | It would slow every parser, and the JDK's classes would need patches |
 | **Compare all that the object reaches, but for a list of its caches** | Chosen. A cache that the list lacks costs a right job one line, and lets no wrong job pass |
 
-A comparison at the end of the process misses `enable`, `write`, `disable`, which is the usual way to race on a mapper. So the job's calls that return nothing, or their own type, are followed by a comparison too:
-the first 32 calls of each method, and then one in 1,009, since a comparison reads thousands of fields. A change that is put back, and is made only by calls between those, is still missed in that trial.
+### A change that is put back
+
+A comparison at the end of the process misses `enable`, `write`, `disable`, which is the usual way to race on a mapper. At first the job's calls that return nothing, or their own type, were followed by a comparison:
+the first 32 calls of each method, and then one in 1,009. That missed a change made for one record in thousands, a setter called through a subclass, a method reference or reflection, and `Map.put` on a part of the object.
+
+| Option | Judged |
+|---|---|
+| Sample at a phase that each seed draws | A change made once in a trial would show in one trial of 1,009 |
+| Compare at every call that looks like a setter | A guess from a signature, which `put` and each subclass defeat |
+| A write barrier, woven into the classes that a snapshot reaches | Free for readers. But the JDK's maps and arrays would need one too, and those are on every record's path. Not built |
+| **Compare before every call whose receiver is the shared object or a part of it** | Chosen. The use and the putting back are both such calls, whatever they look like |
+
+Three things make that affordable. A receiver is looked up by the hash of its class's name, so a call on any other object costs a few loads, and one load if the job shares no such object. A call compares only what its receiver reaches.
+And fields are read at their offsets: a mapper has 75 that can change, and an Avro writer with a schema of 15 fields has 243.
+
+| Nanoseconds a call, on a machine with a load of 78 | An object of the task's own | A shared one |
+|---|---|---|
+| `readTree` of five fields | 1,190 | 1,950 |
+| `GenericDatumWriter.write` of 15 fields | 255 | 1,850 |
+
+So it is not free: an event of a full-size trial costs about 20,000 there. Parallel arrays were no faster than a list of records. Of the five new cases in `StaticsTest`, none was named before.
+
+What is left is a library that both changes the object and puts it back before the job next calls it, which is the limit that no trial looks into a library. A method of over 48,000 bytes has no room for all its announcements, and its last calls get none.
 
 The list of caches came from running Jackson 2.15, 2.18 and 2.23 (with dates, records, subtypes and CSV), Gson 2.10 and 2.13, and Avro 1.11 and 1.12, on JDK 17 and 25.
 The one surprise was that iterating a `ConcurrentLinkedQueue`, in which Avro keeps the order of properties, rewrites its links.

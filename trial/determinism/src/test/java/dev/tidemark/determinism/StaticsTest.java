@@ -154,6 +154,20 @@ class StaticsTest {
       ZonePutBack .F a task changes: static final TimeZone F = new SimpleTimeZone(0, "a");
         int use() { TimeZone zone = F; zone.setRawOffset(1); int offset = zone.getOffset(0); zone.setRawOffset(0); return offset; }
 
+      PutBackOnceInMany .F a task changes: static final TimeZone F = new SimpleTimeZone(0, "a");
+        void use() { for (int i = 0; i < 3_000; i++) { F.setRawOffset(i == 1_500 ? 1 : 0); F.getOffset(1, 2000, 1, 1, 1, 0); F.setRawOffset(0); } }
+
+      PutBackInASubclass .F a task changes: static class Own extends ObjectMapper {} static final Own F = new Own();
+        void use() { var feature = com.fasterxml.jackson.core.JsonParser.Feature.ALLOW_COMMENTS; F.enable(feature); F.disable(feature); }
+
+      PutBackByReflection .F a task changes: static final TimeZone F = new SimpleTimeZone(0, "a");
+        void use() throws Exception { var set = TimeZone.class.getMethod("setRawOffset", int.class); set.invoke(F, 1); set.invoke(F, 0); }
+
+      PutBackInAMembersMap .F a task changes: static class Labels extends com.fasterxml.jackson.databind.InjectableValues.Std {
+          Labels() { super(new HashMap<>(Map.of("row", "a"))); } Map<String, Object> all() { return _values; } }
+        static final ObjectMapper F = new ObjectMapper().setInjectableValues(new Labels());
+        Object use() { var all = ((Labels) F.getInjectableValues()).all(); return all.put("row", all.put("row", "b")); }
+
       ZoneOfAFormat .F a task changes: static final Object F = org.apache.commons.lang3.time.FastDateFormat.getInstance("HH", new SimpleTimeZone(0, "a"));
         void use() { ((org.apache.commons.lang3.time.FastDateFormat) F).getTimeZone().setRawOffset(1); }
 
@@ -228,6 +242,9 @@ class StaticsTest {
       Zones: static final List<TimeZone> F = List.of(TimeZone.getTimeZone("Europe/Berlin"), new SimpleTimeZone(0, "UTC", 2, 1, 0, 0, 9, 1, 0, 0));
         void use() { for (TimeZone zone : F) { zone.toZoneId(); zone.getOffset(4_000_000_000_000L); zone.getDisplayName();
           Calendar day = Calendar.getInstance(zone); day.setTimeInMillis(0); day.get(Calendar.HOUR); ((TimeZone) zone.clone()).setRawOffset(1); } }
+
+      PutBackInACopy: static final TimeZone F = new SimpleTimeZone(0, "a");
+        void use() { TimeZone own = (TimeZone) F.clone(); for (int i = 0; i < 3_000; i++) { own.setRawOffset(i == 1_500 ? 1 : 0); F.getOffset(1, 2000, 1, 1, 1, 0); own.setRawOffset(0); } }
 
       BusyMapper: public static class Row { public String name = "a"; public Date at = new Date(0); public Map<String, Object> more = Map.of("n", List.of(1));
           @com.fasterxml.jackson.annotation.JsonFormat(pattern = "yyyy", timezone = "UTC") public Date year = new Date(0); public TimeUnit unit = TimeUnit.DAYS; }
@@ -319,6 +336,28 @@ class StaticsTest {
                         .collect(Collectors.joining())));
     try (Sandbox sandbox = open(job, "com.example.Job")) {
       assertThat(foundIn(sandbox, "com.example.Job")).containsOnlyKeys("Job$Late.F");
+    }
+  }
+
+  /** Only a JVM with the patch rewrites the classes behind method references. */
+  @Test
+  void aChangeThatMethodReferencesMakeAndPutBackCounts(@TempDir Path folder) throws Exception {
+    Path job =
+        Compiled.jarWith(
+            IMPORTS,
+            folder,
+            "com.example.Job",
+            """
+            static final TimeZone F = new SimpleTimeZone(0, "a");
+            void use() { java.util.function.IntConsumer set = F::setRawOffset; set.accept(1); set.accept(0); }""");
+
+    assertThat(ChildJvm.run(folder, List.of(), StaticsTest.class, job.toString()))
+        .containsExactly("[Job.F]");
+  }
+
+  public static void main(String[] arguments) {
+    try (Sandbox sandbox = open(Path.of(arguments[0]), "com.example.Job")) {
+      System.out.println(foundIn(sandbox, "com.example.Job").keySet());
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.tidemark.determinism.hooks;
 
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.util.LinkedHashMap;
@@ -68,6 +70,22 @@ public final class JdkFields {
                 long.class)
             : GET;
     return call(get, owner, locate(OFFSET, field));
+  }
+
+  /** Where an instance field lies in its objects. */
+  public static long offsetOf(Field field) {
+    return (Long) locate(OFFSET, field);
+  }
+
+  /** One of {@code Unsafe}'s getters, which takes an object and an offset. */
+  public static MethodHandle readerAtOffsets(String getter) {
+    try {
+      return MethodHandles.publicLookup()
+          .unreflect(method(getter, Object.class, long.class))
+          .bindTo(UNSAFE);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("Cannot call Unsafe." + getter, e);
+    }
   }
 
   /** Has a manifest's attributes keep their lines in another map. */

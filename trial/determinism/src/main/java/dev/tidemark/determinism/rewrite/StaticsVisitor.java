@@ -125,9 +125,14 @@ final class StaticsVisitor extends ClassVisitor {
 
   private MethodVisitor announcingUses(
       MethodVisitor next, int access, String name, String descriptor) {
-    return origin == Origin.JARS && plans.isOwn(className)
-        ? new UseAnnouncer(next, plans, className, access, name, descriptor)
-        : next;
+    if (origin == Origin.ENGINE || !plans.isOwn(className)) {
+      return next;
+    }
+    // The classes that the JDK generates for the job's method references make calls too.
+    MethodVisitor calls = new ReceiverAnnouncer(next, plans, access, name, descriptor);
+    return origin == Origin.JARS
+        ? new UseAnnouncer(calls, plans, className, access, name, descriptor)
+        : calls;
   }
 
   private static boolean hasCode(int access) {

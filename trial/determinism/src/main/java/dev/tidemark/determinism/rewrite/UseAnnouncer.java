@@ -18,8 +18,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Announces a method's uses of the fields that threads may share: those that may not be inert to
- * {@code StaticUses}, and those of a function to {@code HolderUses}. It also tells {@code
- * SetterCalls} of the calls that may change a library's object.
+ * {@code StaticUses}, and those of a function to {@code HolderUses}.
  */
 final class UseAnnouncer extends MethodNode {
   /**
@@ -51,7 +50,7 @@ final class UseAnnouncer extends MethodNode {
   static boolean callsInto(String owner) {
     return owner.equals(HOOKS + "StaticUses")
         || owner.equals(HOOKS + "HolderUses")
-        || owner.equals(HOOKS + "SetterCalls");
+        || owner.equals(ReceiverAnnouncer.HOOK);
   }
 
   @Override
@@ -67,9 +66,6 @@ final class UseAnnouncer extends MethodNode {
         instructions.insertBefore(instruction, call.code());
       } else if (call != null) {
         instructions.insert(instruction, call.code());
-      } else if (!isLong && instruction instanceof MethodInsnNode called && maySet(called)) {
-        int number = NumberedField.numberOf(called.owner.replace('/', '.'), called.name + "()");
-        instructions.insert(instruction, new Call("SetterCalls", "made", number).code());
       }
     }
     for (Call call : atEntry) {
@@ -80,15 +76,6 @@ final class UseAnnouncer extends MethodNode {
     }
     maxStack += EXTRA_STACK_SLOTS;
     accept(next);
-  }
-
-  /** A call that returns nothing, or an object like its own, is made for what it changes. */
-  private boolean maySet(MethodInsnNode call) {
-    return (call.getOpcode() == Opcodes.INVOKEVIRTUAL
-            || call.getOpcode() == Opcodes.INVOKEINTERFACE)
-        && (call.desc.endsWith(")V") || call.desc.endsWith(")L" + call.owner + ";"))
-        && !call.owner.startsWith("java/lang/")
-        && !plans.isOwn(call.owner);
   }
 
   /** Puts the field's object on top of the stack, past a value that is about to be assigned. */

@@ -124,7 +124,7 @@ final class SafeTypes {
   }
 
   /** The names of the class and of all its supertypes. */
-  static Set<String> namesOf(Class<?> type) {
+  private static Set<String> namesOf(Class<?> type) {
     return NAMES.get(type);
   }
 

@@ -1,6 +1,7 @@
 package dev.tidemark.determinism.statics;
 
 import dev.tidemark.determinism.hooks.ByIdentity;
+import dev.tidemark.determinism.hooks.SharedCalls;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -16,7 +17,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,9 +28,13 @@ final class Snapshot {
   private final Object root;
   private final Predicate<Class<?>> isOwn;
   private final Deque<Object> unvisited = new ArrayDeque<>();
-  private final Set<Class<?>> classes = new HashSet<>();
 
-  /** For each field and each array that can change, whether it is still as it was. */
+  /** The objects whose state is compared. A task may have been handed any of them. */
+  private final List<Object> members = new ArrayList<>();
+
+  private final Slots fields = new Slots();
+
+  /** For each array and queue, whether it is still as it was. */
   private final List<BooleanSupplier> parts = new ArrayList<>();
 
   private boolean hasChanged;
@@ -52,15 +56,37 @@ final class Snapshot {
     return root.getClass();
   }
 
-  /** Whether it has an object of the named class or interface. */
-  boolean reaches(String typeName) {
-    return classes.stream().anyMatch(type -> SafeTypes.namesOf(type).contains(typeName));
-  }
-
   /** Whether anything differs now, or did at an earlier call. */
   boolean hasChanged() {
-    hasChanged = hasChanged || !parts.stream().allMatch(BooleanSupplier::getAsBoolean);
+    hasChanged = hasChanged || !fields.areAsTheyWere();
+    for (int at = 0; !hasChanged && at < parts.size(); at++) {
+      hasChanged = !parts.get(at).getAsBoolean();
+    }
     return hasChanged;
+  }
+
+  /** From now on, each call on one of its objects is preceded by a comparison. */
+  void compareAtCalls() {
+    members.forEach(member -> SharedCalls.watch(member, new Comparison(member)));
+  }
+
+  /** Compares only what one member reaches: a call on a schema's field reads no other field. */
+  private final class Comparison implements Runnable {
+    private final Object member;
+    private @Nullable Snapshot ofMember;
+
+    Comparison(Object member) {
+      this.member = member;
+    }
+
+    @Override
+    public void run() {
+      if (ofMember != null) {
+        hasChanged = hasChanged || ofMember.hasChanged();
+      } else if (!hasChanged()) {
+        ofMember = new Snapshot(member, isOwn);
+      }
+    }
   }
 
   private void reach(@Nullable Object value) {
@@ -77,6 +103,7 @@ final class Snapshot {
       // Reading such a queue moves its links, so only its elements are compared.
       Queue<?> queue = (Queue<?>) value;
       Object[] before = queue.toArray();
+      members.add(value);
       parts.add(() -> areSame(queue.toArray(), before));
       Arrays.stream(before).forEach(this::reach);
     } else if (Containers.isOfLibrary(type)) {
@@ -85,6 +112,9 @@ final class Snapshot {
       }
     } else if (!SafeTypes.isMessage(type)) {
       boolean isFixed = SafeTypes.has(type) && !SafeTypes.hasSetters(type);
+      if (!isFixed || isOwn.test(type)) {
+        members.add(value);
+      }
       for (Field field : Fields.ofInstances(type)) {
         if (isOwn.test(field.getDeclaringClass())
             || (!isFixed && !Caches.is(field) && Fields.isReadable(field))) {
@@ -94,20 +124,11 @@ final class Snapshot {
     }
   }
 
-  @SuppressWarnings("ReferenceEquality") // A setter puts in another object, perhaps an equal one.
   private void visitField(Field field, Object owner) {
-    classes.add(owner.getClass());
-    Object held = Fields.read(field, owner);
-    if (field.getType().isPrimitive()) {
-      if (!Modifier.isFinal(field.getModifiers())) {
-        parts.add(() -> Objects.equals(Fields.read(field, owner), held));
-      }
-      return;
-    }
     if (!Modifier.isFinal(field.getModifiers())) {
-      parts.add(() -> Fields.read(field, owner) == held);
+      fields.add(field, owner);
     }
-    reach(held);
+    reach(Fields.valueOf(field, owner));
   }
 
   private void visitArray(Object array) {
@@ -124,7 +145,10 @@ final class Snapshot {
 
   @SuppressWarnings("ReferenceEquality")
   private static boolean areSame(Object[] now, Object[] before) {
-    return now.length == before.length
-        && IntStream.range(0, now.length).allMatch(at -> now[at] == before[at]);
+    boolean areSame = now.length == before.length;
+    for (int at = 0; areSame && at < now.length; at++) {
+      areSame = now[at] == before[at];
+    }
+    return areSame;
   }
 }

@@ -1,7 +1,7 @@
 package dev.tidemark.determinism.statics;
 
 import dev.tidemark.determinism.hooks.ByIdentity;
-import dev.tidemark.determinism.hooks.SetterCalls;
+import dev.tidemark.determinism.hooks.SharedCalls;
 import dev.tidemark.determinism.hooks.StaticUses;
 import dev.tidemark.determinism.runtime.PipelineLoader;
 import java.lang.reflect.Field;
@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * inert. The instance fields of an enum or a Scala object count as static ones, since a process has
  * one of each.
  */
-public final class TouchedStatics implements StaticUses.Listener, SetterCalls.Listener {
+public final class TouchedStatics implements StaticUses.Listener {
   private record Place(ByIdentity type, String field) {
     Class<?> declaring() {
       return (Class<?>) type.object();
@@ -39,7 +39,7 @@ public final class TouchedStatics implements StaticUses.Listener, SetterCalls.Li
 
   public TouchedStatics(Predicate<Class<?>> isOwn) {
     this.isOwn = isOwn;
-    SetterCalls.tell(null);
+    SharedCalls.forget();
   }
 
   /** A spec's generator and model run within tasks' steps, but are no part of the job. */
@@ -94,22 +94,8 @@ public final class TouchedStatics implements StaticUses.Listener, SetterCalls.Li
   private Judged judgeValuesOf(Field field) {
     List<@Nullable Object> values = Fields.valuesOf(field);
     Inert inert = new Inert(field, values, isOwn);
-    if (!inert.snapshots().isEmpty()) {
-      SetterCalls.tell(this);
-    }
+    inert.snapshots().forEach(Snapshot::compareAtCalls);
     return new Judged(field, values, inert);
-  }
-
-  @Override
-  public boolean lookAt(String typeName) {
-    List<Snapshot> reaching =
-        ofThisProcess.values().stream()
-            .flatMap(Optional::stream)
-            .flatMap(judged -> judged.inert.snapshots().stream())
-            .filter(snapshot -> snapshot.reaches(typeName))
-            .toList();
-    reaching.forEach(Snapshot::hasChanged);
-    return !reaching.isEmpty();
   }
 
   private void note(Place place, String why) {
@@ -120,7 +106,7 @@ public final class TouchedStatics implements StaticUses.Listener, SetterCalls.Li
   public void processEnds() {
     noteObjections();
     ofThisProcess.clear();
-    SetterCalls.tell(null);
+    SharedCalls.forget();
     StaticUses.forget();
   }
 
