@@ -25,7 +25,8 @@ final class Breakdowns {
 
   private static String reasonFor(Throwable thrown) {
     if (thrown instanceof OutOfMemoryError) {
-      return "the trial ran out of memory: " + Throwables.stack(thrown);
+      return "the trial ran out of memory. Lower workload.events or workload.keys, give its machine more memory, or look for state that is never cleared. It ended with "
+          + Throwables.stack(thrown);
     }
     if (thrown instanceof StackOverflowError) {
       return "the trial overflowed its stack: " + Throwables.stack(thrown);

@@ -189,6 +189,19 @@ public record DashboardPages(List<String> coordinators) {
                                             : worker.busySlots() > 0 ? "working" : "idle")))
                         .key(worker.info().id()))
             .toList();
+    Stream<Html> lost =
+        workers.lost().stream()
+            .map(
+                worker ->
+                    row(
+                            worker.info().id(),
+                            worker.info().harness(),
+                            "",
+                            "",
+                            "",
+                            Figures.duration(worker.silentMillis()) + " ago",
+                            tag("span.badge fail", "no answer"))
+                        .key(worker.info().id()));
     return page(
         "Cluster",
         true,
@@ -198,7 +211,7 @@ public record DashboardPages(List<String> coordinators) {
             tag("h1", Figures.count(rows.size(), "worker")),
             Page.table(
                 List.of("id", "harness", "busy slots", "leased", "results", "heard", "state"),
-                rows)));
+                Stream.concat(lost, rows.stream()).toList())));
   }
 
   private static Html coordinator(Member member, @Nullable NodeStatus node) {

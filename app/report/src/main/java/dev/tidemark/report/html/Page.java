@@ -10,6 +10,7 @@ import dev.tidemark.report.text.QueueText;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -100,6 +101,17 @@ final class Page {
   /** The same, between the words of a sentence. */
   static Html sentence(String text) {
     return wrapping(List.of(text.split("\\s+")));
+  }
+
+  /** The same, where the run that a waiting one stands behind is a link. */
+  static Html queue(String team, Standing queue) {
+    List<Object> words = new ArrayList<>(List.of(QueueText.of(team, queue).split("\\s+")));
+    int run = words.indexOf("Behind") + 1;
+    if (!queue.blocked() && run > 0 && run < words.size()) {
+      String id = words.get(run).toString();
+      words.set(run, link("/runs/" + RunTable.encode(id), id));
+    }
+    return wrapping(words);
   }
 
   /** One line of a list of facts, or nothing if there is no value. */

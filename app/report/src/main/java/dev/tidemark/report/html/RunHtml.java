@@ -12,7 +12,6 @@ import dev.tidemark.report.text.GateReport;
 import dev.tidemark.report.text.MutantText;
 import dev.tidemark.report.text.ProblemText;
 import dev.tidemark.report.text.ProofText;
-import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.RunReport;
 import dev.tidemark.report.text.RunText;
 import dev.tidemark.report.text.ScopeText;
@@ -121,7 +120,11 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
         fact("state", StateText.sizes(run)),
         fact("growing", StateText.growing(run)),
         fact("waiting for", run.waitingFor()),
-        fact("queue", QueueText.unlessBlocked(run)),
+        fact(
+            "queue",
+            run.queue() == null || run.queue().blocked()
+                ? null
+                : Page.queue(run.team(), run.queue())),
         fact("team", Team.DEFAULT.equals(run.team()) ? null : run.team()),
         fact("from", RunTable.whose(run.provenance())),
         fact("accepted", Figures.date(run.timing().acceptedAtMillis())),

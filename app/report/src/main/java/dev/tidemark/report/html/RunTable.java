@@ -9,7 +9,6 @@ import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Team;
 import dev.tidemark.report.text.Figures;
-import dev.tidemark.report.text.QueueText;
 import dev.tidemark.report.text.ScopeText;
 import dev.tidemark.verdict.Scope;
 import java.net.URLEncoder;
@@ -104,7 +103,11 @@ final class RunTable {
                     run.size() == null
                         ? null
                         : Figures.count(run.size().events(), "event") + " each")),
-            List.of(findings(run), Page.sentence(why(run))),
+            List.of(
+                findings(run),
+                run.queue() == null
+                    ? Page.sentence(why(run))
+                    : Page.queue(run.team(), run.queue())),
             List.of(Figures.date(acceptedAtMillis), tag("div.faint", took)))
         .key(run.run());
   }
@@ -117,9 +120,6 @@ final class RunTable {
 
   /** The start of what the run's own page says in full. */
   private static String why(RunPage.Summary run) {
-    if (run.queue() != null) {
-      return QueueText.of(run.team(), run.queue());
-    }
     if (run.reason() == null) {
       return "";
     }

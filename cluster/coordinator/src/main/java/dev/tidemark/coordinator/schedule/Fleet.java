@@ -44,6 +44,11 @@ final class Fleet {
    */
   private final Set<WorkerInfo> departed = new LinkedHashSet<>();
 
+  /** By name, in the order in which they went silent. Only people read it. */
+  private final Map<String, Silence> lost = new LinkedHashMap<>();
+
+  private record Silence(WorkerInfo info, long sinceMillis) {}
+
   private long musteredAtMillis;
   private int joined;
   private int slots;
@@ -72,6 +77,7 @@ final class Fleet {
       SubmissionRules.limit("The cluster", agents.size() + 1L, WORKERS, "workers");
       agent = new WorkerState(info, ++joined, nowMillis);
       agents.put(info.id(), agent);
+      lost.remove(info.id());
     } else {
       agent.namesakes.admit(agent.info, info, nowMillis);
       if (agent.info.process() != info.process()) {
@@ -132,7 +138,15 @@ final class Fleet {
   List<WorkerState> removeSilent(long nowMillis) {
     List<WorkerState> silent =
         agents.values().stream().filter(a -> nowMillis - a.heardAtMillis > SILENCE_MILLIS).toList();
-    silent.forEach(this::forget);
+    for (WorkerState agent : silent) {
+      forget(agent);
+      lost.put(agent.id, new Silence(agent.info, agent.heardAtMillis));
+    }
+    for (var oldest = lost.values().iterator(); oldest.hasNext(); oldest.remove()) {
+      if (nowMillis - oldest.next().sinceMillis <= MEMORY_MILLIS && lost.size() <= WORKERS) {
+        break;
+      }
+    }
     if (agents.size() < silent.size()) {
       // Most went silent at once, so it may be this node that was paused or cut off.
       musteredAtMillis = nowMillis + MUSTER_MILLIS;
@@ -249,6 +263,9 @@ final class Fleet {
                         a.setAside(nowMillis),
                         a.namesakes.alive(nowMillis),
                         0))
+            .toList(),
+        lost.values().stream()
+            .map(each -> new Workers.Lost(each.info, nowMillis - each.sinceMillis))
             .toList());
   }
 }

@@ -134,7 +134,8 @@ public final class InquestQueue implements Effects.Listener {
     return new Workers(
         all.workers().stream()
             .map(each -> each.withExplaining(held.getOrDefault(each.info().id(), 0)))
-            .toList());
+            .toList(),
+        all.lost());
   }
 
   private void hold(Entry entry, String worker) {

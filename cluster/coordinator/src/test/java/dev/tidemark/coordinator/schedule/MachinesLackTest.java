@@ -192,6 +192,9 @@ class MachinesLackTest {
       workers.measure(nowMillis);
       workers.removeSilent(nowMillis);
       assertThat(workers.usual().workers()).isEqualTo(nowMillis <= 3_660_000 ? 2 : 1);
+      assertThat(workers.view(nowMillis).lost())
+          .as("the silent one is shown for an hour")
+          .hasSize(nowMillis > 0 && nowMillis <= 3_600_000 ? 1 : 0);
     }
   }
 }

@@ -45,7 +45,8 @@ class InquestQueueTest {
     var idle =
         new Workers(
             List.of(
-                new Workers.Worker(new WorkerInfo("a", "h", 2), List.of(), 0, 0, 0, null, 0, 0)));
+                new Workers.Worker(new WorkerInfo("a", "h", 2), List.of(), 0, 0, 0, null, 0, 0)),
+            List.of());
     queue.note("c", "h", List.of(1L));
     deal("a", 2);
     assertThat(queue.addedTo(idle).workers().get(0).busySlots()).isOne();

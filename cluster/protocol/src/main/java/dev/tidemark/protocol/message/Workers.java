@@ -4,8 +4,19 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The live workers, as the leader knows them. */
-public record Workers(List<Worker> workers) {
+/**
+ * The workers, as the leader knows them.
+ *
+ * @param workers the live ones
+ * @param lost those that went silent in the last hour, with no goodbye, and have not come back
+ */
+public record Workers(List<Worker> workers, List<Lost> lost) {
+  public Workers {
+    // A coordinator of 0.8.0 sends none.
+    lost = lost == null ? List.of() : lost;
+  }
+
+  public record Lost(WorkerInfo info, long silentMillis) {}
 
   /**
    * One worker. Its count of results starts again with each leader.
