@@ -337,7 +337,7 @@ final class ContractDefinition {
           optional(
               "query",
               TEXT,
-              "Under `compare`, a [SQL query](contracts.md#a-query) over the inputs that gives the right rows."),
+              "A [SQL query](contracts.md#a-query) over the inputs that gives the right rows. It stands alone, or beside `compare`."),
           optional(
               "let", TEXTS, "Formulas that the fields may use, and that the row does not hold."),
           optional(
@@ -410,7 +410,7 @@ final class ContractDefinition {
           optional(
               "window",
               WINDOW,
-              "The keyed window. A contract has one of `window`, `stages`, `model` and `compare`."),
+              "The keyed window. A contract has one of `window`, `stages`, `model` and `compare`, or else a `query` for each output."),
           optional(
               "stages",
               new MapOf(StageDefinition.STAGE),

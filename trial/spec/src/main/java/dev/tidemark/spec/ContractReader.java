@@ -41,7 +41,7 @@ final class ContractReader {
             .count()
         != 1) {
       throw node.error(
-          "give exactly one of 'window', 'stages', 'model' and, to check no business logic, 'compare: fault-free'");
+          "give exactly one of 'window', 'stages', 'model' and, to check no business logic, 'compare: fault-free'; or give each output a 'query'");
     }
     boolean compared = node.at("compare").given();
     for (Node input : inputNodes.entries().values()) {

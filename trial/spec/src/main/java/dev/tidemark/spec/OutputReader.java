@@ -330,7 +330,8 @@ final class OutputReader {
 
   private @Nullable String query(Node query, Holds holds) {
     if (query.given() && !(contract.at("compare").given() && holds == Holds.RESULTS)) {
-      throw query.error("a query gives an output's results under 'compare: fault-free'");
+      throw query.error(
+          "a query gives an output's results, in a contract with no 'window', 'stages' or 'model'");
     }
     boolean readersDiffer =
         contract.at("inputs").entries().values().stream()

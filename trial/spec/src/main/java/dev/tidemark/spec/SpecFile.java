@@ -197,6 +197,7 @@ public final class SpecFile {
       includes.expand(root, inputs);
     }
     Map<String, Latitude> latitudes = ScriptReader.complete(root, folder);
+    LoneQueries.complete(root);
     SampledFields.complete(root, folder);
     return new Document(
         Conformer.conform(root, Definition.SPEC), DraftMark.among(texts), latitudes);

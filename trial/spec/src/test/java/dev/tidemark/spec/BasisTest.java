@@ -107,6 +107,15 @@ class BasisTest {
   }
 
   @Test
+  void aQueryStandsAlone_butAnOutputWithoutOneIsNotQuietlyCompared() {
+    String query = "contract.outputs.out.query=SELECT k FROM `in`";
+
+    assertThat(parse(query)).isEqualTo(parse(COMPARE + ";" + query));
+    assertThatThrownBy(() -> parse(query + ";contract.outputs.other.guarantee=at-least-once"))
+        .hasMessageContaining("this output has no query");
+  }
+
+  @Test
   void aForgottenWindow_isNotTakenForTheWeakestContract() {
     assertThatThrownBy(() -> parse("run.trials=1"))
         .hasMessageContaining("exactly one of 'window', 'stages', 'model'");
