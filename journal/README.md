@@ -270,6 +270,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A chart for Kubernetes](a-chart-for-kubernetes.md)
 - [Results that people read](results-that-people-read.md)
 - [State that grows](state-that-grows.md)
+- [The whole gate, on separate machines and under faults](the-whole-gate-under-faults.md)
 
 ## Bugs
 
