@@ -9,7 +9,6 @@ Each needs reproducing, and then its own page.
 - Behind a log, a wrong test of a text is only listed as not proved.
 - A jar's fixed starting time is judged only within a recording, and fixed offsets are never played.
 - Only a JSON record's time is ever a bad value.
-- A short recording can miss a join's wrong bound.
 - MySQL's gap locks outside prepared transactions, a null set to null, Debezium's truncates and snapshots, torn lines, and refused commits of offsets are not modelled.
 
 ## A right job may not pass

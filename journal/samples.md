@@ -25,17 +25,34 @@ Then `SampleReader` narrows each field to the values that it has, so that a thre
 A JSON record is written from its own bytes, with holes for what a copy changes.
 
 **What is an id is not guessed at run time.** An amount in cents may differ in every record too. The spec lists `ids`, and `init` drafts the list with a mark.
-**The unit of a time comes from its size,** and not from the job. A sample whose times fall outside 1980 to 2100 is refused.
+**The spec says the unit of a time.** `init` proposes the one that gives a date of our days, and at first did so with no mark. The line is now marked, and gives the date of a record.
+It also says how the job's timestamp assigner was seen to read the field. Taking the unit from the assigner alone was ruled out, since a wrong unit is a mistake to find. Where the two differ, only an edit removes the mark.
+A sample whose times fall outside 1980 to 2100 is refused.
 
 ## What went wrong
 
 - **The first dealing played the most overdue row, and began a copy only when none was due.** Copies then began in waves, which kept each other waiting. In a sample with gaps of 30 s, fewer than 80% of the gaps were within a fifth of that. With copies that begin at an even pace, 7,092 of 7,999 are.
 - **A draft of stages passed jobs that had lost their state.** With no formulas it checks no value. `flink-json` with its volume in a field passed 8 of 8 trials, and so did `exposure` with its limits in a field. A draft with samples now tries `compare` first, and `--stages` gives the other.
-- **One repeated record in the sample made `exposure` with lost state inconclusive in 8 of 8 trials.** The repeat became resends, a resend was late, and a comparison then blames nothing. Under `compare` an input with event time now gets none. So lost state that only a resend would show, such as a set of seen ids, needs `stages` with `deduplicate-by`.
+- **One repeated record in the sample made `exposure` with lost state inconclusive in 8 of 8 trials.** The repeat became resends, a resend was late, and a comparison then blames nothing. The first fix gave such an input no resends, and so a draft passed `exposure` with its seen ids in a field. [The second](#resends-that-are-never-late) sends them at once.
 - **`init` did not find the field `emitted`,** which differs between any two runs. The sink is at-least-once, so the first trial failed with a duplicate before the rows were compared. The trials of a draft now take the sinks as they are.
 - **`init` took Flink 1.20 for `exposure`,** from the POM of the guard in its jar. It now reads only a POM of the job's own group or name.
 
 One more came later. A script implies a key, and for one with no `GROUP BY` that was `quantity`, which it multiplies by. Renaming that made nonsense of the records, and the run still passed. A script now keeps its keys unless the spec says otherwise.
+
+## Resends that are never late
+
+A job that forgets its seen ids does harm only if a restore falls between a record and its resend. A comparison can blame the faults only if no record was late.
+
+| Option | Why, or why not |
+|---|---|
+| Draft a stage with `deduplicate-by` | `init` would have to guess that the operator deduplicates, and stages with no formulas miss all other lost state |
+| Resend within the input's disorder | The original may already be that far behind, so each resend would need its time worked out. With no disorder there would be none |
+| Repeat the id with a new time | No producer does that, and a right job may rely on it |
+| **Repeat the record just before** | No watermark has moved since that one, whatever the disorder. The chance that a checkpoint falls between the two is just the share of resends |
+
+So the share is high: `init` drafts 20% if the job takes a key that tells all its tried records apart, however it computes that key. If the job then keeps throwing, the draft has none.
+Samples that share keys are copied in step, so their shares now allow for the events that resends take.
+`exposure` with its seen ids in a field fails 4 of 8 trials of 20,000 events. One is inconclusive, and three pass.
 
 ## Results
 
@@ -45,7 +62,7 @@ Each job was drafted by `init` from its jar and a made-up dump of 300 records a 
 |---|---|---|---|
 | `flink-json`, with its sink exactly-once | 3 of 3 pass | 4 of 4 fail | 4 of 4 fail |
 | `breach-alerts` | 3 of 3 pass | 8 of 8 fail | 7 of 8 fail, and one is inconclusive |
-| `exposure` | 3 of 3 pass | 8 of 8 fail | Its limits: 4 of 4 fail. Its seen ids need `deduplicate-by`, and then 4 of 4 fail |
+| `exposure` | 3 of 3 pass | 8 of 8 fail | Its limits: 4 of 4 fail. Its seen ids: 4 of 8 fail |
 
 ## Not done
 

@@ -103,6 +103,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [Rows that were minutes late passed if timers were rounded to seconds](coalesced-hold-passes.md)
 - [A column that only some rows had passed](column-missing-from-some-rows.md)
 - [A wrong threshold passed behind a log if ordinary generated events met it](common-threshold-passes-behind-a-log.md)
+- [A join's bound that was a second short passed behind a recording](short-bound-passes-behind-a-log.md)
 - [Rows that are not in their schema's format pass under compare](compare-passes-unreadable-rows.md)
 - [A query took any computed event time for an alias](computed-event-time-misread.md)
 - [A query's `CONCAT_WS` left a separator before a last null](concat-ws-trailing-null.md)

@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Edge;
+import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.SceneSeeds;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.WorkloadSpec;
@@ -29,12 +30,15 @@ import java.util.stream.Collectors;
  * which measure the values that a pass proves.
  *
  * <p>The job may rely on more than its contract says of those records. So a failure counts only if
- * the aiming, other numbers or a longer span than theirs bring it about. Even then the topic may
- * never have such an event, so the trial is undecided.
+ * the aiming, other numbers or the length of the span bring it about. Even then the topic may never
+ * have such an event, so the trial is undecided.
  */
 final class GeneratedTwin {
   private static final long LEAST_EVENTS = 2_000;
   private static final long MOST_EVENTS = 10_000;
+
+  /** Of a span of two hours, these leave 7.5 minutes, 28 seconds, and a scene's shortest. */
+  private static final List<Integer> SPAN_DIVISORS = List.of(16, 256, 4_096);
 
   private static final String BROKEN =
       "the job passes on its recorded or chained records, and fails on generated ones at a threshold, condition or duration that those miss. Run it without 'recorded' and 'from' to see that. If production never gets there, narrow the input's fields, or assume unreached-boundaries or harmless-expiry. The finding: ";
@@ -125,14 +129,42 @@ final class GeneratedTwin {
       }
     }
     if (!control.ending().repeatable()) {
-      return Verdict.inconclusive(
-          own.seed(), new Ending(control.ending(), "on generated events, " + control.reason()));
+      return cutShort(own, control);
     }
     if (tried.outcome() == Outcome.FAIL
         && (control.outcome() == Outcome.PASS || tookLonger(control))) {
       return undecided(own, tried.findings().get(0).message());
     }
-    return provingValuesIf(logsMetAll(job.spec(), missed), own);
+    return staged.failure() == null
+        ? provingValuesIf(logsMetAll(job.spec(), missed), own)
+        : unlessByADuration(own, staged.failure(), trial);
+  }
+
+  /**
+   * Even ordinary events lie on both sides of a join's bound, unless their span is below it. So if
+   * the job gets a scene wrong and a shorter one right, it lacks nothing that only real records
+   * have.
+   */
+  private Verdict unlessByADuration(Verdict own, String failure, Function<Harness, Verdict> trial) {
+    Spec spec = aimed.orElseThrow().spec();
+    for (int divisor : SPAN_DIVISORS) {
+      Scene shorter = Scene.of(spec, (int) LEAST_EVENTS, workload.keys(), divisor, true);
+      Verdict control = trial.apply(job.withSpec(shorter.appliedTo(spec)));
+      if (!control.ending().repeatable()) {
+        return cutShort(own, control);
+      }
+      if (control.outcome() == Outcome.PASS
+          && Proof.of(control.scope(), control.coverage()).stream()
+              .anyMatch(proof -> !proof.aspects().isEmpty())) {
+        return undecided(own, failure);
+      }
+    }
+    return own;
+  }
+
+  private static Verdict cutShort(Verdict own, Verdict control) {
+    return Verdict.inconclusive(
+        own.seed(), new Ending(control.ending(), "on generated events, " + control.reason()));
   }
 
   private static Verdict undecided(Verdict own, String finding) {

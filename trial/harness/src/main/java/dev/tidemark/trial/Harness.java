@@ -350,7 +350,11 @@ public final class Harness implements AutoCloseable {
                 .run(new BareRestore(executor(reading, seed, progress), former), recording);
     verdict = timelines.review(verdict, executor(reading, seed, progress));
     verdict = scenes == null ? verdict : scenes.after(verdict, progress, recording);
-    return LostForms.namedIn(HostsBugs.review(verdict), reading.spec().contract());
+    verdict = HostsBugs.review(verdict);
+    return studies
+        ? verdict
+        : CopiedIds.weigh(
+            verdict, spec(), other -> progress.aside(() -> withSpec(other).run(seed, progress)));
   }
 
   /** Does ahead of time what the first trial would begin with. Empty unless that was cut short. */

@@ -183,7 +183,7 @@ final class Definition {
           optional(
               "resent-within",
               DURATION,
-              "How long after its original such a record may reach the log. By default 1 minute."),
+              "How long after its original such a record may reach the log. By default 1 minute. With `0s` it is the next record, and so is never late."),
           optional(
               "versions", new MapOf(SHARE), "A fixed share for each producer version, by name."));
 

@@ -28,8 +28,8 @@ final class NameGroup {
   /** Null unless the copies keep the width of the values. */
   private @Nullable IdForm form;
 
-  /** What to do about a form that the copies do not keep. */
-  private @Nullable String cure;
+  /** Why the copies do not keep the form. */
+  private @Nullable String whyLost;
 
   NameGroup(Field first) {
     this.first = first;
@@ -66,12 +66,12 @@ final class NameGroup {
     Optional<IdForm> shared = IdForm.sharedBy(values(), needed);
     form = shared.filter(each -> each.room() >= needed).orElse(null);
     if (shared.isPresent() && form == null) {
-      cure =
-          "Their form has room for %d values, and a trial needs %d. Lower workload.events, or keep"
+      whyLost =
+          "Their form has room for %d values, and a trial needs %d. A lower workload.events may keep it."
               .formatted(shared.get().room(), needed);
     } else if (form == null
         && (sharedPattern().isEmpty() || values().stream().anyMatch(PADDED.asMatchPredicate()))) {
-      cure = "They share no form that has room for more. Keep";
+      whyLost = "They share no form that has room for more.";
     }
   }
 
@@ -81,7 +81,7 @@ final class NameGroup {
       return false;
     }
     form = null;
-    cure = "Their form overlaps that of another field. Keep";
+    whyLost = "Their form overlaps that of another field.";
     return true;
   }
 
@@ -91,17 +91,12 @@ final class NameGroup {
   }
 
   /** Empty if the copies look like the values. */
-  Optional<String> lostForm(boolean asKey) {
-    return Optional.ofNullable(cure)
+  Optional<String> lostForm() {
+    return Optional.ofNullable(whyLost)
         .map(
-            how ->
-                "The cause may be that the sample has '%s' as %s, and its copies as %s. %s the sample's values %s."
-                    .formatted(
-                        first.name(),
-                        values().get(0),
-                        pattern().replace("#", "7"),
-                        how,
-                        asKey ? "with 'keep-keys: true'" : "by taking the field out of 'ids'"));
+            why ->
+                "The sample has '%s' as %s, and its copies as %s. %s"
+                    .formatted(first.name(), values().get(0), pattern().replace("#", "7"), why));
   }
 
   /** A member's description, with room for the values of all copies, spelled like the real ones. */

@@ -46,15 +46,20 @@ public record Sample(
   /**
    * A field that has other values in each copy.
    *
-   * @param values how many it has in one copy, with the fields that share some of them
+   * @param originals the sample's own values, with those of the fields that share some of them
    * @param asKey whether those are the keys
-   * @param lostForm null if they look like the sample's, and otherwise what a failure says of that
+   * @param lostForm null if they look like the sample's, and otherwise why they do not
    */
   public record Renamed(
       String field,
-      int values,
+      List<String> originals,
       boolean asKey,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lostForm) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String lostForm) {
+    /** How many values it has in one copy. */
+    public int count() {
+      return originals.size();
+    }
+  }
 
   /**
    * A time beside the event time, which moves with it.

@@ -172,14 +172,7 @@ final class SampleReader {
 
   private Field keyLike(Field field) {
     NameGroup all = requireNonNull(keys);
-    if (!keepsKeys) {
-      return all.describe(field, true);
-    }
-    if (field.type().kind() == Type.Kind.TEXT) {
-      return field.oneOf(all.values());
-    }
-    var range = all.values().stream().mapToLong(Long::parseLong).summaryStatistics();
-    return field.between(range.getMin(), range.getMax());
+    return keepsKeys ? OriginalIds.having(field, all.values()) : all.describe(field, true);
   }
 
   private Contract.Input sampled(String name) {
@@ -203,8 +196,7 @@ final class SampleReader {
       if (!asKey || !keepsKeys) {
         bySlot.put(fields.size(), group);
         renamed.add(
-            new Sample.Renamed(
-                field.name(), group.values().size(), asKey, group.lostForm(asKey).orElse(null)));
+            new Sample.Renamed(field.name(), group.values(), asKey, group.lostForm().orElse(null)));
       }
       fields.add(asKey ? keyLike(field) : group.describe(field, false));
     }

@@ -102,7 +102,10 @@ public final class Stretching {
     double spanMillis = workload.spanMillis();
     for (WorkloadSpec.Feed feed : workload.inputs().values()) {
       WorkloadSpec.Resends resends = feed.resends();
-      if (resends != null && feed.share() > 0 && resends.share() > 0) {
+      if (resends != null
+          && feed.share() > 0
+          && resends.share() > 0
+          && resends.withinMillis() != WorkloadSpec.Resends.AT_ONCE) {
         double count = workload.events() * feed.share() * resends.share();
         spanMillis = Math.min(spanMillis, count * resends.withinMillis() / RESENDS_PER_DELAY);
       }

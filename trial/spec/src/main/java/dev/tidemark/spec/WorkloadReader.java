@@ -261,26 +261,24 @@ final class WorkloadReader {
           .at("deduplicate-by")
           .error("'compare' cannot check it, since a job would count a repeat without faults too");
     }
-    double share =
-        setting(
-            name,
-            "resent",
-            Node::asDouble,
-            deduplicated || input.fromDebezium() || reaches(name, Stage.Kind.DEDUPLICATION)
-                ? RESENT_SHARE
-                : sampledResends(name, input));
+    Sample sample = input.sample();
+    double usual =
+        deduplicated || input.fromDebezium() || reaches(name, Stage.Kind.DEDUPLICATION)
+            ? RESENT_SHARE
+            : sample == null ? 0 : sample.resentShare();
+    double share = setting(name, "resent", Node::asDouble, usual);
+    // A comparison can blame no difference on the faults if a record was late.
+    boolean atOnce =
+        sample != null
+            && compared
+            && contract.hasEventTime(name)
+            && !setting(name, "resent", any -> true, false);
+    long withinMillis =
+        atOnce ? WorkloadSpec.Resends.AT_ONCE : WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS;
     return share == 0
         ? null
         : new WorkloadSpec.Resends(
-            share,
-            setting(
-                name, "resent-within", Node::asLong, WorkloadSpec.Resends.USUALLY_WITHIN_MILLIS));
-  }
-
-  /** A resend may be late, and a comparison can then blame no difference on the faults. */
-  private double sampledResends(String name, Contract.Input input) {
-    Sample sample = input.sample();
-    return sample == null || (compared && contract.hasEventTime(name)) ? 0 : sample.resentShare();
+            share, setting(name, "resent-within", Node::asLong, withinMillis));
   }
 
   /**
@@ -303,8 +301,8 @@ final class WorkloadReader {
                 .filter(other -> sampledRows(other) == 0)
                 .mapToDouble(this::share)
                 .sum();
-        int all = contract.inputs().keySet().stream().mapToInt(this::sampledRows).sum();
-        return Math.max(0, 1 - unsampled) * sampledRows(name) / all;
+        double all = contract.inputs().keySet().stream().mapToDouble(this::eventsPerCopy).sum();
+        return Math.max(0, 1 - unsampled) * eventsPerCopy(name) / all;
       }
       if (eventsPerLifeOfTheFirst(name) > 0) {
         double all =
@@ -371,6 +369,14 @@ final class WorkloadReader {
             || stated
         ? 0
         : own.rows().size();
+  }
+
+  /** Resends take events too. A record that was picked to be one is never repeated itself. */
+  private double eventsPerCopy(String name) {
+    WorkloadSpec.Resends resends =
+        resends(name, Objects.requireNonNull(contract.inputs().get(name)));
+    double picked = resends == null ? 0 : resends.share();
+    return sampledRows(name) / (1 - picked * (1 - picked));
   }
 
   /** Under {@code compare} no input may go idle beside another, or its next event would be late. */

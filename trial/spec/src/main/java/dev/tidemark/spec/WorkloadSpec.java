@@ -195,6 +195,9 @@ public record WorkloadSpec(
 
   /** Records that repeat one which reached their partition at most so long before. */
   public record Resends(double share, long withinMillis) {
+    /** Each comes right after its original. No watermark has moved since, so it is not late. */
+    public static final long AT_ONCE = 0;
+
     static final long USUALLY_WITHIN_MILLIS = 60_000;
   }
 

@@ -27,7 +27,10 @@ final class Resender {
     }
     Lane lane = lanes[EventIds.partition(id)];
     int offset = EventIds.offset(id);
-    int earliest = lane.appendedBy(lane.appendedAtMillis(offset) - withinMillis - 1);
+    int earliest =
+        withinMillis == Resends.AT_ONCE
+            ? Math.max(0, offset - 1)
+            : lane.appendedBy(lane.appendedAtMillis(offset) - withinMillis - 1);
     if (earliest >= offset) {
       return NONE;
     }

@@ -40,6 +40,9 @@ final class Deployment {
   /** Whether its state or timers outlast every trial of its samples, whose ids never come back. */
   boolean outlastsItsSamples;
 
+  /** Whether it kept throwing in a trial that sent some records twice. */
+  boolean throwsOnResends;
+
   /** The spec names its files from there. */
   final Path folder;
 

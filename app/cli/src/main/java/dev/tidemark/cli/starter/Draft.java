@@ -150,7 +150,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Survey survey,
       Slot slot)
       throws IOException, InterruptedException {
-    StarterSpec spec = new StarterSpec(survey, form, ignored);
+    StarterSpec spec = new StarterSpec(survey, form, ignored, !job.throwsOnResends);
     String drafted = Tolerances.withoutNeedless(spec.write(job.pipeline()), job.folder);
     DatabaseTables tables = DatabaseTables.of(survey.job());
     try {
@@ -179,6 +179,11 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
           && !job.outlastsItsSamples
           && obstacle(verdicts).orElse("").contains(Assumption.HARMLESS_EXPIRY + ":")) {
         job.outlastsItsSamples = true;
+        return of(form, ignored, job, survey, slot);
+      }
+      // Production may never send a record twice.
+      if (spec.hasResends() && obstacle(verdicts).orElse("").startsWith(THROWS)) {
+        job.throwsOnResends = true;
         return of(form, ignored, job, survey, slot);
       }
       // An output with a schema has no way to ignore all its other fields.

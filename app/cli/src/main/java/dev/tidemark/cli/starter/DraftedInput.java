@@ -102,6 +102,11 @@ final class DraftedInput {
         .orElse(List.of());
   }
 
+  /** Whether the job keeps state by a key that each record of its sample has to itself. */
+  boolean mayBeDeduplicated() {
+    return samples.given != null && samples.someKeyTellsAllApart();
+  }
+
   boolean isChangelog() {
     return changelog != null;
   }
@@ -195,7 +200,7 @@ final class DraftedInput {
     } else {
       samples.fields().stream()
           .filter(field -> time.equals(Optional.of(field.name())))
-          .forEach(field -> given.writeUnitOf(field, yaml));
+          .forEach(field -> given.writeUnitOf(field, clock, yaml));
       topic.writeFormat(yaml);
       Set<String> renamed = new HashSet<>();
       all.forEach(each -> renamed.addAll(each.renamedTexts(first)));

@@ -15,7 +15,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,24 +129,29 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
   }
 
   /**
-   * Says what the event time counts, by its size. Only one unit makes it a time of our days, and
-   * the job's own reading is no evidence, since it may have the unit wrong.
+   * Says what the event time counts. The job's own reading does not settle that, since a wrong unit
+   * is a mistake to find. So the line is marked, and shows the date that it gives a record.
+   *
+   * @param clock how the job's timestamp assigner was seen to read the field
    */
-  void writeUnitOf(Field time, Yaml yaml) {
+  void writeUnitOf(Field time, Optional<Samples.Clock> clock, Yaml yaml) {
     if (time.draw() == Field.Draw.TIME || !(time.type().numeric() || countsInText(time))) {
       return;
     }
-    double size = sizeOf(time);
-    int thousands =
-        IntStream.of(11, 14, 17).map(digits -> size >= Math.pow(10, digits) ? 1 : 0).sum();
-    if (thousands < 2) {
-      yaml.line(3, "time-unit: " + (thousands == 0 ? "seconds" : "millis"), "as the sample has it");
+    double count = sizeOf(time);
+    CountedUnit unit = CountedUnit.ofOurDays(count);
+    String line = unit.lineFor(time.name());
+    String gives = "in %s, a record is from %s".formatted(unit, unit.dateOf(count));
+    CountedUnit jobs = clock.map(each -> CountedUnit.ofDigits(each.unitDigits())).orElse(null);
+    if (jobs == null) {
+      yaml.confirm(3, line, gives + ". No timestamp assigner shows the unit");
+    } else if (jobs == unit) {
+      yaml.confirm(3, line, gives + ". The job reads it so");
     } else {
-      String mapping = "`%s` * %s".formatted(time.name(), thousands == 2 ? "1000" : "1000000");
-      yaml.line(
+      yaml.weaken(
           3,
-          "versions: {v1: {fields: {%s: %s}}}".formatted(quoted(time.name()), quoted(mapping)),
-          "the sample has it in " + (thousands == 2 ? "microseconds" : "nanoseconds"));
+          line,
+          "%s. THE JOB READS %s, which gives %s".formatted(gives, jobs, jobs.dateOf(count)));
     }
   }
 

@@ -47,8 +47,16 @@ final class Samples {
   private @Nullable String refusal;
   private List<JobSketch.Reading> readings = List.of();
 
-  /** A field that event time follows. */
-  record Clock(String field, boolean inSeconds, @Nullable Long disorderMillis) {}
+  /**
+   * A field that event time follows.
+   *
+   * @param unitDigits the job takes it to count milliseconds times ten to this power
+   */
+  record Clock(String field, int unitDigits, @Nullable Long disorderMillis) {
+    boolean inSeconds() {
+      return unitDigits > 0;
+    }
+  }
 
   /**
    * @throws BadInputException if no spec can have the layout
@@ -165,6 +173,24 @@ final class Samples {
         .toList();
   }
 
+  /** Whether the job takes a key in which no two of the records agree, however it computes that. */
+  boolean someKeyTellsAllApart() {
+    int most = readings.stream().mapToInt(each -> each.keys().size()).max().orElse(0);
+    int[] keyed =
+        IntStream.range(0, readings.size())
+            .filter(at -> readings.get(at).keys().size() == most)
+            .toArray();
+    long records = IntStream.of(keyed).mapToObj(truths::get).distinct().count();
+    return IntStream.range(0, most)
+        .mapToLong(
+            key ->
+                IntStream.of(keyed)
+                    .mapToObj(at -> readings.get(at).keys().get(key))
+                    .distinct()
+                    .count())
+        .anyMatch(keys -> keys > 1 && keys == records);
+  }
+
   private boolean isInKey(String field, int key, int keys) {
     return IntStream.range(0, COUNT)
         .filter(at -> readings.get(at).keys().size() == keys && truths.get(at).get(field) != null)
@@ -189,8 +215,7 @@ final class Samples {
             ? Objects.equals(distance(field.name(), unitDigits, JobSketch.Reading::time), 0L)
             : behind != null) {
           return Optional.of(
-              new Clock(
-                  field.name(), unitDigits > 0, behind == null ? null : Math.max(0, behind - 1)));
+              new Clock(field.name(), unitDigits, behind == null ? null : Math.max(0, behind - 1)));
         }
       }
     }

@@ -32,11 +32,15 @@ final class StarterSpec {
   private static final int KEYS = 200;
   private static final int USUAL_PARTITIONS = 4;
 
+  /** Lost state shows only if a restore falls between a record and its resend. */
+  private static final String RESENT = "20%";
+
   private final Yaml yaml = new Yaml();
   private final List<String> leftOut = new ArrayList<>();
   private final JobSketch job;
   private final List<DraftedInput> inputs;
   private final boolean compare;
+  private final boolean resends;
 
   /** The fields of each output that trials have shown to vary, or to be no copies. */
   private final Map<String, Map<String, String>> ignored;
@@ -51,7 +55,11 @@ final class StarterSpec {
     WINDOW
   }
 
-  StarterSpec(Survey survey, Form form, Map<String, Map<String, String>> ignored) {
+  /**
+   * @param resends whether a comparison sends records twice to a job that may deduplicate them
+   */
+  StarterSpec(Survey survey, Form form, Map<String, Map<String, String>> ignored, boolean resends) {
+    this.resends = resends && form == Form.COMPARE;
     this.ignored = ignored;
     job = survey.job();
     inputs = survey.inputs();
@@ -85,6 +93,10 @@ final class StarterSpec {
           "what the job computes, since its rows cannot be compared between runs. Describe its stages, as docs/stages.md shows.");
     }
     return pipeline + yaml;
+  }
+
+  boolean hasResends() {
+    return resends && inputs.stream().anyMatch(DraftedInput::mayBeDeduplicated);
   }
 
   static String heading(Path jsonSchema) {
@@ -142,6 +154,11 @@ final class StarterSpec {
             2,
             name + ": {share: 0.5%, preloaded: true}",
             "do all rules come before the first event?");
+      } else if (resends && input.mayBeDeduplicated()) {
+        yaml.confirm(
+            2,
+            name + ": {partitions: " + partitions + ", resent: " + RESENT + ", resent-within: 0s}",
+            "partitions as in production. Resends show whether the job remembers its ids");
       } else {
         yaml.confirm(2, name + ": {partitions: " + partitions + "}", "as in production");
       }

@@ -1,5 +1,6 @@
 package dev.tidemark.cli.starter;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.sim.spi.JobSketch;
@@ -9,9 +10,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -68,6 +71,28 @@ class DraftedSamplesTest {
       })
   void theUnitOfATimeIsThatOfTheRecords(String time, String line) throws IOException {
     assertThat(draft(input("trades", row -> "", row -> "\"ts\": " + time))).contains(line);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "; # CONFIRM: in seconds, a record is from 2024-06-10. No timestamp assigner",
+        "3; # CONFIRM: in seconds, a record is from 2024-06-10. The job reads it so",
+        "0; # CONFIRM BY HAND: in seconds, a record is from 2024-06-10. THE JOB READS milliseconds, which gives 1970-01-20"
+      })
+  void theUnitIsMarked_withWhatTheJobTakesItFor(@Nullable Integer jobsDigits, String remark)
+      throws IOException {
+    Samples samples = input("trades", row -> "", row -> "\"ts\": 1718000000").samples;
+    Yaml yaml = new Yaml();
+
+    requireNonNull(samples.given)
+        .writeUnitOf(
+            samples.fields().get(0),
+            Optional.ofNullable(jobsDigits).map(digits -> new Samples.Clock("ts", digits, null)),
+            yaml);
+
+    assertThat(yaml.toString()).contains("time-unit: seconds", remark);
   }
 
   @Test

@@ -3,6 +3,8 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.flink.TimeRun.Basis;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.MutantCount;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Proof;
@@ -10,9 +12,12 @@ import dev.tidemark.verdict.Verdict;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job sums a recording of five minutes, in which no amount is negative. */
 class ValuesBehindLogsIT {
@@ -42,6 +47,42 @@ class ValuesBehindLogsIT {
               assertThat(count.survivors()).anyMatch(mistake -> mistake.contains("abs("));
               assertThat(count.notMeasured()).isEmpty();
             });
+  }
+
+  /**
+   * The job joins the five minutes before each window's end. No recorded rate is near that bound.
+   */
+  @ParameterizedTest
+  @CsvSource({"-300s, PASS", "-301s, INCONCLUSIVE"})
+  void aJoinsBoundThatIsASecondShortKeepsEachTrialFromPassing(String from, Outcome outcome)
+      throws Exception {
+    record("events", "amount");
+    record("rates", "rate");
+    String[] sets = {
+      "pipeline.options.join=interval",
+      "workload.inputs={events: {recorded: events.jsonl}, rates: {recorded: rates.jsonl}}",
+      "contract.inputs.events.time-unit=millis",
+      "contract.inputs.rates.time-unit=millis"
+    };
+    String join = "kind: interval, from: %s, to: 0s, late: used, drop-updates: true";
+    try (Harness harness =
+        new HostedJob(folder, "2.3").open("tumbling: 1m", join.formatted(from), sets)) {
+      assertThat(LongStream.range(0, 3).mapToObj(seed -> harness.run(seed, new Progress())))
+          .extracting(Verdict::outcome)
+          .containsOnly(outcome);
+    }
+  }
+
+  private void record(String topic, String field) throws Exception {
+    Files.write(
+        folder.resolve(topic + ".jsonl"),
+        IntStream.range(0, 120)
+            .mapToObj(
+                n ->
+                    "{\"key\":\"k%d\",\"time\":%d,\"%s\":%d}"
+                        .formatted(
+                            n % 5, 1_767_600_000_000L + 20_000L * n + 7_000, field, 1 + n % 50))
+            .toList());
   }
 
   private Verdict recorded(String... settings) throws Exception {

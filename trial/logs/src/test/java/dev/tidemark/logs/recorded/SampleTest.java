@@ -327,10 +327,10 @@ class SampleTest {
 
   @ParameterizedTest
   @CsvSource({"T-%1$02d, has room for 100 values", "T-%1$d-%4$x, share no form"})
-  void aFormThatCannotBeKept_isNamedWithItsCure(String id, String why) throws IOException {
+  void aFormThatCannotBeKept_isNamedWithItsCause(String id, String why) throws IOException {
     Spec spec = spec(ordersWith("\"event\": \"" + id + "\""));
 
-    assertThat(SpecJson.write(spec)).contains(why, "by taking the field out of 'ids'");
+    assertThat(SpecJson.write(spec)).contains(why, "and its copies as");
   }
 
   @Test

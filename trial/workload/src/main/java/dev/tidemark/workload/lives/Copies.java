@@ -132,7 +132,7 @@ public final class Copies implements Histories {
       long[] column = run.values()[renamedSlots[each]];
       Sample.Renamed field = sample.renamed().get(each);
       if (column[index] != Type.NULL) {
-        long number = numberAt(place) * field.values() + column[index];
+        long number = numberAt(place) * field.count() + column[index];
         column[index] =
             field.asKey()
                 ? keySpace.valueOf(number % keySpace.keys())
