@@ -88,6 +88,7 @@ class CleanRunnerIT {
       slot.run(reference(20), 1);
       slot.warmUp(endless);
       long warmed = slot.prestart();
+      slot.pauseWarmUp(true);
       assertThat(slot.run(reference(10), 1)).isEqualTo(cold);
       assertThat(slot.prestart()).isEqualTo(warmed).isNotEqualTo(first);
       assertThat(slot.lastWasShared()).isTrue();

@@ -78,6 +78,7 @@ final class SlotLoop {
     executions.forgetOpenCommit();
     try {
       slot.warmUp(jobs.get());
+      idle.warmUpHasBegun();
     } catch (IOException failure) {
       LOG.warn("A runner could not be warmed up: {}", failure.toString());
     }

@@ -69,7 +69,11 @@ public final class Worker implements AutoCloseable {
     held = new HeldTrials(info);
     leaderLoops = new LeaderLoops(held, client.leaderCalls(), eventLoop, subjects, fetchers);
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
-    idleRunners = new IdleRunners(held::isIdle, Machine::recentLoad);
+    idleRunners =
+        new IdleRunners(
+            held::isIdle,
+            Machine::recentLoad,
+            holds -> slots.forEach(slot -> slot.pauseWarmUp(holds)));
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.tidemark.worker;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.worker.runner.Request;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -11,7 +12,8 @@ import org.junit.jupiter.api.Test;
 class IdleRunnersTest {
   private boolean isIdle = true;
   private double load;
-  private final IdleRunners idle = new IdleRunners(() -> isIdle, () -> load);
+  private final List<Boolean> pauses = new ArrayList<>();
+  private final IdleRunners idle = new IdleRunners(() -> isIdle, () -> load, pauses::add);
 
   @BeforeEach
   void haveJobs() {
@@ -33,6 +35,20 @@ class IdleRunnersTest {
     assertThat(ticks(5)).containsOnly(false);
     isIdle = true;
     assertThat(ticks(3)).containsExactly(false, false, true);
+  }
+
+  @Test
+  void workInOneSlotHoldsEveryWarmUpUntilTheWorkerIsIdleAgain() {
+    ticks(3);
+    idle.warmUpHasBegun();
+    assertThat(pauses).containsExactly(false);
+
+    idle.workHasCome();
+    idle.workHasCome();
+    assertThat(pauses).containsExactly(false, true);
+    idle.warmUpHasBegun();
+    ticks(3);
+    assertThat(pauses).containsExactly(false, true, true, false);
   }
 
   @Test

@@ -36,7 +36,7 @@ class SlotLoopTest {
               slot,
               held,
               new Explainer(worker, null, held, commit -> {}),
-              new IdleRunners(held::isIdle, () -> 0));
+              new IdleRunners(held::isIdle, () -> 0, holds -> {}));
       Thread thread =
           new Thread(
               new FutureTask<>(

@@ -7,8 +7,8 @@ import dev.tidemark.sim.spi.JobSketch;
 import java.util.List;
 
 /**
- * What a supervisor asks of its runner. Only {@link Filled}, {@link Cancel} and {@link Stop} may
- * follow an unanswered request.
+ * What a supervisor asks of its runner. Only {@link Pause}, {@link Filled}, {@link Cancel} and
+ * {@link Stop} may follow an unanswered request.
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
 @JsonSubTypes({
@@ -20,6 +20,7 @@ import java.util.List;
   @JsonSubTypes.Type(Request.Keep.class),
   @JsonSubTypes.Type(Request.Inspect.class),
   @JsonSubTypes.Type(Request.WarmUp.class),
+  @JsonSubTypes.Type(Request.Pause.class),
   @JsonSubTypes.Type(Request.Filled.class),
   @JsonSubTypes.Type(Request.Cancel.class),
   @JsonSubTypes.Type(Request.Stop.class)
@@ -51,6 +52,9 @@ public sealed interface Request {
   record WarmUp(List<Job> jobs) implements Request {
     public record Job(Subject subject, int trials) {}
   }
+
+  /** Hold a warm-up where it is, or go on with it. It has no answer. */
+  record Pause(boolean holds) implements Request {}
 
   /** Go on: the entry is there now. */
   record Filled(Reply.Lacks lack) implements Request {}

@@ -117,7 +117,7 @@ public final class RunnerMain {
   }
 
   /** A runner that meets any trouble here just ends, and its slot starts a cold one. */
-  private void warmUp() {
+  private void warmUp() throws InterruptedException {
     boolean isFit = false;
     try {
       Objects.requireNonNull(warmUp).run();
@@ -205,6 +205,8 @@ public final class RunnerMain {
           }
         } else if (request instanceof Request.Filled filled) {
           entries.answered(filled);
+        } else if (request instanceof Request.Pause pause) {
+          Optional.ofNullable(warmUp).ifPresent(going -> going.pause(pause.holds()));
         } else if (request instanceof Request.WarmUp jobs) {
           warmUp = new WarmUp(jobs);
           requests.add(request);

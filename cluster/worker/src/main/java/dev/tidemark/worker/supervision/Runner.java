@@ -102,6 +102,11 @@ public final class Runner implements AutoCloseable {
     send(jobs);
   }
 
+  /** Any thread may call this. It does nothing unless the runner is warming up. */
+  void pauseWarmUp(boolean holds) {
+    send(new Request.Pause(holds));
+  }
+
   /** Any thread may call this. It does nothing unless a trial of that seed is under way. */
   void cancel(long seed) {
     send(new Request.Cancel(seed));

@@ -113,6 +113,14 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     used = true;
   }
 
+  /** From any thread, holds the runner's warm-up where it is, or lets it go on. */
+  public void pauseWarmUp(boolean holds) {
+    Runner current = runner;
+    if (current != null) {
+      current.pauseWarmUp(holds);
+    }
+  }
+
   /** Loads the pipeline and describes it. Throws BadInputException if it cannot be run. */
   public List<String> open(Subject subject) throws IOException, InterruptedException {
     Reply reply = ask(subject, new Request.Open(subject));
