@@ -11,7 +11,7 @@ so that membership was ancient.
 **Fix.** A leader begins a change only once the one before is committed. So the last joint membership in a node's log proves every earlier removal, and whoever it does not name is no longer waited for.
 The node then reports no less than it would have after applying that far. The model of the gate has the same rule.
 
-**Left over.** [A removal that is the last change](unapplied-last-removal-is-waited-for.md) has no such proof.
+**Left over.** [A removal that is the last change](unapplied-last-removal-is-waited-for.md) has no such proof, and was mended later.
 
 **Cost.** Two more of Ratis's fields are read by reflection. No format or protocol changes.
 

@@ -20,4 +20,5 @@ public record ProbeReport(
     Position landmark,
     boolean recovered,
     int startsHeard,
-    Departures departures) {}
+    Departures departures,
+    LastChange lastChange) {}

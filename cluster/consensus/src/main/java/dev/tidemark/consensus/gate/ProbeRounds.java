@@ -65,13 +65,14 @@ public final class ProbeRounds {
 
     // An old disk may predate a change of members, so the newest log says who must answer.
     ProbeReport newest = reports.stream().max(NEWER).orElseThrow();
+    Set<String> voters = votersBy(newest, reports);
     missedLandmark =
         reports.stream()
             .map(ProbeReport::landmark)
             .max(Comparator.naturalOrder())
             .filter(landmark -> !newest.log().reaches(landmark));
     List<String> needed =
-        newest.voters().stream()
+        voters.stream()
             .filter(id -> !id.equals(own.id()))
             .filter(id -> bootIds.containsKey(id) || !gone.contains(id))
             .sorted()
@@ -82,14 +83,13 @@ public final class ProbeRounds {
             .allMatch(
                 id -> before.containsKey(id) && before.get(id).equals(previousBootIds.get(id)));
     // A minority may all be on old disks, and hold members gone that have long been back.
-    int counted = needed.size() + (newest.voters().contains(own.id()) ? 1 : 0);
-    boolean outlastsOldDisks = 2 * counted >= newest.voters().size();
+    int counted = needed.size() + (voters.contains(own.id()) ? 1 : 0);
+    boolean outlastsOldDisks = 2 * counted >= voters.size();
     if (!outlastsOldDisks) {
-      silent = newest.voters().stream().filter(id -> !bootIds.containsKey(id)).sorted().toList();
+      silent = voters.stream().filter(id -> !bootIds.containsKey(id)).sorted().toList();
     }
     // A blank node that joined late knows no voters. That none is silent then proves nothing.
-    boolean heardAll =
-        steady && outlastsOldDisks && !newest.voters().isEmpty() && missedLandmark.isEmpty();
+    boolean heardAll = steady && outlastsOldDisks && !voters.isEmpty() && missedLandmark.isEmpty();
     allBlank = heardAll && newest.log().equals(Position.NONE);
     if (!heardAll || awaitsFounding()) {
       return Optional.empty();
@@ -99,11 +99,24 @@ public final class ProbeRounds {
     // Whatever is committed in it, a majority of the voters hold too.
     Position log =
         reports.stream()
-            .filter(report -> newest.voters().contains(report.id()))
+            .filter(report -> voters.contains(report.id()))
             .map(ProbeReport::log)
             .max(Comparator.naturalOrder())
             .orElse(own.log());
     return Optional.of(new Floor(term, log));
+  }
+
+  /**
+   * A log waits for a removed member until it knows that the removal was committed. Any node that
+   * has applied that very entry can say so, though its own log is shorter.
+   */
+  private static Set<String> votersBy(ProbeReport newest, List<ProbeReport> reports) {
+    return reports.stream()
+        .filter(report -> report.lastChange().commits(newest.lastChange()))
+        .map(ProbeReport::voters)
+        .filter(newest.voters()::containsAll)
+        .findFirst()
+        .orElse(newest.voters());
   }
 
   /** A committed entry that no log in the last round reached. */

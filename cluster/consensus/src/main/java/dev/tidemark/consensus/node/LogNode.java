@@ -186,18 +186,20 @@ final class LogNode implements ReplicatedLog {
     // The term is read after the log, so that it is never below the log's.
     var log = folder.isUnfounded() ? Position.NONE : raft.lastPosition();
     boolean recovered = status().phase() == LogStatus.Phase.RECOVERED;
+    Raft.Voters voters = raft.voters();
     return new ProbeReply(
         config.self(),
         bootId,
         raft.term(),
         log,
-        raft.possibleVoters(),
+        voters.possible(),
         isLeader(),
         recovered,
         config.landmark().get(),
         folder.origin(),
         startsOfAsker,
-        declarations.known());
+        declarations.known(),
+        voters.lastChange());
   }
 
   private byte[] vouch() throws PeerRefusal {

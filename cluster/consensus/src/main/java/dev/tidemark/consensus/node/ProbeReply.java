@@ -2,6 +2,7 @@ package dev.tidemark.consensus.node;
 
 import dev.tidemark.consensus.Member;
 import dev.tidemark.consensus.gate.Departures;
+import dev.tidemark.consensus.gate.LastChange;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.consensus.gate.ProbeReport;
 import java.io.ByteArrayInputStream;
@@ -14,8 +15,7 @@ import java.util.List;
 import java.util.stream.Collectors;
 
 /**
- * The reply to a probe. Releases before 0.6.0 send no landmark and no origin, and those before
- * 0.9.0 nothing after them.
+ * The reply to a probe. Release 0.8.0 sends nothing after the origin.
  *
  * @param origin names the backup that the node was restored from; empty if there is none
  */
@@ -30,7 +30,8 @@ record ProbeReply(
     Position landmark,
     String origin,
     int startsHeard,
-    Departures departures) {
+    Departures departures,
+    LastChange lastChange) {
 
   ProbeReport report() {
     return new ProbeReport(
@@ -42,7 +43,8 @@ record ProbeReply(
         landmark,
         recovered,
         startsHeard,
-        departures);
+        departures,
+        lastChange);
   }
 
   byte[] encode() throws IOException {
@@ -66,6 +68,9 @@ record ProbeReply(
     out.writeUTF(origin);
     out.writeInt(startsHeard);
     Declarations.write(departures, out);
+    out.writeLong(lastChange.entry().term());
+    out.writeLong(lastChange.entry().index());
+    out.writeBoolean(lastChange.applied());
     return bytes.toByteArray();
   }
 
@@ -83,9 +88,12 @@ record ProbeReply(
         voters,
         in.readBoolean(),
         in.readBoolean(),
-        in.available() > 0 ? new Position(in.readLong(), in.readLong()) : Position.NONE,
-        in.available() > 0 ? in.readUTF() : "",
+        new Position(in.readLong(), in.readLong()),
+        in.readUTF(),
         in.available() > 0 ? in.readInt() : 0,
-        in.available() > 0 ? Declarations.read(in) : Departures.NONE);
+        in.available() > 0 ? Declarations.read(in) : Departures.NONE,
+        in.available() > 0
+            ? new LastChange(new Position(in.readLong(), in.readLong()), in.readBoolean())
+            : LastChange.UNKNOWN);
   }
 }

@@ -2,6 +2,7 @@ package dev.tidemark.consensus.raft;
 
 import dev.tidemark.consensus.LogConfig;
 import dev.tidemark.consensus.Member;
+import dev.tidemark.consensus.gate.LastChange;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.consensus.gate.RejoinGate;
 import dev.tidemark.consensus.net.Dialer;
@@ -228,6 +229,13 @@ public final class Raft implements AutoCloseable {
    * holds the end of its own removal, it can never be elected, and the rest need not count it.
    */
   public List<Member> possibleVoters() {
+    return voters().possible();
+  }
+
+  /** The {@link #possibleVoters}, with the entry from which they were read. */
+  public record Voters(List<Member> possible, LastChange lastChange) {}
+
+  public Voters voters() {
     RaftConfiguration newest = division.getRaftConf();
     LogEntryProto applied = hooks.committedMembership();
     RaftConfigurationProto committed = applied.getConfigurationEntry();
@@ -240,7 +248,13 @@ public final class Raft implements AutoCloseable {
     peers.removeIf(peer -> peer.getId().equals(division.getId()));
     peers.addAll(0, newest.getPreviousPeers());
     peers.addAll(0, newest.getCurrentPeers());
-    return Protos.members(peers.stream().distinct().toList());
+    boolean isApplied = applied.getIndex() == newest.getLogEntryIndex();
+    Position entry =
+        isApplied
+            ? new Position(applied.getTerm(), applied.getIndex())
+            : Protos.position(division.getRaftLog().getTermIndex(newest.getLogEntryIndex()));
+    return new Voters(
+        Protos.members(peers.stream().distinct().toList()), new LastChange(entry, isApplied));
   }
 
   private static boolean names(RaftConfiguration joint, RaftPeer peer) {

@@ -19,7 +19,8 @@ class DeparturesTest {
         Position.NONE,
         false,
         startsHeard,
-        Departures.NONE);
+        Departures.NONE,
+        LastChange.UNKNOWN);
   }
 
   @Test

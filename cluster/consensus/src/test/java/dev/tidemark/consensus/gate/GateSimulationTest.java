@@ -88,6 +88,22 @@ class GateSimulationTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void noOldDiskRejoinsAloneThoughItHoldsAllTheOthersGone(int size) {
+    long amnesias = 0;
+    int seeds = Integer.getInteger("gate.outage.seeds", 100);
+    for (long seed = 0; seed < seeds; seed++) {
+      try {
+        amnesias +=
+            new ModelGroup(size, Rules.REAL, seed).withAMajorityDeclaredGone().run().amnesias;
+      } catch (ModelGroup.Violation violation) {
+        throw new AssertionError("seed " + seed, violation);
+      }
+    }
+    assertThat(amnesias).as("histories lose disks").isGreaterThan(seeds);
+  }
+
+  @ParameterizedTest
   @EnumSource(
       names = {"SEAL_IGNORES_STARTS", "SEAL_IGNORES_LOGS", "GONE_FOR_EVER", "RETURN_ON_A_VOUCH"})
   void weakenedSealsAndDeclarationsAreAbused(Rules rules) {

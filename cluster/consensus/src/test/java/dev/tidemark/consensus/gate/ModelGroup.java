@@ -107,7 +107,16 @@ final class ModelGroup {
 
   /** Adds lost sites, clean stops and, if members never change, declarations. */
   ModelGroup withOutages() {
-    outages = new ModelOutages(this);
+    return with(new ModelOutages(this, false));
+  }
+
+  /** Its only outage is one in which a node is told that all the others are gone. */
+  ModelGroup withAMajorityDeclaredGone() {
+    return with(new ModelOutages(this, true));
+  }
+
+  private ModelGroup with(ModelOutages story) {
+    outages = story;
     restartChance /= random.nextBoolean() ? 4 : 100;
     return this;
   }

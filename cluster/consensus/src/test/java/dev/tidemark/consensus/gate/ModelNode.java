@@ -357,7 +357,16 @@ final class ModelNode {
         world.operator == null ? Position.NONE : world.operator.landmarks[index],
         gate.observe(disk.last()),
         startsOfAsker,
-        disk.departures());
+        disk.departures(),
+        lastChange());
+  }
+
+  private LastChange lastChange() {
+    int length = lengthAtLastChange(disk.log());
+    return length == 0
+        ? LastChange.UNKNOWN
+        : new LastChange(
+            new Position(disk.log().get(length - 1).term(), length), disk.committed() >= length);
   }
 
   private void probe() {
@@ -439,7 +448,8 @@ final class ModelNode {
         now.landmark(),
         now.recovered(),
         world.rules == Rules.SEAL_IGNORES_STARTS ? then.startsHeard() + 1 : now.startsHeard(),
-        now.departures());
+        now.departures(),
+        now.lastChange());
   }
 
   /** The weakened rules are made by misusing the real code, which has no switch for them. */

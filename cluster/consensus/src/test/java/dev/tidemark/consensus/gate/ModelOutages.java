@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
  * Loses a site of a {@link ModelGroup}, and then does what hurts a seal or a declaration most. The
@@ -20,6 +21,7 @@ final class ModelOutages {
 
   private final ModelGroup world;
   private final SplittableRandom random;
+  private final boolean declaresMajority;
   private BiPredicate<Integer, Integer> links = (one, other) -> true;
 
   /** The node that the story is about, and the two halves of the others. */
@@ -31,7 +33,8 @@ final class ModelOutages {
   /** Entries reach these nodes, but probes do not. */
   private Set<Integer> unprobed = Set.of();
 
-  ModelOutages(ModelGroup world) {
+  ModelOutages(ModelGroup world, boolean declaresMajority) {
+    this.declaresMajority = declaresMajority;
     this.world = world;
     random = world.random;
   }
@@ -57,6 +60,8 @@ final class ModelOutages {
     far = new HashSet<>(members.subList(1 + members.size() / 2, members.size()));
     if (world.committed.isEmpty()) {
       disturb();
+    } else if (declaresMajority) {
+      abuseDeclaredMajority();
     } else if (world.operator == null && random.nextBoolean()) {
       destroy();
     } else {
@@ -113,6 +118,35 @@ final class ModelOutages {
           cutOff(Set.of(hero));
           near.forEach(index -> world.rollBack(node(index), old.get(index)));
           later(this::disturb);
+        });
+  }
+
+  /**
+   * The node commits with the near site alone. It comes back on a disk of before, which holds all
+   * the others gone, and meets the far site first. They are back, and all of them know it.
+   */
+  private void abuseDeclaredMajority() {
+    Departures gone = node(hero).disk.departures();
+    for (int other : Stream.concat(near.stream(), far.stream()).toList()) {
+      gone = gone.withGone(ModelNode.name(other), "burnt");
+    }
+    Departures back = gone.withReturning(any -> true);
+    for (String name : gone.gone()) {
+      back = back.withBack(name);
+    }
+    Disk old = node(hero).disk.noting(gone, null);
+    Departures known = back;
+    world.nodes.forEach(each -> each.note(was -> was.with(known)));
+    onceCommittedWithout(
+        far,
+        () -> {
+          links = (one, other) -> false;
+          world.rollBack(node(hero), old);
+          later(
+              () -> {
+                cutOff(near);
+                later(this::disturb);
+              });
         });
   }
 

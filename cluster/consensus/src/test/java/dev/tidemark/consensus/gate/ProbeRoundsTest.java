@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ProbeRoundsTest {
   private static final Set<String> FOUNDERS = Set.of("a", "b", "c");
@@ -16,7 +18,21 @@ class ProbeRoundsTest {
 
   private static ProbeReport report(
       String id, long bootId, long term, Position log, Set<String> voters) {
-    return new ProbeReport(id, bootId, term, log, voters, Position.NONE, false, 0, Departures.NONE);
+    return new ProbeReport(
+        id,
+        bootId,
+        term,
+        log,
+        voters,
+        Position.NONE,
+        false,
+        0,
+        Departures.NONE,
+        LastChange.UNKNOWN);
+  }
+
+  private static ProbeReport report(String id, Position log, Set<String> voters, LastChange last) {
+    return new ProbeReport(id, 1, 3, log, voters, Position.NONE, false, 0, Departures.NONE, last);
   }
 
   @Test
@@ -44,6 +60,26 @@ class ProbeRoundsTest {
     rounds.finish(unsure, List.of(B, C), Set.of());
 
     assertThat(rounds.finish(unsure, List.of(B, C), Set.of())).contains(new Floor(7, C.log()));
+  }
+
+  /** In the other rows, the shorter log may be from before the member was added. */
+  @ParameterizedTest
+  @CsvSource({
+    "3, 30, true, true",
+    "3, 30, false, false",
+    "2, 30, true, false",
+    "3, 10, true, false"
+  })
+  void aShorterLogEndsTheWaitOnlyIfItHasAppliedThatVeryRemoval(
+      long term, long index, boolean applied, boolean findsFloor) {
+    LastChange removal = new LastChange(new Position(3, 30), false);
+    ProbeReport unsure = report("a", new Position(3, 41), Set.of("a", "b", "c", "d"), removal);
+    List<ProbeReport> others =
+        List.of(
+            B, report("c", C.log(), FOUNDERS, new LastChange(new Position(term, index), applied)));
+    rounds.finish(unsure, others, Set.of());
+
+    assertThat(rounds.finish(unsure, others, Set.of()).isPresent()).isEqualTo(findsFloor);
   }
 
   @Test

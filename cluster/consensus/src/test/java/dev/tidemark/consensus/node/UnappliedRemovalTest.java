@@ -37,18 +37,13 @@ class UnappliedRemovalTest {
 
   /** Its own log does not tell this node that the removal was committed. The others know it. */
   @Test
-  void afterTheLastChangeTheRemovedMemberHasToBeDeclaredGone() throws Exception {
+  void afterTheLastChangeTheOthersEndTheWaitForTheRemovedMember() throws Exception {
     try (Group group = new Group(root, 4).startFounders()) {
       String newest = stopWithTheNewestLogUnapplied(group, removeD(group));
 
       group.start(newest);
       assertThat(votersOf(group, newest)).containsExactly("a", "b", "c", "d");
       startTheRest(group, "a", "b", "c");
-      Rejoiner rejoiner = (Rejoiner) Ratis.field(group.log(newest), "rejoiner");
-      group.await(
-          "expected to fail: unapplied-last-removal-is-waited-for",
-          () -> List.copyOf(rejoiner.silent().keySet()).equals(List.of("d")));
-      group.log(newest).declareGone("d", "It was removed").join();
 
       assertThat(group.agreedKeys()).contains("X");
       assertThat(group.failures).isEmpty();
