@@ -94,9 +94,13 @@ public final class Findings {
     if (book == null) {
       return;
     }
+    Entry entry = note.entry;
+    // The leader may have taken the word in just before the entry that distrusts its machine.
+    if (entry != null && TrustRule.load(change).distrusted().contains(entry.machine)) {
+      return;
+    }
     byte[] key = Key.then(Key.findingsOf(book.number()), seed);
     Row row = change.get(key, Row.class);
-    Entry entry = note.entry;
     if (entry == null) {
       if (row != null) {
         change.delete(key);

@@ -5,7 +5,6 @@ import dev.tidemark.coordinator.confirmation.ConfirmationText;
 import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.ApiException;
-import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunPage;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Standing;
@@ -187,18 +186,12 @@ final class RunView {
         .orElse(null);
   }
 
-  /**
-   * Another run's failure or alarm is a change that was saved in another row. Until the upgrade
-   * ends, it counts only where it does under a leader of 0.7, so that no revision falls.
-   */
+  /** Another run's failure or alarm is a change that was saved in another row. */
   private long revision() {
-    boolean upgraded = Versions.load(rows).isAtLeast(new ClusterVersion(0, 8));
     boolean endedUnfailed = !run.hasFailure() || run.firstFailureAtMillis > run.endedAtMillis;
-    boolean failed =
-        !gate.known().failures().isEmpty()
-            && (run.everySeedPassed() || (upgraded && endedUnfailed));
-    boolean alarmed = upgraded && gate.known().alarms().stream().anyMatch(this::isOfAnotherTrial);
-    boolean doubted = upgraded && !gate.known().onOtherStamps().isEmpty();
+    boolean failed = !gate.known().failures().isEmpty() && (run.everySeedPassed() || endedUnfailed);
+    boolean alarmed = gate.known().alarms().stream().anyMatch(this::isOfAnotherTrial);
+    boolean doubted = !gate.known().onOtherStamps().isEmpty();
     // An alarm that is lifted no longer counts here, so that change must count for two.
     long lifted = run.running() ? 0 : 2 * TrustRule.lifts(rows);
     return run.revision + lifted + (failed ? 1 : 0) + (alarmed ? 1 : 0) + (doubted ? 1 : 0);

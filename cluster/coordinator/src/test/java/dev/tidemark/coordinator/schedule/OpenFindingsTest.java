@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.coordinator.Stubs;
+import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
 import dev.tidemark.coordinator.state.Command;
+import dev.tidemark.coordinator.state.Findings;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.RunStatus.Result;
+import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Verdict;
@@ -42,6 +45,22 @@ class OpenFindingsTest {
   @AfterEach
   void close() {
     fleet.close();
+  }
+
+  /** The leader ruled on the report before the distrust was applied, and its entry came after. */
+  @Test
+  void aFailureThatTheLogOrdersAfterItsMachinesDistrustHoldsNoRunUp() {
+    fleet.add(2, 1, 50);
+    RunStatus run = fleet.submit("a", 6);
+    fleet.state.apply(new Command.ChangeTrust(Trust.Change.distrusting("sick"), true, 0));
+    var note =
+        new Findings.Note(
+            new TrialId(run.commitId(), 5),
+            Findings.Entry.of(Word.of("sick", 1, true, lost(5), null)));
+    var nothing = new Command.Save(List.of(), List.of(), List.of(), List.of(), 0);
+    fleet.state.apply(new Command.Testify(nothing, List.of(note)));
+
+    assertThat(fleet.finish(run).outcome()).isEqualTo(Result.PASS);
   }
 
   @ParameterizedTest
