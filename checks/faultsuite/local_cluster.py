@@ -1,8 +1,12 @@
-"""A cluster from `cluster up`, with the faults and the record that the scripts beside it share."""
-import collections, contextlib, hashlib, http.client, json, os, pathlib, random, re, shutil, signal, ssl
+"""A cluster from `cluster up`, with the faults and the record that the scripts beside it share.
+
+Clusters take free ports, or ten each from $FIRST_PORT on if that is set.
+"""
+import collections, contextlib, hashlib, http.client, itertools, json, os, pathlib, random, re, shutil, signal, ssl
 import subprocess, threading, time, urllib.parse
 
 COORDINATORS = [f"coordinator-{number}" for number in (1, 2, 3)]
+ports = itertools.count(int(os.environ["FIRST_PORT"]), 10) if "FIRST_PORT" in os.environ else None
 
 
 class Record:
@@ -57,6 +61,8 @@ class Cluster:
 
     def up(self, *options, home=None):
         """Starts the nodes that are down, from that release."""
+        if ports and not self.folder.exists():
+            options += ("--port", next(ports))
         with self.starting:
             done = self.command("cluster", "up", "--dir", self.folder, *options, home=home)
         self.record.require(done["code"] == 0, "cluster up restarts what is down", done["text"])
@@ -198,6 +204,13 @@ def meanwhile(record, *steps):
         ended.set()
         for thread in threads:
             thread.join()
+
+
+def holds(now, then):
+    """An answer may have gained fields."""
+    if isinstance(then, dict):
+        return all(name in now and holds(now[name], value) for name, value in then.items())
+    return len(now) == len(then) and all(map(holds, now, then)) if isinstance(then, list) else now == then
 
 
 def sets(*settings):
