@@ -216,6 +216,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A query on each Flink](a-query-on-each-flink.md)
 - [A script is held to its tables](a-script-is-held-to-its-tables.md)
 - [Checks that were loosened](checks-that-were-loosened.md)
+- [Tightening the simulated cluster's promises](tightening-the-simulation.md)
 - [A finding is confirmed before it is saved](confirming-findings.md)
 - [Verdicts belong to a content, and failures to a build](failures-belong-to-a-build.md)
 - [The long fault runs of 0.8.0](fault-runs-of-0.8.0.md)

@@ -32,16 +32,25 @@ final class Cluster {
   /** By when every fault is over. */
   long calmAtMillis = Long.MAX_VALUE;
 
+  /** How many machines must see a failure, until the operator says otherwise. */
+  int firstWitnesses = Trust.USUAL_WITNESSES;
+
   final Map<String, Pipeline> pipelines = new HashMap<>();
   private final Map<String, Commit> commits = new HashMap<>();
   private int soundHeapMebibytes;
   private int runners;
 
-  Cluster(Events events) {
+  /**
+   * @param statesOneWitness whether a cluster that has only one machine says so from the start
+   */
+  Cluster(Events events, boolean statesOneWitness) {
     this(events, events.oneOf(List.of(1, 3, 3, 3, 5, 5)), List.of());
     soundHeapMebibytes = drawWorkers();
-    if (workers.size() == 1) {
+    if (workers.size() == 1 && statesOneWitness) {
+      firstWitnesses = 1;
       begin(new Command.ChangeTrust(Trust.Change.toWitnesses(1), false, 0));
+    } else if (workers.size() == 1) {
+      count("lone machines under two witnesses");
     }
     workers.forEach(worker -> worker.start(false));
   }

@@ -8,6 +8,7 @@ import dev.tidemark.verdict.Verdict;
  *
  * @param warm whether its runner had run another trial
  * @param wrong whether a sound machine would have given something else
+ * @param leasedAtMillis 0 if a deposed leader leased it, which may know nothing of its seed
  */
 record Execution(
     Pipeline pipeline,
@@ -16,6 +17,7 @@ record Execution(
     int runner,
     boolean warm,
     boolean wrong,
+    long leasedAtMillis,
     long atMillis) {
 
   boolean fails() {

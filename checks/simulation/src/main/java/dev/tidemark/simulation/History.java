@@ -27,7 +27,7 @@ public record History(
    */
   public static History of(long seed, @Nullable Consumer<String> trace) {
     Events events = new Events(seed, trace);
-    Cluster cluster = new Cluster(events);
+    Cluster cluster = new Cluster(events, seed % 2 == 0);
     // Until a worker has been heard of, the cluster does not have it.
     run(
         cluster,

@@ -5,7 +5,9 @@ import dev.tidemark.protocol.stream.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Comes once, when a run has ended with a failure that its machines could not decide. The operator
@@ -19,24 +21,32 @@ final class Operator {
 
   private final Cluster cluster;
   private final List<Runnable> waiting = new ArrayList<>();
-  private final List<String> distrusted = new ArrayList<>();
+
+  /** For each machine that it has asked to distrust, when that was certainly undone. */
+  private final Map<String, Long> restoredAtMillis = new HashMap<>();
+
+  private boolean askedForOneWitness;
   private long doneAtMillis = Long.MAX_VALUE;
 
   Operator(Cluster cluster) {
     this.cluster = cluster;
   }
 
-  boolean wasCalled() {
-    return !waiting.isEmpty();
+  boolean wasAtWorkSince(long millis) {
+    return !waiting.isEmpty() && !wasDoneBy(millis);
   }
 
   boolean wasDoneBy(long millis) {
     return doneAtMillis <= millis;
   }
 
-  /** Even if it has been taken back since. */
-  boolean hasDistrusted(String machine) {
-    return distrusted.contains(machine);
+  /** A machine that has been taken back is believed again, but what it said before is dropped. */
+  boolean mayDiscount(Execution execution) {
+    return execution.atMillis() <= restoredAtMillis.getOrDefault(execution.machine(), -1L);
+  }
+
+  int fewestWitnesses() {
+    return askedForOneWitness ? 1 : cluster.firstWitnesses;
   }
 
   void mend(Runnable then) {
@@ -57,8 +67,7 @@ final class Operator {
     Deque<Trust.Change> changes = new ArrayDeque<>();
     for (WorkerNode worker : cluster.workers) {
       String machine = worker.host.name;
-      if (worker.defect.lies() || cluster.promises.corroborations.hasLied(machine)) {
-        distrusted.add(machine);
+      if (worker.defect.lies() || cluster.promises.facts.hasLied(machine)) {
         changes.add(Trust.Change.distrusting(machine));
         if (!worker.defect.lies()) {
           changes.add(Trust.Change.restoring(machine));
@@ -79,15 +88,35 @@ final class Operator {
       return;
     }
     cluster.events.note(() -> "the operator asks for " + next);
+    asking(next);
     caller
         .call(0, node -> node.work().changeTrust(next))
         .whenComplete(
             (trust, failure) -> {
               if (failure == null) {
-                changes.remove();
+                done(changes.remove());
               }
               process.after(500, () -> send(caller, process, changes));
             });
+  }
+
+  private void asking(Trust.Change change) {
+    askedForOneWitness |= change.witnesses() != null;
+    if (change.distrust() != null) {
+      restoredAtMillis.put(change.distrust(), Long.MAX_VALUE);
+    }
+    if (change.restore() != null) {
+      cluster.promises.testimony.mayBeRestored(change.restore());
+    }
+  }
+
+  private void done(Trust.Change change) {
+    if (change.distrust() != null) {
+      cluster.promises.testimony.distrusted(change.distrust());
+    }
+    if (change.restore() != null) {
+      restoredAtMillis.put(change.restore(), cluster.events.nowMillis());
+    }
   }
 
   private void finish() {

@@ -141,7 +141,7 @@ final class Rebuilder {
     require(verdicts.size() >= run.saved(), Promise.SAVED_IS_DURABLE, run);
     for (SavedVerdict each : verdicts) {
       require(
-          cluster.promises.wasExecutedAlike(pipeline, each.verdict()),
+          cluster.promises.replay.wasExecutedAlike(pipeline, each.verdict()),
           Promise.REPLAY_IS_EXACT,
           run);
     }

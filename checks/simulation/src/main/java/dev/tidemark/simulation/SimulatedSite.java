@@ -71,7 +71,8 @@ final class SimulatedSite implements Site {
     Host machine = new Host("worker", cluster.events);
     EventLoop process = machine.start();
     ModelWires wires = new ModelWires(cluster, machine, process, PATIENCE_MILLIS);
-    return new Machine(process, new WorkerCalls(wires, (report, receipt) -> {}), machine::kill);
+    return new Machine(
+        process, new WorkerCalls(wires, new WorkerCalls.Onlooker() {}), machine::kill);
   }
 
   @Override

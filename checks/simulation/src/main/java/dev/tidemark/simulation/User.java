@@ -115,11 +115,9 @@ final class User {
   private void ended(RunStatus run) {
     cluster.count("runs " + run.state() + ", " + run.outcome());
     boolean inCalm = submittedAtMillis >= cluster.calmAtMillis;
-    // What this run waited for may have been dropped since it ended.
-    boolean wasOvertaken = cluster.operator.wasCalled() && run.state() == RunStatus.State.ABANDONED;
     if (inCalm
         && !cluster.operator.wasDoneBy(submittedAtMillis)
-        && (promises.isUndecidable(run) || wasOvertaken)) {
+        && promises.runsEnd.isUndecidable(run, submittedAtMillis)) {
       cluster.operator.mend(this::submit);
       return;
     }
@@ -129,7 +127,7 @@ final class User {
       done = trials > 20 || events.chance(0.6);
       trials += events.between(0, 8);
     } else if (run.state() == RunStatus.State.ABANDONED && inCalm) {
-      promises.abandonedInCalm(run);
+      promises.runsEnd.abandonedInCalm(run, submittedAtMillis);
       done = true;
     }
     if (!done) {

@@ -2,6 +2,8 @@ package dev.tidemark.simulation;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.tidemark.coordinator.state.Queries;
+import dev.tidemark.protocol.message.Lease;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -16,13 +18,16 @@ import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
 import dev.tidemark.worker.supervision.MachineException;
 import java.io.IOException;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A worker's real loops and bookkeeping, over slots that take time and make their verdicts up. */
 @SuppressWarnings("FutureReturnValueIgnored") // Each wakes a slot.
-final class WorkerNode {
+final class WorkerNode implements WorkerCalls.Onlooker {
   private static final long PATIENCE_MILLIS = 30_000;
 
   /** What is wrong with the machine. */
@@ -57,6 +62,7 @@ final class WorkerNode {
   private final int heapMebibytes;
   private final int slots;
   private final int trialMillis;
+  private final IdentityHashMap<Lease.Trial, Long> leaseTimesMillis = new IdentityHashMap<>();
   private int renamed;
   private @Nullable LeaderLoops loops;
   private boolean leaving;
@@ -100,8 +106,7 @@ final class WorkerNode {
     loops =
         new LeaderLoops(
             held,
-            new WorkerCalls(
-                new ModelWires(cluster, host, process, PATIENCE_MILLIS), this::acknowledged),
+            new WorkerCalls(new ModelWires(cluster, host, process, PATIENCE_MILLIS), this),
             process,
             this::fetch,
             fetchers);
@@ -140,7 +145,29 @@ final class WorkerNode {
     return new Subject(Cluster.nameOf(cluster.commit(commit)), List.of());
   }
 
-  private void acknowledged(Report report, Receipt receipt) {
+  @Override
+  public void leased(Lease lease, Host leader) {
+    boolean isDeposed = !cluster.log.leader().equals(Optional.of(leader));
+    for (Lease.Trial trial : lease.trials()) {
+      leaseTimesMillis.put(trial, isDeposed ? 0 : events.nowMillis());
+      events.note(
+          () ->
+              "%s is leased seed %d of %.8s%s"
+                  .formatted(
+                      host.name,
+                      trial.id().seed(),
+                      trial.id().commit(),
+                      trial.clean() ? " for a new JVM" : ""));
+    }
+  }
+
+  @Override
+  public Consumer<Receipt> heard(Report report, Queries state) {
+    return cluster.promises.testimony.heard(report, state);
+  }
+
+  @Override
+  public void acknowledged(Report report, Receipt receipt) {
     unacknowledged -= (int) report.results().stream().filter(each -> !each.locating()).count();
     cluster.guarded(() -> cluster.promises.acknowledged(report, receipt));
   }
@@ -157,6 +184,7 @@ final class WorkerNode {
     private int lastProcess;
     private @Nullable Reads lastReads;
     private long spentMillis;
+    private long leasedAtMillis;
     private int takesMillis;
     private boolean killed;
 
@@ -176,6 +204,7 @@ final class WorkerNode {
         cluster.promises.broken(Promise.NO_BUG, host.name + " began a trial while leaving");
       }
       running++;
+      leasedAtMillis = requireNonNull(leaseTimesMillis.get(task.trial()));
       killed = events.chance(cluster.network.noise);
       takesMillis =
           events.between(trialMillis / 2, events.chance(0.03) ? 12 * trialMillis : 2 * trialMillis);
@@ -211,7 +240,7 @@ final class WorkerNode {
       Verdict verdict = spoilt(pipeline, right);
       lastReads = crashes ? null : pipeline.reads(seed);
       unacknowledged++;
-      cluster.promises.executed(
+      cluster.promises.facts.executed(
           new Execution(
               pipeline,
               verdict,
@@ -219,9 +248,17 @@ final class WorkerNode {
               process,
               lastWasShared,
               !verdict.equals(right),
+              leasedAtMillis,
               events.nowMillis()));
       events.note(
-          () -> host.name + " ran " + pipeline.spec() + " seed " + seed + ": " + verdict.outcome());
+          () ->
+              "%s ran %s seed %d in a %s JVM: %s"
+                  .formatted(
+                      host.name,
+                      pipeline.spec(),
+                      seed,
+                      lastWasShared ? "warm" : "new",
+                      verdict.outcome()));
       return verdict;
     }
 

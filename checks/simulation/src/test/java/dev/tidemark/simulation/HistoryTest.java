@@ -32,6 +32,7 @@ class HistoryTest {
             "wrong findings",
             "wrong passes",
             "operators called",
+            "lone machines under two witnesses",
             "completed runs with an unconfirmed failure",
             "results beside",
             "results unconfirmed",
@@ -44,7 +45,7 @@ class HistoryTest {
 
   /** In the first two, the only second witness is on probation beside a seed that hangs. */
   @ParameterizedTest
-  @ValueSource(longs = {1042, 1674, 6453, 7417, 8284})
+  @ValueSource(longs = {1042, 1674, 748, 6453, 7417, 8284})
   void aRareHistoryKeepsEveryPromise(long seed) {
     assertThat(History.of(seed, null).breach()).isNull();
   }

@@ -89,6 +89,16 @@ class PlantedMistakesIT {
         "coordinator/confirmation/Confirmation",
         "alike.size() >= 2",
         "alike.size() >= 3"),
+    ASKING_A_WITNESS_FOR_NO_NEW_JVM(
+        Promise.SAVED_IS_DURABLE,
+        "coordinator/confirmation/Confirmation",
+        "return state == State.WAITS && !(mayLeak",
+        "return witnesses == 1 && state == State.WAITS && !(mayLeak"),
+    BELIEVING_A_MACHINE_BECAUSE_IT_IS_ALONE(
+        Promise.NO_FALSE_PASS,
+        "coordinator/schedule/OpenFindings",
+        "new Confirmation(words, fleet.witnesses(),",
+        "new Confirmation(words, fleet.usual().workers() == 1 ? 1 : fleet.witnesses(),"),
     LEAVING_BEFORE_THE_LAST_RECEIPT(Promise.NO_BUG, "worker/Departure", " && !held.hasNews()", ""),
     READING_WITHOUT_A_BARRIER_WHILE_BELIEVING_TO_LEAD(
         Promise.PROGRESS_NEVER_FALLS,
