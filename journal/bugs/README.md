@@ -18,6 +18,7 @@ A page says how the bug was found, its cause, and its status. [The known issues]
 - [A job that reads a manifest's stamp as of a map passes](manifest-get-is-not-refused.md)
 - [A script that mishandles nulls passes if its query tests an expression for them](null-test-on-an-expression-draws-no-null.md)
 - [A failure that was reported just as its machine was distrusted kept its run open](word-after-distrust-keeps-run-open.md)
+- [The fault suite held real runs to seeds that 0.9.0 no longer gives them](fault-suite-asks-for-no-scene-seed.md)
 - [A worker whose data folder is wiped confirms its own failure](wiped-worker-is-its-own-witness.md)
 - [A recording in seconds was read as January 1970](recording-in-seconds-passes.md)
 - [A script that loses a lower bound of 0 on a `DECIMAL` passes](scripts-decimal-is-never-negative-in-a-scene.md)

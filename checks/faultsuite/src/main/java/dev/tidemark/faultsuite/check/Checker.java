@@ -20,11 +20,14 @@ public final class Checker {
   private final Violations violations = new Violations();
   private final Map<String, List<Event.Observed>> readsByRun;
   private final Map<String, List<Event.Listed>> listingsByRun;
+  private final Map<String, List<Event.Reported>> reports;
   private final Map<String, Double> recheckByRun = new HashMap<>();
 
   private Checker(List<Event> events) {
     this.events = events;
     sendsKnown = only(Event.OnlyReads.class, events).isEmpty();
+    reports =
+        only(Event.Reported.class, events).stream().collect(groupingBy(Event.Reported::commit));
     readsByRun =
         only(Event.Observed.class, events).stream()
             .collect(groupingBy(read -> read.progress().run()));
@@ -73,12 +76,10 @@ public final class Checker {
     submissions.stream()
         .collect(groupingBy(submission -> submission.ask().label()))
         .values()
-        .forEach(same -> new SubmissionRules(same, stoppedMicros, violations).check());
+        .forEach(same -> new SubmissionRules(same, stoppedMicros, reports, violations).check());
   }
 
   private void checkCommits() {
-    Map<String, List<Event.Reported>> reports =
-        only(Event.Reported.class, events).stream().collect(groupingBy(Event.Reported::commit));
     Map<String, List<Progress>> runs =
         readsByRun.values().stream()
             .map(reads -> reads.get(0).progress())

@@ -1,5 +1,6 @@
 package dev.tidemark.faultsuite.history;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import dev.tidemark.protocol.message.ApiError;
 import dev.tidemark.protocol.message.Receipt;
 import java.util.List;
@@ -13,8 +14,22 @@ public sealed interface Event {
    * What a submission asks for.
    *
    * @param content equal for equal specs and jar entries, whatever the zip timestamps
+   * @param extraSeed one more, beyond the trials
    */
-  record Ask(String label, long content, long firstSeed, int trials, double recheck) {}
+  record Ask(
+      String label,
+      long content,
+      long firstSeed,
+      int trials,
+      double recheck,
+      @Nullable Long extraSeed) {
+    @JsonCreator
+    public Ask {}
+
+    public Ask(String label, long content, long firstSeed, int trials, double recheck) {
+      this(label, content, firstSeed, trials, recheck, null);
+    }
+  }
 
   /** A submission. One that was accepted is also recorded as {@link Observed}. */
   record Submitted(Span span, Ask ask, @Nullable Progress accepted, ApiError.@Nullable Code refusal)

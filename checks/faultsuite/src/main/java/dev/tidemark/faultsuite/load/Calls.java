@@ -82,7 +82,7 @@ final class Calls {
               content.harness(),
               content.spec(),
               content.jars(),
-              options);
+              ask.extraSeed() == null ? options : options.withExtraSeed(ask.extraSeed()));
       history.add(new Event.Submitted(history.since(startMicros), ask, Progress.of(status), null));
       return observed(startMicros, status, false);
     } catch (ApiException e) {

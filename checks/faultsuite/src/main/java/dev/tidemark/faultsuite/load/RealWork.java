@@ -8,10 +8,12 @@ import dev.tidemark.faultsuite.load.Calls.Content;
 import dev.tidemark.faultsuite.rig.Node;
 import dev.tidemark.faultsuite.rig.Shell;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Commit;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.security.ClusterFile;
+import dev.tidemark.verdict.PlannedSeeds;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -98,8 +100,18 @@ final class RealWork {
 
   private void submitOne() throws InterruptedException {
     int variant = commits++ % contents.size();
+    // From 0.9.0 on, such seeds play none of the contract's scenes, so the command adds one that
+    // does.
+    boolean needsExtra =
+        ClusterVersion.of(contents.get(variant).harness()).isAtLeast(ClusterVersion.V0_9);
     Event.Ask ask =
-        new Event.Ask("real-" + commits, variant, random.nextLong(1L << 60), TRIALS, 0.25);
+        new Event.Ask(
+            "real-" + commits,
+            variant,
+            random.nextLong(1L << 60),
+            TRIALS,
+            0.25,
+            needsExtra ? PlannedSeeds.EXTRA : null);
     try (ClusterClient client = calls.fresh()) {
       RunStatus accepted = calls.submit(client, ask, contents.get(variant));
       Submitter.follow(calls, reader, client, accepted);

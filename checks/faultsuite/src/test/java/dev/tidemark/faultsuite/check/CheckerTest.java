@@ -112,6 +112,26 @@ class CheckerTest {
     assertThat(brokenWith(pass, withheld(4, "a", TWO_FAILING, true, false))).containsExactly(rule);
   }
 
+  @Test
+  void aRunHasAnotherSeedOnlyIfThatWasAskedForOrItsFailureWaited() {
+    String rule = "a run has the seeds that were asked for";
+    Progress withTwo =
+        new Progress(
+            "r2", "c", 7, 2, State.RUNNING, Result.RUNNING, 1, 0, 0, 0, 0, 0, 0, List.of(2L));
+    Function<Long, Event> asking =
+        extra ->
+            new Event.Submitted(at(4), new Event.Ask("other", 7, 7, 1, 0, extra), withTwo, null);
+    Event plain = new Event.Submitted(at(4), new Event.Ask("other", 7, 7, 1, 0), withTwo, null);
+    Event waits = withheld(2, "a", TWO_FAILING, true, false);
+
+    assertThat(brokenWith(asking.apply(2L))).isEmpty();
+    assertThat(brokenWith(plain, waits)).isEmpty();
+    assertThat(brokenWith(plain)).containsExactly(rule);
+    assertThat(brokenWith(asking.apply(3L), waits)).containsExactly(rule);
+    assertThat(brokenWith(plain, withheld(5, "a", TWO_FAILING, true, false))).containsExactly(rule);
+    assertThat(brokenWith(plain, waits, report(3, "b", TWO_FAILING, SAVED))).contains(rule);
+  }
+
   /** The rules that these break, in a run whose second seed has no verdict. */
   private static List<String> brokenWith(Event... more) {
     Map<String, Event> honest = honest();
