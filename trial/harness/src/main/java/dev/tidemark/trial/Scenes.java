@@ -321,7 +321,9 @@ final class Scenes {
 
   private static Target ofTheRun(boolean met) {
     return GapKind.UNPLAYED_SCENE.target(
-        SUBJECT, "no seed played their scenes and passed them (run one trial with --seed 1)", met);
+        SUBJECT,
+        "no seed played their scenes and passed them (run one trial with --seed 1, or over HTTP ask for the extraSeed 1000003)",
+        met);
   }
 
   private static Verdict withTargets(Verdict own, List<Target> more) {
