@@ -1,7 +1,6 @@
 package dev.tidemark.sim;
 
 import dev.tidemark.sim.random.Draws;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.FaultKind;
 import java.util.List;
 
@@ -19,11 +18,11 @@ final class Backlogs {
 
   /** Plans a backlog, or none, for the checkpoint that is due after the gap. */
   static void plan(World world, Draws draws, long gapMillis) {
-    // An assigner that stands still goes idle, and a comparison must have no late event.
+    // An assigner that stands still goes idle, as a source does.
     long longestMillis =
-        world.spec.contract().basis() == Contract.Basis.FAULT_FREE && !starvesNoAssigner(world)
-            ? Math.min(gapMillis, world.spec.contract().harmlessSilenceMillis())
-            : gapMillis;
+        starvesNoAssigner(world)
+            ? gapMillis
+            : Math.min(gapMillis, world.spec.contract().longestPauseMillis());
     longestMillis = Math.max(4, Math.min(longestMillis, world.pace.longestHoldMillis()));
     long beforeMillis = draws.between(1, longestMillis / 2);
     long afterMillis = draws.between(1, longestMillis / 4);

@@ -5,7 +5,6 @@ import dev.tidemark.sim.search.FaultSearch;
 import dev.tidemark.sim.search.Rescale;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.ServiceTrouble;
-import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Point;
@@ -120,18 +119,13 @@ final class FaultEffects {
     };
   }
 
-  /** A source that stands still until it is idle makes events late, and a comparison has none. */
-  private long longestPauseMillis() {
-    Contract contract = world.spec.contract();
-    return contract.basis() == Contract.Basis.FAULT_FREE
-        ? contract.harmlessSilenceMillis()
-        : Long.MAX_VALUE;
-  }
-
   private void applyLesser() {
     long holdMillis =
         Math.min(
-            holdMillis(), fault.kind() == FaultKind.PAUSE ? longestPauseMillis() : Long.MAX_VALUE);
+            holdMillis(),
+            fault.kind() == FaultKind.PAUSE
+                ? world.spec.contract().longestPauseMillis()
+                : Long.MAX_VALUE);
     long untilMillis = world.scheduler.nowMillis() + holdMillis;
     String duration = "for " + holdMillis + " ms";
     switch (fault.kind()) {
@@ -220,8 +214,10 @@ final class FaultEffects {
   }
 
   private void replaceWhilePaused() {
-    long noticedAfterMillis = Math.min(draws.anyMagnitude(1_000, 30_000), longestPauseMillis() / 4);
-    long pauseMillis = Math.min(noticedAfterMillis + holdMillis(), longestPauseMillis());
+    long noticedAfterMillis =
+        Math.min(draws.anyMagnitude(1_000, 30_000), world.spec.contract().longestPauseMillis() / 4);
+    long pauseMillis =
+        Math.min(noticedAfterMillis + holdMillis(), world.spec.contract().longestPauseMillis());
     long afterlifeMillis = draws.anyMagnitude(10, 10_000);
     hit("back after " + pauseMillis + " ms");
     process().forEach(each -> each.becomeZombie(pauseMillis, afterlifeMillis));

@@ -15,8 +15,7 @@ final class UnnamedRecordFields {
 
   static void report(Contract contract, String name, Envelope record, Hazards hazards) {
     Contract.Output output = Objects.requireNonNull(contract.outputs().get(name));
-    if ((contract.basis() == Contract.Basis.FAULT_FREE && output.query() == null)
-        || output.holds() == Contract.Holds.UNCHECKED) {
+    if (contract.comparesWholeRecords(output) || output.holds() == Contract.Holds.UNCHECKED) {
       return;
     }
     if (record.key() != null

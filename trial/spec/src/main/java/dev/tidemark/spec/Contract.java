@@ -61,6 +61,19 @@ public record Contract(
         .orElse(Long.MAX_VALUE);
   }
 
+  /**
+   * How long a fault may hold a source up. One that goes idle makes events late, and only a
+   * contract that follows their order of arrival can judge those.
+   */
+  public long longestPauseMillis() {
+    return basis() == Basis.FAULT_FREE ? harmlessSilenceMillis() : Long.MAX_VALUE;
+  }
+
+  /** Whether the job's own run without faults gives this output's records, with all their parts. */
+  public boolean comparesWholeRecords(Output output) {
+    return basis() == Basis.FAULT_FREE && output.query() == null;
+  }
+
   /** The inputs for which the spec gives no watermarks, since the job has no event time. */
   public List<String> withoutWatermarks() {
     return inputs.keySet().stream()

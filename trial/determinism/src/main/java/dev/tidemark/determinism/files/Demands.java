@@ -15,13 +15,13 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * Finds where a sink asks for a path and throws unless it is there, as in a check of its volume.
  */
-final class Demands {
+public final class Demands {
   private static final Pattern QUESTIONS =
       Pattern.compile("java/(nio/file/Files|io/File)\\.(exists|notExists|isDirectory)");
 
   private Demands() {}
 
-  static String place(String type, String method, int line) {
+  public static String place(String type, String method, int line) {
     return type + "." + method + ":" + line;
   }
 

@@ -1,4 +1,4 @@
-/** The files that a job's own sink writes, kept in memory. */
+/** Tells whether a job's own sink calls only what can run against files in memory. */
 @NullMarked
 package dev.tidemark.determinism.files;
 

@@ -48,7 +48,7 @@ final class RecordRows {
   RecordRows(Spec spec, Contract.Output output, Findings findings, Spill spill) {
     this.findings = findings;
     formulas = RecordFields.formulas(output);
-    comparesAll = spec.contract().basis() == Contract.Basis.FAULT_FREE && output.query() == null;
+    comparesAll = spec.contract().comparesWholeRecords(output);
     showsRecords = comparesAll || formulas.containsValue(RecordFields.BY_MODEL);
     onlyInKey =
         output.spellingOrUsual().keyInValue()

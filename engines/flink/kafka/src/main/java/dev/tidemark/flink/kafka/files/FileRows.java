@@ -3,7 +3,6 @@ package dev.tidemark.flink.kafka.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.api.StoreException;
-import dev.tidemark.determinism.files.SinkDisk;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Killed;

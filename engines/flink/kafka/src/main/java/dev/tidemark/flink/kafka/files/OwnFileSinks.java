@@ -2,7 +2,6 @@ package dev.tidemark.flink.kafka.files;
 
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.files.FileSinkCode;
-import dev.tidemark.determinism.files.SinkDisk;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BindingProvider;
 import dev.tidemark.flink.bind.BoundSource;

@@ -1,4 +1,4 @@
-package dev.tidemark.determinism.files;
+package dev.tidemark.flink.kafka.files;
 
 import java.nio.file.Path;
 import java.util.HashSet;

@@ -1,10 +1,12 @@
-package dev.tidemark.determinism.files;
+package dev.tidemark.flink.kafka.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 
+import dev.tidemark.determinism.files.Demands;
+import dev.tidemark.determinism.files.FileSinkCode;
 import dev.tidemark.determinism.runtime.WrittenFiles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * soon as it is in a file whose path does not mark it as unfinished. A file that is written again
  * with the lines that it had shows nothing new.
  */
-public final class SinkDisk implements WrittenFiles.Disk {
+final class SinkDisk implements WrittenFiles.Disk {
   /** Reads one sink's files. */
   public interface Reader {
     void line(byte[] bytes);
@@ -86,6 +88,7 @@ public final class SinkDisk implements WrittenFiles.Disk {
             frames
                 .filter(frame -> frame.getDeclaringClass().getClassLoader() != null)
                 .filter(frame -> !frame.getClassName().startsWith("dev.tidemark.determinism."))
+                .filter(frame -> !frame.getClassName().startsWith(SinkDisk.class.getPackageName()))
                 .findFirst());
   }
 

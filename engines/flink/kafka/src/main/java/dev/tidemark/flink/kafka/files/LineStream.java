@@ -1,4 +1,4 @@
-package dev.tidemark.determinism.files;
+package dev.tidemark.flink.kafka.files;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
