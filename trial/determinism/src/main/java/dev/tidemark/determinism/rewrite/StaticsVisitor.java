@@ -115,7 +115,7 @@ final class StaticsVisitor extends ClassVisitor {
     MethodVisitor guarded =
         new GuardInserter(next, plans, className, guardOnEntry(access, name), hasFrames, origin);
     if (origin == Origin.JARS && !KnownLibraries.hasInternalName(className)) {
-      MethodVisitor watched = new CallCounter(new ClockReads(guarded), "called");
+      MethodVisitor watched = new CallCounter(new ClockReads(guarded), CallCounter.OWN);
       guarded = new SharedCode(watched, className, classVersion, access, name, descriptor);
     } else if (readsTheClock) {
       guarded = new SharedCode(guarded, className, classVersion, access, name, descriptor);
