@@ -27,7 +27,7 @@ public final class Rewriter {
   /** For a long-lived class, whose static fields are left alone unless the plans reset them. */
   public static byte[] trusted(byte[] compiled, Plans plans) {
     String name = new ClassReader(compiled).getClassName();
-    byte[] classFile = NativeLoaders.withUniqueNames(compiled);
+    byte[] classFile = RepeatedLookUps.spared(NativeLoaders.withUniqueNames(compiled));
     if (Control.isPatched() && EngineLibraries.has(name) && plans.isCollection(name)) {
       classFile = CollectionHashVisitor.rewrite(new ClassReader(classFile));
     }
@@ -53,12 +53,9 @@ public final class Rewriter {
   }
 
   public static Result pipeline(byte[] compiled, Plans plans) {
-    byte[] classFile = HikariHandOff.queued(NewerClasses.loadable(compiled));
+    byte[] classFile =
+        RepeatedLookUps.spared(HikariHandOff.queued(NewerClasses.loadable(compiled)));
     ClassReader reader = new ClassReader(classFile);
-    if (reader.getClassName().endsWith(RegistryCacheHits.CLASS)) {
-      classFile = RegistryCacheHits.notedOnce(reader);
-      reader = new ClassReader(classFile);
-    }
     if (Plans.isLogging(reader.getClassName().replace('/', '.'))) {
       return new Result(trusted(classFile, plans), NONE, false);
     }

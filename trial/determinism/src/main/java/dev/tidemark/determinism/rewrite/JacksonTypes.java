@@ -1,0 +1,91 @@
+package dev.tidemark.determinism.rewrite;
+
+import org.objectweb.asm.Label;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Jackson turns the class of each value that it reads into a type, through a cache that notes every
+ * hit. A factory now remembers the last type that it made of a plain class.
+ */
+final class JacksonTypes {
+  static final String CLASS = "/databind/type/TypeFactory";
+
+  private JacksonTypes() {}
+
+  static void remember(ClassNode factory) {
+    for (MethodNode method : factory.methods) {
+      if (method.name.equals("constructType")
+          && method.desc.startsWith("(Ljava/lang/reflect/Type;)L")
+          && hasOneWayOut(method)) {
+        remember(factory, method);
+      }
+    }
+  }
+
+  private static boolean hasOneWayOut(MethodNode method) {
+    int returns = 0;
+    for (AbstractInsnNode each : method.instructions) {
+      if (each instanceof JumpInsnNode || each.getOpcode() == Opcodes.ASTORE) {
+        return false;
+      }
+      returns += each.getOpcode() == Opcodes.ARETURN ? 1 : 0;
+    }
+    return returns == 1;
+  }
+
+  /** Threads may share a factory, so the answer is read once, and holds its own question. */
+  private static void remember(ClassNode factory, MethodNode method) {
+    Type javaType = Type.getReturnType(method.desc);
+    FieldNode last = RepeatedLookUps.addField(factory, "lastType", javaType);
+
+    MethodNode after = new MethodNode();
+    Label notPlain = new Label();
+    jumpUnlessItIsOfTheArgument(after, javaType, notPlain);
+    after.visitInsn(Opcodes.DUP);
+    after.visitVarInsn(Opcodes.ALOAD, 0);
+    after.visitInsn(Opcodes.SWAP);
+    after.visitFieldInsn(Opcodes.PUTFIELD, factory.name, last.name, last.desc);
+    landWith(after, javaType, notPlain);
+    for (AbstractInsnNode each : method.instructions.toArray()) {
+      if (each.getOpcode() == Opcodes.ARETURN) {
+        method.instructions.insertBefore(each, after.instructions);
+      }
+    }
+
+    MethodNode before = new MethodNode();
+    Label other = new Label();
+    RepeatedLookUps.load(before, 0, factory, last);
+    jumpUnlessItIsOfTheArgument(before, javaType, other);
+    before.visitInsn(Opcodes.ARETURN);
+    landWith(before, javaType, other);
+    before.visitInsn(Opcodes.POP);
+    method.instructions.insert(before.instructions);
+  }
+
+  /** Tests the type on the stack, and leaves it there. */
+  private static void jumpUnlessItIsOfTheArgument(MethodVisitor code, Type javaType, Label label) {
+    code.visitInsn(Opcodes.DUP);
+    code.visitJumpInsn(Opcodes.IFNULL, label);
+    code.visitInsn(Opcodes.DUP);
+    code.visitMethodInsn(
+        Opcodes.INVOKEVIRTUAL,
+        javaType.getInternalName(),
+        "getRawClass",
+        "()Ljava/lang/Class;",
+        false);
+    code.visitVarInsn(Opcodes.ALOAD, 1);
+    code.visitJumpInsn(Opcodes.IF_ACMPNE, label);
+  }
+
+  private static void landWith(MethodVisitor code, Type onTheStack, Label label) {
+    code.visitLabel(label);
+    code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {onTheStack.getInternalName()});
+  }
+}

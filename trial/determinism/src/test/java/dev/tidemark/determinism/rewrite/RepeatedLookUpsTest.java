@@ -1,0 +1,111 @@
+package dev.tidemark.determinism.rewrite;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.type.TypeFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.reflect.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Function;
+import org.apache.avro.Schema;
+import org.apache.avro.SchemaBuilder;
+import org.apache.avro.generic.GenericData;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.io.DecoderFactory;
+import org.example.registry.ConfluentSchemaRegistryCoder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RepeatedLookUpsTest {
+  @Test
+  void aCoderAsksAgainOnlyForAnotherSchema_unlessItsClientIsOfAnotherClass() throws Exception {
+    assertThat(changed(ConfluentSchemaRegistryCoder.class).apply(true))
+        .containsExactly("schema 0", "id 0", "schema 2", "id 2", "schema 0", "id 0");
+    assertThat(changed(ConfluentSchemaRegistryCoder.class).apply(false)).hasSize(10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void avroReadsAsItDid_whileItsSchemasChange(boolean fast) throws Exception {
+    assertThat(changed(AvroReads.class).apply(fast)).isEqualTo(new AvroReads().apply(fast));
+  }
+
+  @Test
+  void jacksonMakesTheTypesThatItDid() throws Exception {
+    assertThat(changed(JacksonReads.class).apply(true)).isEqualTo(new JacksonReads().apply(true));
+  }
+
+  public static final class AvroReads implements Function<Boolean, List<String>> {
+    @Override
+    public List<String> apply(Boolean fast) {
+      List<Schema> schemas = List.of(schema("a", "b"), schema("b", "a"), schema("b", "c"));
+      var reader =
+          new GenericDatumReader<>(null, null, new GenericData().setFastReaderEnabled(fast));
+      Random random = new Random(1);
+      List<String> read = new ArrayList<>();
+      for (int step = 0; step < 500; step++) {
+        if (step == 0 || random.nextBoolean()) {
+          reader.setSchema(schemas.get(random.nextInt(3)));
+        }
+        if (random.nextBoolean()) {
+          reader.setExpected(schemas.get(random.nextInt(3)));
+        }
+        try {
+          var bytes = DecoderFactory.get().binaryDecoder(new byte[] {2, 4}, null);
+          read.add(reader.read(null, bytes).toString());
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+      return read;
+    }
+
+    private static Schema schema(String first, String second) {
+      var fields = SchemaBuilder.record("pair").fields();
+      for (String name : List.of(first, second)) {
+        fields = fields.name(name).type().intType().intDefault(0);
+      }
+      return fields.endRecord();
+    }
+  }
+
+  public static final class JacksonReads implements Function<Boolean, List<String>> {
+    @Override
+    public List<String> apply(Boolean unused) {
+      Type texts = new TypeReference<List<String>>() {}.getType();
+      return List.of(Random.class, Random.class, texts, List.class, List.class, texts, Random.class)
+          .stream()
+          .map(type -> TypeFactory.defaultInstance().constructType(type).toString())
+          .toList();
+    }
+  }
+
+  /** A new object of the class, in a loader of its own where the libraries are changed. */
+  @SuppressWarnings("unchecked")
+  private static Function<Boolean, List<String>> changed(Class<?> type) throws Exception {
+    ClassLoader loader =
+        new ClassLoader(ClassLoader.getPlatformClassLoader()) {
+          @Override
+          protected Class<?> findClass(String name) throws ClassNotFoundException {
+            String file = "/" + name.replace('.', '/') + ".class";
+            try (InputStream in = type.getResourceAsStream(file)) {
+              if (in == null) {
+                throw new ClassNotFoundException(name);
+              }
+              byte[] changed = RepeatedLookUps.spared(in.readAllBytes());
+              return defineClass(name, changed, 0, changed.length);
+            } catch (IOException e) {
+              throw new ClassNotFoundException(name, e);
+            }
+          }
+        };
+    return (Function<Boolean, List<String>>)
+        loader.loadClass(type.getName()).getConstructor().newInstance();
+  }
+}
