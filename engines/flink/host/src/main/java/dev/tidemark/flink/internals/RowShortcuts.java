@@ -3,12 +3,17 @@ package dev.tidemark.flink.internals;
 import static dev.tidemark.flink.internals.Reflection.get;
 import static dev.tidemark.flink.internals.Reflection.set;
 
+import dev.tidemark.flink.rows.PlainJsonMapper;
 import dev.tidemark.flink.rows.RowKeys;
 import dev.tidemark.flink.rows.SliceBuffer;
 import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.commons.lang3.reflect.FieldUtils;
+import org.apache.flink.api.connector.sink2.SinkWriter;
+import org.apache.flink.formats.json.JsonRowDataSerializationSchema;
+import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.table.data.RowData;
 import org.apache.flink.table.data.binary.BinaryRowData;
@@ -19,6 +24,7 @@ import org.apache.flink.table.runtime.operators.aggregate.window.buffers.Records
 import org.apache.flink.table.runtime.operators.aggregate.window.buffers.WindowBuffer;
 import org.apache.flink.table.runtime.operators.window.tvf.combines.RecordsCombiner;
 import org.apache.flink.table.runtime.typeutils.RowDataSerializer;
+import org.jspecify.annotations.Nullable;
 
 /** Gives SQL's operators the key selectors and buffers of {@link dev.tidemark.flink.rows}. */
 public final class RowShortcuts {
@@ -40,6 +46,35 @@ public final class RowShortcuts {
                 instanceof RecordsWindowBuffer.Factory flinks) {
           set(processor, field.getName(), keyed(flinks));
         }
+      }
+    }
+  }
+
+  /** Call it once the operator is open, since a format then has its mapper. */
+  public static void afterOpening(AbstractStreamOperator<?> operator) {
+    if (operator.getClass().getSimpleName().equals("SinkWriterOperator")) {
+      writePlainJson(get(operator, "sinkWriter"));
+    }
+  }
+
+  /** Follows Flink's own writers and formats to those that write JSON. */
+  private static void writePlainJson(@Nullable Object part) {
+    if (part == null || !part.getClass().getName().startsWith("org.apache.flink.")) {
+      return;
+    }
+    if (part.getClass() == JsonRowDataSerializationSchema.class) {
+      ObjectMapper flinks = get(part, "mapper");
+      if (flinks != null) {
+        set(part, "mapper", new PlainJsonMapper(flinks));
+      }
+      return;
+    }
+    for (Field field : FieldUtils.getAllFieldsList(part.getClass())) {
+      if (!Modifier.isStatic(field.getModifiers())
+          && (field.getType().getName().endsWith("SerializationSchema")
+              || SinkWriter.class.isAssignableFrom(field.getType()))
+          && !field.isSynthetic()) {
+        writePlainJson(get(part, field.getName()));
       }
     }
   }

@@ -157,6 +157,9 @@ public final class HostedTask implements SimTask {
           List<List<InFlight>> inFlight = environment.getTaskStateManager().inFlight();
           environment.getTaskStateManager().release();
           tapped.opened();
+          if (trial.shortcuts() && TableInternals.PRESENT) {
+            Internals.operatorsOf(created).forEach(RowShortcuts::afterOpening);
+          }
           network.connectInputs(created, trial.shortcuts(), this::runMailbox);
           if (job.aligned() && job.own().unaligned()) {
             letBarriersOvertake(created, inFlight);
