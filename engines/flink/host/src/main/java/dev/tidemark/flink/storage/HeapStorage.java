@@ -21,6 +21,7 @@ import org.apache.flink.runtime.state.AbstractKeyedStateBackend;
 import org.apache.flink.runtime.state.CheckpointStateOutputStream;
 import org.apache.flink.runtime.state.CheckpointStreamFactory;
 import org.apache.flink.runtime.state.CheckpointedStateScope;
+import org.apache.flink.runtime.state.DoneFuture;
 import org.apache.flink.runtime.state.KeyGroupRange;
 import org.apache.flink.runtime.state.KeyGroupRangeAssignment;
 import org.apache.flink.runtime.state.KeyedStateHandle;
@@ -31,7 +32,10 @@ import org.apache.flink.runtime.state.internal.InternalValueState;
 import org.apache.flink.runtime.state.memory.MemCheckpointStreamFactory;
 import org.apache.flink.streaming.api.operators.InternalTimeServiceManager;
 
-/** Flink's own heap backend and timer service, which serialize every snapshot. */
+/**
+ * Flink's own heap backend and timer service, which serialize every snapshot of the job's own
+ * types.
+ */
 public final class HeapStorage<K> implements Storage<K> {
   private final AbstractKeyedStateBackend<K> heap;
   private final KeyGroupRange range;
@@ -129,15 +133,22 @@ public final class HeapStorage<K> implements Storage<K> {
   public RunnableFuture<SnapshotResult<KeyedStateHandle>> snapshot(
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
-    CheckpointStreamFactory paged =
-        new MemCheckpointStreamFactory(Integer.MAX_VALUE) {
-          @Override
-          public CheckpointStateOutputStream createCheckpointStateOutputStream(
-              CheckpointedStateScope scope) {
-            return new SnapshotStream();
-          }
-        };
-    return heap.snapshot(checkpoint, timestamp, paged, options);
+    if (heap.numKeyValueStateEntries() < DeferredSnapshot.FEWEST_ENTRIES
+        || !HeapInternals.serializersOf(heap).stream().allMatch(DeferredSnapshot::isPlain)) {
+      return heap.snapshot(checkpoint, timestamp, pagedStreams(), options);
+    }
+    var writing = HeapInternals.beginSnapshot(heap, checkpoint, timestamp, pagedStreams(), options);
+    return DoneFuture.of(SnapshotResult.of(new DeferredSnapshot(range, writing)));
+  }
+
+  private static CheckpointStreamFactory pagedStreams() {
+    return new MemCheckpointStreamFactory(Integer.MAX_VALUE) {
+      @Override
+      public CheckpointStateOutputStream createCheckpointStateOutputStream(
+          CheckpointedStateScope scope) {
+        return new SnapshotStream();
+      }
+    };
   }
 
   @Override

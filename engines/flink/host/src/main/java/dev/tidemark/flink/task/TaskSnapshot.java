@@ -4,6 +4,7 @@ import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.network.InFlight;
 import dev.tidemark.flink.plan.Finishing;
 import dev.tidemark.flink.plan.OwnSettings.Backend;
+import dev.tidemark.flink.storage.DeferredSnapshot;
 import dev.tidemark.flink.storage.SlotSnapshot;
 import java.util.Collection;
 import java.util.List;
@@ -83,6 +84,8 @@ record TaskSnapshot(
       for (KeyedStateHandle handle : state.getManagedKeyedState()) {
         if (handle instanceof SlotSnapshot lazy) {
           lazy.serialize();
+        } else if (handle instanceof DeferredSnapshot deferred) {
+          deferred.serialize();
         }
       }
     }

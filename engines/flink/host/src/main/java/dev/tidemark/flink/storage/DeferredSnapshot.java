@@ -1,0 +1,94 @@
+package dev.tidemark.flink.storage;
+
+import dev.tidemark.flink.lineage.CellSerializer;
+import dev.tidemark.sim.spi.EngineFailure;
+import java.util.Objects;
+import java.util.concurrent.Callable;
+import org.apache.flink.api.common.typeutils.TypeSerializer;
+import org.apache.flink.api.common.typeutils.base.StringSerializer;
+import org.apache.flink.runtime.state.KeyGroupRange;
+import org.apache.flink.runtime.state.KeyedStateHandle;
+import org.apache.flink.runtime.state.SharedStateRegistry;
+import org.apache.flink.runtime.state.StateHandleID;
+import org.apache.flink.runtime.state.VoidNamespaceSerializer;
+import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A snapshot of Flink's heap backend whose bytes are written only if a task restores it. Until then
+ * Flink's copy-on-write keeps it as it was. That is for large states of numbers and strings, such
+ * as a deduplication's ids, where no serializer of the job's has anything to show.
+ */
+@SuppressWarnings("serial") // It never leaves the JVM.
+public final class DeferredSnapshot implements KeyedStateHandle {
+  /** A smaller state is cheap to write. So each state is still written while it is small. */
+  static final int FEWEST_ENTRIES = 20_000;
+
+  private final KeyGroupRange range;
+  private @Nullable Callable<KeyedStateHandle> writing;
+  private @Nullable KeyedStateHandle written;
+
+  DeferredSnapshot(KeyGroupRange range, Callable<KeyedStateHandle> writing) {
+    this.range = range;
+    this.writing = writing;
+  }
+
+  /** Whether Flink's own code writes these values, which nobody can change. */
+  static boolean isPlain(TypeSerializer<?> serializer) {
+    return serializer instanceof CellSerializer<?> cells
+        ? isPlain(cells.values())
+        : NumberKind.writtenBy(serializer) != NumberKind.NONE
+            || serializer instanceof StringSerializer
+            || serializer instanceof VoidNamespaceSerializer
+            || serializer.getClass() == TimeWindow.Serializer.class;
+  }
+
+  /** Turns the snapshot into bytes now, and lets go of the backend's entries. */
+  public KeyedStateHandle serialize() {
+    if (writing != null) {
+      try {
+        written = writing.call();
+      } catch (RuntimeException e) {
+        throw e;
+      } catch (Exception e) {
+        throw new EngineFailure("A snapshot of numbers and strings cannot be written.", e);
+      }
+      writing = null;
+    }
+    return Objects.requireNonNull(written);
+  }
+
+  @Override
+  public KeyGroupRange getKeyGroupRange() {
+    return range;
+  }
+
+  /** Each task that restores asks for its share, and so gets a handle of Flink's. */
+  @Override
+  public @Nullable KeyedStateHandle getIntersection(KeyGroupRange other) {
+    return range.getIntersection(other).getNumberOfKeyGroups() == 0
+        ? null
+        : serialize().getIntersection(other);
+  }
+
+  @Override
+  public StateHandleID getStateHandleId() {
+    return new StateHandleID(range.toString());
+  }
+
+  @Override
+  public void registerSharedStates(SharedStateRegistry registry, long checkpoint) {}
+
+  @Override
+  public long getCheckpointedSize() {
+    return 0;
+  }
+
+  @Override
+  public long getStateSize() {
+    return 0;
+  }
+
+  @Override
+  public void discardState() {}
+}
