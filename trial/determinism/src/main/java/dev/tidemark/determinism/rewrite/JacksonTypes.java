@@ -43,7 +43,7 @@ final class JacksonTypes {
   /** Threads may share a factory, so the answer is read once, and holds its own question. */
   private static void remember(ClassNode factory, MethodNode method) {
     Type javaType = Type.getReturnType(method.desc);
-    FieldNode last = RepeatedLookUps.addField(factory, "lastType", javaType);
+    FieldNode last = RepeatedLookUps.addField(factory, "Type", javaType);
 
     MethodNode after = new MethodNode();
     Label notPlain = new Label();

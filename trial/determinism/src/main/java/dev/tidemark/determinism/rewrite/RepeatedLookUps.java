@@ -43,9 +43,11 @@ final class RepeatedLookUps {
     return writer.toByteArray();
   }
 
+  /** The check of static fields knows such a field for a cache by its name. */
   static FieldNode addField(ClassNode type, String name, Type kind) {
     int access = Opcodes.ACC_PRIVATE | Opcodes.ACC_TRANSIENT | Opcodes.ACC_SYNTHETIC;
-    FieldNode field = new FieldNode(access, "tidemark$" + name, kind.getDescriptor(), null, null);
+    FieldNode field =
+        new FieldNode(access, "tidemark$last" + name, kind.getDescriptor(), null, null);
     type.fields.add(field);
     return field;
   }

@@ -47,6 +47,9 @@ final class Caches {
           GenericDatumReader.stringCtorCache
           StateDescriptor.serializerAtomicReference StateDescriptor.typeSerializer""");
 
+  /** How the rewriter names the fields in which it has a library remember its last look-up. */
+  private static final String LAST_LOOK_UP = "tidemark$last";
+
   private static final ClassValue<Boolean> IS_CACHE = SafeTypes.subtypesOf(TYPES);
 
   private Caches() {}
@@ -57,7 +60,8 @@ final class Caches {
 
   static boolean is(Field field) {
     return FIELDS.contains(Fields.nameOf(field.getDeclaringClass(), field.getName()))
-        || isViewOfMap(field);
+        || isViewOfMap(field)
+        || (field.isSynthetic() && field.getName().startsWith(LAST_LOOK_UP));
   }
 
   /** The JDK's maps make their views of keys, values and entries when first asked for them. */
