@@ -39,12 +39,12 @@ public record PatchFiles(Path baseJar, Path agentJar) {
   private static final int SEAL_BYTES = 8;
   private static final String ROOT = "dev/tidemark/determinism/";
   private static final String RUNTIME_CLASSES =
-      "Annotations Troubles Action Background ClockLead Clocks Control Dice Gate Hashes IdentityTable IdentityTable$Entry Orders SuppliedFiles"
+      "LambdaFactories Annotations Troubles Action Background ClockLead Clocks Control Dice Gate Hashes IdentityTable IdentityTable$Entry Orders SuppliedFiles"
           + " Orders$BySignature Pins PipelineLoader ResettingLoader StackDepth Referee References World"
           + " Definitions Names Reflected Services Services$Table AskedHashes Pools Pools$Forked Pools$Idle Pools$Later Pools$Work DefaultCharset"
           + " WrittenFiles WrittenFiles$Disk ClientFiles ParallelStreams Java17 CollectionHashes CollectionHashes$Walked";
   private static final String GENERATOR_CLASSES =
-      "Agent ReferentPatch LocksPatch SizesPatch TroublePatch Code GatePatch HashPatch JdkClasses JdkClasses$Site NativesPatch PatchFiles RandomPatch SuppliedFilesPatch"
+      "Agent LambdasPatch LambdasPatch$ToJdksAsm ReferentPatch LocksPatch SizesPatch TroublePatch Code GatePatch HashPatch JdkClasses JdkClasses$Site NativesPatch PatchFiles RandomPatch SuppliedFilesPatch"
           + " SchedulingPatch IndirectPatch NamesPatch PoolPatch DefaultsPatch WrittenFilesPatch ClientFilesPatch AnswersPatch";
 
   /** Finds the jars for the running JDK under {@code cacheDir}, or generates them. */
@@ -88,6 +88,7 @@ public record PatchFiles(Path baseJar, Path agentJar) {
     SizesPatch.apply(jdk);
     LocksPatch.apply(jdk);
     ReferentPatch.apply(jdk);
+    LambdasPatch.apply(jdk, runtime);
     AnswersPatch.apply(jdk);
     PoolPatch.apply(jdk);
     DefaultsPatch.apply(jdk);
