@@ -33,6 +33,10 @@ public final class Rewriter {
     }
     if (name.equals(SqlParserVisitor.CLASS)) {
       classFile = SqlParserVisitor.rewrite(new ClassReader(classFile));
+    } else if (name.equals(CodeSplitterVisitor.CLASS)) {
+      classFile = CodeSplitterVisitor.rewrite(new ClassReader(classFile));
+    } else if (name.equals(BucketResetVisitor.CLASS)) {
+      classFile = BucketResetVisitor.rewrite(new ClassReader(classFile));
     }
     ClassReader reader = new ClassReader(classFile);
     if (Control.isPatched() && reader.getClassName().equals(KeyGroupsVisitor.CLASS)) {
