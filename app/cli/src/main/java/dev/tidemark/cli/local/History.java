@@ -7,6 +7,7 @@ import dev.tidemark.cli.support.Installation;
 import dev.tidemark.protocol.client.ClusterClient;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.jar.Folders;
+import dev.tidemark.protocol.message.Jar;
 import dev.tidemark.protocol.jar.SplitJar;
 import dev.tidemark.protocol.message.SavedVerdict;
 import dev.tidemark.trial.Harness;
@@ -42,7 +43,8 @@ public final class History {
     List<String> parts = new ArrayList<>(List.of(Harness.version(), subject.specJson()));
     for (String path : subject.jars()) {
       try (SplitJar jar = SplitJar.open(Path.of(path))) {
-        parts.add(jar.jar().contentSha256());
+        // Unpacking the jar for the digest of its content would take a second from the runners.
+        parts.addAll(Jar.digests(List.of(jar.outline())));
       }
     }
     suffix = "-" + Digests.of(parts) + ".jsonl";
