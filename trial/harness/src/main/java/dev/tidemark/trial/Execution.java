@@ -169,6 +169,7 @@ final class Execution {
             plan.has(Plan.Twist.LASTING_STATE),
             plan.everyRowOf(),
             plan.has(Plan.Twist.FINE_DIGITS),
+            plan.has(Plan.Twist.SMALL),
             executor.lookBackMillis);
     return executor
         .commit

@@ -107,7 +107,11 @@ public final class Harness implements AutoCloseable {
             && other.pipeline().previous() == null
             && other.logs() == null
             && spec().logs() == null;
-    return open(other, files, isSameCode ? commit.sandbox().shared() : null);
+    Harness beside = open(other, files, isSameCode ? commit.sandbox().shared() : null);
+    if (isSameCode && scenes != null && beside.scenes != null) {
+      beside.scenes.takeOverFrom(scenes);
+    }
+    return beside;
   }
 
   private static Harness open(Spec spec, List<Path> files, @Nullable Sandbox loaded) {
@@ -218,22 +222,24 @@ public final class Harness implements AutoCloseable {
           // The ids in workload.only are another seed's, and this one need not have them.
           commit.scenarios().only(List.of()).create(0, userCode);
           commit.scenarios().requireRepeatableEvents(userCode);
+          List<String> lines = new ArrayList<>();
           Runnable building =
               () -> {
                 try (Engine engine = engines.create(spec, userCode, 0, Instructions.NONE)) {
                   lookBacks = LookBacks.of(engine.startingTimes());
+                  lines.addAll(engines.describe(spec, engine));
                 }
               };
           ownQueries = OwnQueries.of(spec, ParsedSql.during(building));
-          // A main method need not be fit to run twice in one process.
-          sandbox.restarted(1);
-          List<String> lines = new ArrayList<>(engines.describe(spec, userCode));
           trusted =
               TrustedSinks.of(
                   spec,
                   other -> {
+                    // A main method need not be fit to run twice in one process.
                     sandbox.restarted(1);
-                    return engines.describe(other, userCode);
+                    try (Engine engine = engines.create(other, userCode, 0, Instructions.NONE)) {
+                      return engines.describe(other, engine);
+                    }
                   });
           lines.addAll(trusted.describe());
           return lines;

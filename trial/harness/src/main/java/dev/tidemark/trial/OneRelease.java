@@ -37,8 +37,8 @@ record OneRelease(EngineProvider engines, UnaryOperator<Consumer> standIn)
   }
 
   @Override
-  public List<String> describe(Spec spec, ClassLoader userCode) {
-    return engines.describe(hosted(spec), userCode);
+  public List<String> describe(Spec spec, Engine built) {
+    return engines.describe(hosted(spec), built);
   }
 
   @Override

@@ -34,7 +34,7 @@ record Plan(
     /** It is a control, so what it finds is not yet the trial's. */
     ASIDE,
     NO_FAULTS,
-    /** It has the few events and keys of a {@link Rehearsal}. */
+    /** It has the few events and keys of a {@link Rehearsal}, and takes shortcuts. */
     SMALL,
     /** Its longer span has no more events than the spec's. */
     SPARSE,

@@ -67,7 +67,7 @@ final class Scenes {
   private final Spec spec;
   private final Player player;
   private final List<Played> played = new ArrayList<>();
-  private final Hazards reached = new Hazards();
+  private Hazards reached = new Hazards();
   private @Nullable Programme programme;
   private @Nullable Map<String, QuerySketch> sketches;
 
@@ -75,6 +75,18 @@ final class Scenes {
     this.commit = commit;
     this.player = player;
     spec = commit.spec();
+  }
+
+  /** A scene has no faults, so two specs of one job that differ only in those have the same. */
+  void takeOverFrom(Scenes other) {
+    Plan calm = Plan.FIRST.with(Plan.Twist.NO_FAULTS);
+    if (other.programme != null
+        && other.played.size() == other.programme.scenes().size()
+        && calm.appliedTo(spec).equals(calm.appliedTo(other.spec))) {
+      programme = other.programme;
+      played.addAll(other.played);
+      reached = other.reached;
+    }
   }
 
   /**

@@ -150,8 +150,8 @@ final class SoloRuns {
     }
 
     @Override
-    public List<String> describe(Spec spec, ClassLoader userCode) {
-      return engines.describe(spec, userCode);
+    public List<String> describe(Spec spec, Engine built) {
+      return engines.describe(spec, built);
     }
 
     @Override

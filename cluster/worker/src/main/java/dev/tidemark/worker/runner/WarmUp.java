@@ -13,8 +13,8 @@ import java.util.Optional;
  */
 final class WarmUp {
   /**
-   * The seeds from here on have one that copies state, and one that takes no shortcuts. Unlike small
-   * ones they play no scenes, which only one runner of a run will need.
+   * The seeds from here on have one that copies state, and one that takes no shortcuts. Unlike
+   * small ones they play no scenes, which only one runner of a run will need.
    */
   private static final long FIRST_SEED = 1_600_000_000_000_014L;
 

@@ -87,12 +87,13 @@ public final class FlinkEngineProvider implements EngineProvider {
 
   @Override
   public Engine create(Spec spec, ClassLoader userCode, long seed, Instructions instructions) {
-    FlinkEngine engine = build(spec, userCode, seed);
+    FlinkEngine engine =
+        build(spec, userCode, seed, instructions.takesShortcuts() || Hosting.of(seed).shortcuts());
     engine.follow(instructions);
     return engine;
   }
 
-  private FlinkEngine build(Spec spec, ClassLoader userCode, long seed) {
+  private FlinkEngine build(Spec spec, ClassLoader userCode, long seed, boolean shortcuts) {
     List<Binding> bindings = bindings(spec, userCode, seed);
     Thread.currentThread().setContextClassLoader(userCode);
     Keeping keeping = Hosting.of(seed).keepingUnder(spec);
@@ -112,8 +113,8 @@ public final class FlinkEngineProvider implements EngineProvider {
             new GuardAggregates(),
             new BackendChanges(spec.assume()),
             spec.assume().has(Assumption.RELIABLE_LOOKUPS),
-            Hosting.of(seed).shortcuts(),
-            Ticks.of(spec, Hosting.of(seed).shortcuts()));
+            shortcuts,
+            Ticks.of(spec, shortcuts));
     return new FlinkEngine(
         trial,
         () -> Versions.submit(spec, userCode, bindings, seed, keeping),
@@ -138,8 +139,8 @@ public final class FlinkEngineProvider implements EngineProvider {
   }
 
   @Override
-  public List<String> describe(Spec spec, ClassLoader userCode) {
-    FlinkEngine engine = build(spec, userCode, 0);
+  public List<String> describe(Spec spec, Engine built) {
+    FlinkEngine engine = (FlinkEngine) built;
     UnusedNames.refuse(spec, engine.versions());
     Set<String> lines = new LinkedHashSet<>();
     lines.add(release(spec.pipeline()));

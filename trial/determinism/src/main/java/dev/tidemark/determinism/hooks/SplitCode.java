@@ -9,9 +9,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Remembers how Flink has split each long class that it generated for SQL. Flink parses such a class
- * four times to split it, at each planning and as some tasks start, and the answer depends only on
- * the text, two limits and a counter of names.
+ * Remembers how Flink has split each long class that it generated for SQL. Flink parses such a
+ * class four times to split it, at each planning and as some tasks start, and the answer depends
+ * only on the text, two limits and a counter of names.
  */
 public final class SplitCode {
   private record Split(String code, long counter) {}

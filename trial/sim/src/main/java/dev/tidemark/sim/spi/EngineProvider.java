@@ -60,8 +60,12 @@ public interface EngineProvider {
     throw new BadInputException("Only a Flink job's graph can be read.");
   }
 
-  /** Which parts are real and which are replaced, in sentences for a run's report. */
-  default List<String> describe(Spec spec, ClassLoader userCode) {
+  /**
+   * Which parts are real and which are replaced, in sentences for a run's report.
+   *
+   * @param built what {@link #create} has just made of the spec
+   */
+  default List<String> describe(Spec spec, Engine built) {
     return List.of();
   }
 }

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param lastingState whether no state runs out by its time to live
  * @param everyRowOf the outputs in whose tables a row that meets another is shown as a new one
  * @param fineDigits whether a table's timestamps are shown with all the digits of their columns
+ * @param takesShortcuts whether it takes them even for a seed that has none
  * @param lookBackMillis by topic, how far back a source starts at its most recent, if its {@link
  *     StartingTime} moves with the clock
  */
@@ -23,7 +24,8 @@ public record Instructions(
     boolean lastingState,
     Set<String> everyRowOf,
     boolean fineDigits,
+    boolean takesShortcuts,
     Map<String, Long> lookBackMillis) {
   public static final Instructions NONE =
-      new Instructions(Set.of(), Set.of(), false, false, Set.of(), false, Map.of());
+      new Instructions(Set.of(), Set.of(), false, false, Set.of(), false, false, Map.of());
 }

@@ -29,8 +29,10 @@ public record Ticks(boolean thinned, long leastMillis, long mostMillis, long idl
     long spanMillis = spec.workload().spanMillis();
     long leastMillis = Math.min(USUAL_MILLIS, timeouts.getMin() / PER_IDLENESS);
     boolean longSpan = spanMillis > LONGEST_EXACT_SPAN_MILLIS;
+    // A scene tests values, and would have hundreds of ticks for each of its few events.
+    boolean isScene = spec.workload().scene() != null;
     return new Ticks(
-        shortcuts || longSpan,
+        shortcuts || longSpan || isScene,
         leastMillis,
         longSpan ? spanMillis / LEAST_PER_SPAN : leastMillis,
         Math.max(0, timeouts.getMax()));
