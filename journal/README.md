@@ -80,6 +80,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Restoring an older checkpoint](rewinds.md)
 - [Rows that are read back from files and tables](rows-read-back.md)
 - [Where a Kafka source starts](starting-offsets.md)
+- [The real Kafka source](the-real-source.md)
 - [Unaligned checkpoints, on Flink's aligned code](unaligned-checkpoints.md)
 - [Watermark alignment](watermark-alignment.md)
 - [Backends, lookups, lost watermarks and options](what-a-cluster-chooses.md)

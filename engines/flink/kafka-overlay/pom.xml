@@ -54,6 +54,15 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <excludes>
+            <!-- The job's client brings the whole interface. -->
+            <exclude>org/apache/kafka/clients/admin/Admin.class</exclude>
+          </excludes>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- A copy for flink-sql-connector-kafka, which has Kafka's client in another package. -->
         <artifactId>maven-shade-plugin</artifactId>
         <executions>

@@ -40,7 +40,8 @@ public final class GeneratedJob {
   }
 
   private void run() throws Exception {
-    flink.enableCheckpointing(Duration.ofSeconds(30).toMillis());
+    flink.enableCheckpointing(
+        options.containsKey("prefix") ? 200 : Duration.ofSeconds(30).toMillis());
     DataStream<Item> items = topics.read("trades");
     for (Terms step : Terms.ofEachLine(option("steps"))) {
       items = take(step, items);

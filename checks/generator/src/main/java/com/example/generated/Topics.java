@@ -2,6 +2,7 @@ package com.example.generated;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -18,9 +19,11 @@ import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The job's Kafka sources and sinks. A topic is in Avro if there is a {@code --TOPIC-schema}. For a
- * real cluster there are {@code --brokers}, and {@code --prefix} for a job on topics of its own
- * that ends once it has read them.
+ * The job's Kafka sources and sinks. A topic is in Avro if there is a {@code --TOPIC-schema}. With
+ * {@code --bounded} the job ends once it has read its topics, and {@code --aligned} aligns their
+ * watermarks. With {@code --eager} it finds a new partition at once. For a real cluster there are
+ * {@code --brokers}, and {@code --prefix} for a job on topics of its own, which also does
+ * everything more often.
  */
 final class Topics {
   private final StreamExecutionEnvironment flink;
@@ -44,12 +47,17 @@ final class Topics {
             .setBootstrapServers(brokers)
             .setTopics(prefix + topic)
             .setProperty("isolation.level", "read_committed")
-            .setProperty("partition.discovery.interval.ms", "10000")
+            .setProperty(
+                "partition.discovery.interval.ms",
+                !prefix.isEmpty() ? "100" : options.containsKey("eager") ? "1" : "10000")
             .setValueOnlyDeserializer(
                 schema == null
                     ? new JsonDeserializationSchema<>(Item.class)
                     : AvroItems.reader(schema));
     if (!prefix.isEmpty()) {
+      kafka.setGroupId(prefix);
+    }
+    if (options.containsKey("bounded")) {
       kafka.setBounded(OffsetsInitializer.latest());
     }
     WatermarkStrategy<Item> watermarks =
@@ -58,6 +66,11 @@ final class Topics {
                 .withTimestampAssigner((item, sent) -> item.ts)
                 .withIdleness(source.millis("idleness"))
             : WatermarkStrategy.noWatermarks();
+    if (options.containsKey("aligned") && source.has("disorder")) {
+      watermarks =
+          watermarks.withWatermarkAlignment(
+              "all", Duration.ofMinutes(5), Duration.ofMillis(prefix.isEmpty() ? 1_000 : 50));
+    }
     return flink.fromSource(kafka.build(), watermarks, topic).uid(topic);
   }
 

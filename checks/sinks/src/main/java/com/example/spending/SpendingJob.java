@@ -9,6 +9,7 @@ import java.util.regex.Pattern;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.connector.kafka.source.KafkaSource;
 import org.apache.flink.connector.kafka.source.KafkaSourceBuilder;
+import org.apache.flink.connector.kafka.source.enumerator.initializer.OffsetsInitializer;
 import org.apache.flink.formats.json.JsonDeserializationSchema;
 import org.apache.flink.streaming.api.datastream.DataStream;
 import org.apache.flink.streaming.api.datastream.SingleOutputStreamOperator;
@@ -29,11 +30,21 @@ public final class SpendingJob {
     }
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
     flink.enableCheckpointing(30_000);
-    KafkaSource<Payment> source =
+    KafkaSourceBuilder<Payment> source =
         options.containsKey("pattern")
-            ? kafka().setTopicPattern(Pattern.compile(options.get("pattern"))).build()
-            : source();
-    build(flink.fromSource(source, watermarks(), "payments").uid("payments"), options);
+            ? kafka().setTopicPattern(Pattern.compile(options.get("pattern")))
+            : kafka().setTopics("payments");
+    switch (options.getOrDefault("stops", "never")) {
+      case "bounded" -> source.setBounded(OffsetsInitializer.latest());
+      case "unbounded" -> source.setUnbounded(OffsetsInitializer.latest());
+      case "earliest" -> source.setBounded(OffsetsInitializer.earliest());
+      default -> {}
+    }
+    WatermarkStrategy<Payment> watermarks =
+        options.containsKey("aligned")
+            ? neverIdle().withWatermarkAlignment("all", Duration.ofSeconds(1))
+            : watermarks();
+    build(flink.fromSource(source.build(), watermarks, "payments").uid("payments"), options);
     flink.execute("spending");
   }
 
@@ -75,9 +86,12 @@ public final class SpendingJob {
   }
 
   static WatermarkStrategy<Payment> watermarks() {
+    return neverIdle().withIdleness(Duration.ofMinutes(1));
+  }
+
+  private static WatermarkStrategy<Payment> neverIdle() {
     return WatermarkStrategy.<Payment>forBoundedOutOfOrderness(Duration.ofSeconds(5))
-        .withTimestampAssigner((payment, kafkaTime) -> payment.time)
-        .withIdleness(Duration.ofMinutes(1));
+        .withTimestampAssigner((payment, kafkaTime) -> payment.time);
   }
 
   static final class Sum implements WindowFunction<Payment, Spending, String, TimeWindow> {

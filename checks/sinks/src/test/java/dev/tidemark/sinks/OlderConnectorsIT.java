@@ -2,13 +2,28 @@ package dev.tidemark.sinks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.verdict.Verdict;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Releases of Kafka's connector with which a right job goes wrong. */
 class OlderConnectorsIT {
   private static final String OLDER =
       "[target/sinks-job.jar, target/lib/*.jar, target/older-kafka/*-%s.jar, target/kafka-%d/kafka-clients-*.jar]";
+
+  private static final String NEWEST =
+      "pipeline.jars=[target/sinks-job.jar, target/newest/flink-connector-kafka-*.jar, target/kafka-2/kafka-clients-*.jar, target/lib/*.jar]";
+  private static final String NO_FAULTS = "faults.search=none";
+  private static final String PINNED = "faults.pinned=[%s]";
+  private static final String UPGRADE = "{kind: upgrade, point: any-time, at: 30m}";
+  private static final String THERE = PINNED.formatted(UPGRADE);
+  private static final String THERE_AND_BACK =
+      PINNED.formatted(UPGRADE + ", {kind: rollback, point: any-time, at: 90m}");
+
+  private static final List<Long> WITH_EACH_READER = List.of(1L, 16L);
+  private static final List<Long> WITH_THE_OWN_READER = List.of(0L, 16L, 32L, 48L);
 
   /** Seeds that have an outage. */
   private static final List<Long> OUTAGES = List.of(3L, 7L, 11L, 15L);
@@ -25,24 +40,115 @@ class OlderConnectorsIT {
   }
 
   @Test
-  void aRollbackToAConnectorThatCannotReadTheStateKeepsATrialFromPassing() {
+  void aRollbackToAConnectorThatCannotReadTheEnumeratorsStateFails() {
     String previous = "pipeline.previous.jars=" + OLDER.formatted("4.0.1-2.0", 2);
-    try (Job job = Job.open("files", Job.FLINK_2, Job.jars(2), previous)) {
-      job.assertInconclusive("in format 2, and the other's in format 3");
-    }
     try (Job job =
-        Job.open(
-            "files", Job.FLINK_2, Job.jars(2), previous, "assume.compatible-connectors=true")) {
-      Job.assertPass(job.run(1));
+        Job.open("files", Job.FLINK_2, Job.jars(2), previous, NO_FAULTS, THERE_AND_BACK)) {
+      assertThat(changesOfRelease(job))
+          .allMatch(verdict -> Job.has(verdict, "crash-loop"))
+          .allMatch(verdict -> verdict.reason().contains("serialized with version 3"));
+    }
+    try (Job job = Job.open("files", Job.FLINK_2, Job.jars(2), previous, NO_FAULTS, THERE)) {
+      assertThat(changesOfRelease(job)).allSatisfy(Job::assertPass);
     }
   }
 
   @Test
-  void soDoesAnotherConnectorWithTheSameFormat() {
-    try (Job job =
-        Job.open("relay", "pipeline.previous.jars=" + OLDER.formatted("3.2.0-1.19", 1))) {
-      job.assertInconclusive("different Kafka connectors");
+  void aRollbackToAnotherConnectorWithTheSameFormatPasses() {
+    String previous = "pipeline.previous.jars=" + OLDER.formatted("3.2.0-1.19", 1);
+    try (Job job = Job.open("files", previous, NO_FAULTS, THERE_AND_BACK)) {
+      assertThat(changesOfRelease(job)).allSatisfy(Job::assertPass);
     }
+  }
+
+  /** FLINK-31006: a restored enumerator finds nothing new, and so never says that it is done. */
+  @Test
+  void aBackfillThatNeverEndsAfterARestoreFails() {
+    String lost = PINNED.formatted("{kind: coordinator-loss, point: any-time, at: 1h}");
+    try (Job job = backfill("bounded", Job.FLINK_2, Job.jars(2), NO_FAULTS, lost)) {
+      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(each -> hangs(each, "FLINK-31006"));
+    }
+    try (Job job = backfill("bounded", Job.FLINK_2, NEWEST, NO_FAULTS, lost)) {
+      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(Job::assertPass);
+    }
+  }
+
+  @Test
+  void aCrashOfATaskAloneLeavesTheEnumeratorAsItWas() {
+    String crash = PINNED.formatted("{kind: kill, point: any-time, at: 1h}");
+    try (Job job = backfill("bounded", Job.FLINK_2, Job.jars(2), NO_FAULTS, crash)) {
+      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(Job::assertPass);
+    }
+  }
+
+  @Test
+  void aSourceThatStopsButCallsItselfUnboundedNeverEndsOnAnyConnector() {
+    try (Job job = backfill("unbounded", Job.FLINK_2, NEWEST, NO_FAULTS)) {
+      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(each -> hangs(each, "setUnbounded"));
+    }
+  }
+
+  @Test
+  void aSourceThatStopsAtTheEarliestOffsetFails() {
+    try (Job job = backfill("earliest", Job.FLINK_2, NEWEST, NO_FAULTS)) {
+      job.assertFailsWith("crash-loop");
+    }
+  }
+
+  /** FLINK-34470: the reader looks for a record just before its stopping offset. */
+  @Test
+  void aBackfillThatHangsOnATransactionsMarkerFails() {
+    try (Job job =
+        backfill("bounded", "pipeline.jars=" + OLDER.formatted("3.2.0-1.19", 1), NO_FAULTS)) {
+      assertThat(WITH_THE_OWN_READER).map(job::run).anySatisfy(each -> hangs(each, "FLINK-34470"));
+    }
+    try (Job job = backfill("bounded", Job.jars(1), NO_FAULTS)) {
+      assertThat(WITH_THE_OWN_READER).map(job::run).allSatisfy(Job::assertPass);
+    }
+  }
+
+  /** FLINK-39728: the consumer has let go of a finished partition, and is asked to pause it. */
+  @Test
+  void anAlignedBackfillThatPausesAFinishedPartitionFails() {
+    String[] aligned = {
+      Job.FLINK_2,
+      NO_FAULTS,
+      "aligned=yes",
+      "workload.span=10m",
+      "contract.inputs.payments.watermarks={disorder: 5s}",
+      "pipeline.configuration.restart-strategy.type=none"
+    };
+    try (Job job = backfill("bounded", Job.jars(2), aligned)) {
+      assertThat(WITH_THE_OWN_READER)
+          .map(job::run)
+          .anyMatch(each -> each.toString().contains("No current assignment for partition"));
+    }
+    try (Job job = backfill("bounded", NEWEST, aligned)) {
+      assertThat(WITH_THE_OWN_READER).map(job::run).allSatisfy(Job::assertPass);
+    }
+  }
+
+  private static void hangs(Verdict verdict, String why) {
+    assertThat(Job.has(verdict, "deadlock")).as("%s", verdict).isTrue();
+    assertThat(verdict.reason()).contains(why);
+  }
+
+  /** The trials that begin with the previous release. */
+  private static List<Verdict> changesOfRelease(Job job) {
+    List<Verdict> verdicts =
+        Stream.of(0L, 1L, 2L, 3L)
+            .map(job::run)
+            .filter(verdict -> verdict.coverage().contains("hosting/with-upgrade-from-previous"))
+            .toList();
+    assertThat(verdicts).isNotEmpty();
+    return verdicts;
+  }
+
+  private static Job backfill(String stops, String setting, String... more) {
+    List<String> all =
+        new ArrayList<>(List.of("stops=" + stops, "pipeline.bounded=[payments]", setting));
+    all.addAll(List.of(more));
+    return Job.open("files", all.toArray(String[]::new));
   }
 
   private static Job atLeastOnce(String jars) {

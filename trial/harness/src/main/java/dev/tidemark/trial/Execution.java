@@ -30,6 +30,7 @@ import dev.tidemark.taps.Scratch;
 import dev.tidemark.verdict.Ending;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
+import dev.tidemark.verdict.Symptom;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Reach;
 import dev.tidemark.workload.Scenario;
@@ -305,7 +306,10 @@ final class Execution {
     } else if (ending.kind() == Ending.Kind.NOT_RESTARTED) {
       findings.add(FindingKind.NOT_RESTARTED, () -> new Evidence(ending.reason()));
     } else if (ending.kind() == Ending.Kind.DEADLOCK) {
-      findings.add(FindingKind.DEADLOCK, () -> new Evidence(ending.reason()));
+      Evidence stuck = new Evidence(ending.reason());
+      findings.add(
+          FindingKind.DEADLOCK,
+          () -> simulation.sourceNeverEnds() ? stuck.symptom(Symptom.SOURCE_NEVER_ENDS) : stuck);
     }
     recording.ended(simulation.timeline());
     List<Finding> standing = review(findings, engine.sightings(ranToEnd));

@@ -149,6 +149,7 @@ final class CheckpointCoordinator {
     pending.put(checkpoint.id, checkpoint);
     String kind = stopping() ? "savepoint" : last ? "final" : "";
     world.recorder.happened(Happening.Kind.TRIGGER, null, checkpoint.id, kind);
+    world.job.engine().checkpointBegins(checkpoint.id);
     for (TaskRun task : tasks) {
       if (task.inbox.channels.isEmpty()) {
         task.notices.trigger(checkpoint.id, stopping());
@@ -238,6 +239,7 @@ final class CheckpointCoordinator {
     world.recorder.happened(Happening.Kind.COMPLETE, null, checkpoint.id, "");
     tasks.forEach(task -> task.taps.checkpointCompleted(checkpoint.id));
     world.witness.checkpointCompleted(checkpoint.id, world.store.oldestUncommitted());
+    world.job.engine().checkpointEnds(checkpoint.id, true);
     finalNoticesOut = checkpoint.last;
     stopAt(checkpoint.id).ifPresent(SavepointStop::stored);
     for (TaskRun task : tasks) {
@@ -285,6 +287,7 @@ final class CheckpointCoordinator {
   void abandon(long id, String why) {
     if (pending.remove(id) != null) {
       world.recorder.happened(Happening.Kind.ABANDON, null, id, why);
+      world.job.engine().checkpointEnds(id, false);
       tasks.forEach(task -> task.notices.aborted(id));
       stopAt(id).ifPresent(SavepointStop::over);
       triggerFinalIfDue();

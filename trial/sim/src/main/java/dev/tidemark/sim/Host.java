@@ -7,6 +7,7 @@ import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.EngineTap;
 import dev.tidemark.sim.spi.Inlet;
 import dev.tidemark.sim.spi.InputReach;
+import dev.tidemark.sim.spi.JobManagerHost;
 import dev.tidemark.sim.spi.LogOffsets;
 import dev.tidemark.sim.spi.Outlet;
 import dev.tidemark.sim.spi.OutsideSystem;
@@ -109,6 +110,11 @@ record Host(
   public long producersNowMillis() {
     Workload workload = world.scenario.workload();
     return workload.epochMillis() + workload.writtenByMillis(nowMillis());
+  }
+
+  @Override
+  public JobManagerHost jobManager() {
+    return world.job;
   }
 
   @Override
@@ -252,6 +258,12 @@ record Host(
   @Override
   public void deadlocks(String waitingFor) {
     world.end(new Ending(Ending.Kind.DEADLOCK, name() + " waits for " + waitingFor));
+  }
+
+  @Override
+  public void neverEnds(String waitingFor) {
+    world.sourceNeverEnds |= world.ending() == null;
+    deadlocks(waitingFor);
   }
 
   @Override

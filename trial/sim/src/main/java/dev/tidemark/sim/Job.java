@@ -5,6 +5,7 @@ import static dev.tidemark.taps.Invariant.check;
 import dev.tidemark.sim.random.Draws;
 import dev.tidemark.sim.spi.Dataflow;
 import dev.tidemark.sim.spi.Engine;
+import dev.tidemark.sim.spi.JobManagerHost;
 import dev.tidemark.sim.spi.RecoverySettings;
 import dev.tidemark.sim.spi.SimTask;
 import dev.tidemark.sim.spi.TaskHost;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A failure takes a while to be noticed. Until then the other tasks run on, and may complete a
  * checkpoint or commit. Then they are closed, and what no checkpoint covers is rolled back.
  */
-final class Job {
+final class Job implements JobManagerHost {
   /** More than a plan's store faults can cause between two checkpoints. */
   private static final int THROWS_IN_A_ROW_LIMIT = 12;
 
@@ -250,6 +251,26 @@ final class Job {
       world.end(new Ending(Ending.Kind.CRASH_LOOP, usualThrow.inWords()));
     }
     fail(world.pace.controlMillis());
+  }
+
+  @Override
+  public void schedule(long delayMillis, Runnable action) {
+    world.scheduler.after(delayMillis, action);
+  }
+
+  @Override
+  public void failWholeJob(int stage, Throwable cause) {
+    failsWhole |= failing;
+    world.scheduler.after(
+        0,
+        () -> {
+          TaskRun.rethrowIfNotThePipelines(cause);
+          tasks.stream()
+              .filter(task -> task.placement.stage() == stage && task.live())
+              .findFirst()
+              .ifPresent(task -> threw(task, cause));
+          failsWhole |= failing;
+        });
   }
 
   /** Ends the trial after a time of grace, unless this attempt fails first. */

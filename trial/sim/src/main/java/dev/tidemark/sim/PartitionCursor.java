@@ -51,6 +51,9 @@ final class PartitionCursor implements Partition {
   private final byte[][] records;
   private final int[] lengths;
 
+  /** The cursor whose share this one fetches ahead, unseen by the oracle. Null in that one. */
+  private final @Nullable PartitionCursor reader;
+
   /** Where the current record is: in the run, and among those that are encoded. */
   private int index;
 
@@ -65,13 +68,21 @@ final class PartitionCursor implements Partition {
 
   private int nextGap;
   private int limit;
+  private int fetched;
   private int traced;
   private boolean endOffered;
 
   /** It is thrown into the pipeline's call, and again afterwards in case the pipeline caught it. */
   private @Nullable EngineFailure unmade;
 
-  PartitionCursor(World world, TaskRun task, int input, int partition, int position) {
+  PartitionCursor(
+      World world,
+      TaskRun task,
+      int input,
+      int partition,
+      int position,
+      @Nullable PartitionCursor reader) {
+    this.reader = reader;
     this.world = world;
     this.task = task;
     this.workload = world.scenario.workload();
@@ -109,13 +120,25 @@ final class PartitionCursor implements Partition {
       encodeSome();
     }
     index = position++ % EventRun.MOST;
-    task.taps.read(run, index);
-    world.recoveries.recordIsRead();
+    if (reader == null) {
+      task.taps.read(run, index);
+      world.recoveries.recordIsRead();
+    } else {
+      reader.fetched = position;
+    }
     return true;
   }
 
   boolean hasNext() {
-    return position < limit;
+    return position < (reader == null ? limit : reader.limit);
+  }
+
+  boolean fetchesAhead() {
+    return reader != null;
+  }
+
+  boolean isOf(int otherInput, int otherPartition) {
+    return input == otherInput && partition == otherPartition;
   }
 
   long nextId() {
@@ -218,7 +241,7 @@ final class PartitionCursor implements Partition {
   }
 
   void grant(int records) {
-    limit = Math.min(appended(), position + records);
+    limit = Math.max(fetched, Math.min(appended(), position + records));
     check(limit <= end, "nothing is read beyond the end of the log", task.placement);
     endOffered = finished();
   }

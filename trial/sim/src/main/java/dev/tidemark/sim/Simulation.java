@@ -180,6 +180,11 @@ public final class Simulation {
     world.end(new Ending(Ending.Kind.OUT_OF_BUDGET, reason));
   }
 
+  /** Whether the deadlock that has ended the trial is that of a source which should have ended. */
+  public boolean sourceNeverEnds() {
+    return world.sourceNeverEnds;
+  }
+
   /** Whether the job has run at another parallelism than the spec's. */
   public boolean rescaled() {
     return world.job.deployment().rescaled();

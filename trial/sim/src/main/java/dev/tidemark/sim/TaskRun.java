@@ -145,7 +145,7 @@ final class TaskRun {
   }
 
   /** Engines wrap what they catch, so the cause of a failure may lie deep in its chain. */
-  private static void rethrowIfNotThePipelines(Throwable thrown) {
+  static void rethrowIfNotThePipelines(Throwable thrown) {
     Throwable cause = thrown;
     for (int depth = 0; cause != null && depth < 32; depth++, cause = cause.getCause()) {
       if (cause instanceof EngineFailure || cause instanceof VirtualMachineError) {

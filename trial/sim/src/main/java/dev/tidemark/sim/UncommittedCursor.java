@@ -67,7 +67,7 @@ final class UncommittedCursor implements Partition {
 
     world.scenario.upstream().loadAborted(next, place, aborted);
     length = world.scenario.encoder().encode(aborted, record);
-    if (!noted) {
+    if (!noted && !committed.fetchesAhead()) {
       noted = true;
       String detail = "at offset " + offset + " of " + topic + "-" + partition;
       world.recorder.happened(Happening.Kind.ABORTED_READ, task.placement, 0, detail);

@@ -40,6 +40,9 @@ final class World {
   /** Whether no task is to go idle. */
   boolean keptAwake;
 
+  /** Whether the trial has ended because a source with stopping offsets does not. */
+  boolean sourceNeverEnds;
+
   private final List<String> outputs;
   private @Nullable Ending ending;
 

@@ -23,13 +23,9 @@ public enum Assumption {
       "A rescale may leave a source's reader with no partition, and that reader holds back the watermark for ever.",
       "Call `withIdleness` on the watermark strategy, or set `table.exec.source.idle-timeout` in SQL, and give the contract's `watermarks` the same `idleness`."),
   BOUNDED_SOURCES_END(
-      "a source with stopping offsets still ends after it is restored",
-      "Before Kafka connector 5.1.0, a source with stopping offsets never ends once it is restored from a checkpoint, so its last windows never fire (FLINK-31006). No trial runs the connector's enumerator.",
-      "Build with connector 5.1.0 or later, or start a backfill that has failed again from the beginning. Then assume this."),
-  COMPATIBLE_CONNECTORS(
-      "each release's Kafka connector restores the state of the other's source",
-      "A connector refuses a source's state that a newer connector has saved in a newer format, so the rollback fails. No trial saves that state.",
-      "Try the upgrade and the rollback from a savepoint on a cluster, or rule out the rollback with `faults.exclude`. Then assume this."),
+      "a source with stopping offsets is told that no more splits come, also after a restore",
+      "Before Kafka connector 5.1.0, a source with stopping offsets never ends once it is restored from a checkpoint, so its last windows never fire (FLINK-31006).",
+      "Use `setBounded` with connector 5.1.0 or later. With an older one, start a backfill that has failed again from the beginning, and assume this."),
   NO_NULL_VALUES(
       "no input record has a null value",
       "A record's value may be null, as a tombstone's is.",

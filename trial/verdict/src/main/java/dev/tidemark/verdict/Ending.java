@@ -40,7 +40,7 @@ public record Ending(Kind kind, String reason) {
     CRASH_LOOP(Reach.SAME_STEP),
     /** A task failed, and the job's restart strategy gave up. */
     NOT_RESTARTED(Reach.SAME_STEP),
-    /** A task waits for a lock that only it could release. */
+    /** A task waits for what can never come, such as a lock that only it could release. */
     DEADLOCK(Reach.SAME_STEP),
     /** The budget of steps or of simulated time ran out. */
     OUT_OF_BUDGET(Reach.SAME_STEP),

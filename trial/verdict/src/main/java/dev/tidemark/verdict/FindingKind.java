@@ -19,7 +19,7 @@ public enum FindingKind {
   MALFORMED_OUTPUT("a committed row cannot be read as the contract describes it"),
   CRASH_LOOP("the pipeline throws on every restart"),
   NOT_RESTARTED("a task failed, and the job's restart strategy gave up"),
-  DEADLOCK("a task waits for a lock that only it could release"),
+  DEADLOCK("a task waits for what can never come"),
   OUT_OF_ORDER("a key's rows were committed out of order");
 
   private final String meaning;

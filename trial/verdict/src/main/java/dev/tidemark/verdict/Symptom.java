@@ -29,7 +29,9 @@ public enum Symptom {
   /** A second window has added an update to the total that it replaces. */
   UPDATE_COUNTED_TWICE,
   /** An event was read on time, and was too late at its stage. */
-  OVERTAKEN_BY_WATERMARK;
+  OVERTAKEN_BY_WATERMARK,
+  /** A source has read up to its stopping offsets, and its connector does not end it. */
+  SOURCE_NEVER_ENDS;
 
   @JsonCreator
   static @Nullable Symptom named(String name) {

@@ -49,6 +49,11 @@ public record OffsetLayout(int transactionSize) implements Offsets {
   }
 
   @Override
+  public long endOfAll(int events) {
+    return transactionSize == 0 || events == 0 ? events : offsetOf(events - 1) + 2;
+  }
+
+  @Override
   public int nextGap(int index) {
     return transactionSize == 0
         ? Integer.MAX_VALUE

@@ -13,6 +13,11 @@ public interface Offsets {
   /** The offset that follows so many events. Aborted records before the next start there. */
   long endAfter(int events);
 
+  /** The offset that follows a partition of so many events, once no transaction is open. */
+  default long endOfAll(int events) {
+    return endAfter(events);
+  }
+
   /** The index of the first event after this one that a gap precedes. */
   int nextGap(int index);
 

@@ -190,7 +190,7 @@ public final class RunText {
   /** The same, for passing trials that have these cells between them. */
   public static @Nullable String shortcuts(Set<String> cells) {
     return Shortcuts.takenByAll(cells)
-        ? "NO trial ran without them, and they can hide bugs in serialization: include a seed that is a multiple of "
+        ? "NO trial ran without them, and they can hide bugs in serialization and in a connector's reader: include a seed that is a multiple of "
             + Shortcuts.PERIOD
         : null;
   }

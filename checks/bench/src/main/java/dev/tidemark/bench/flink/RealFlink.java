@@ -86,7 +86,7 @@ public final class RealFlink {
     return submit(mainClass, parallelism, arguments, SavepointRestoreSettings.none(), more);
   }
 
-  private JobID submit(
+  JobID submit(
       String mainClass,
       int parallelism,
       List<String> arguments,

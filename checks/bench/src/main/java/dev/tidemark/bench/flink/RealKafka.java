@@ -183,9 +183,18 @@ final class RealKafka implements AutoCloseable {
 
   /** What a group has committed for a topic's first partition, or 0. */
   long groupOffset(String group, String topic) throws ExecutionException, InterruptedException {
-    var offsets = admin.listConsumerGroupOffsets(group).partitionsToOffsetAndMetadata().get();
-    var offset = offsets.get(new TopicPartition(topic, 0));
-    return offset == null ? 0 : offset.offset();
+    return groupOffsets(group).getOrDefault(new TopicPartition(topic, 0), 0L);
+  }
+
+  Map<TopicPartition, Long> groupOffsets(String group)
+      throws ExecutionException, InterruptedException {
+    Map<TopicPartition, Long> offsets = new HashMap<>();
+    admin
+        .listConsumerGroupOffsets(group)
+        .partitionsToOffsetAndMetadata()
+        .get()
+        .forEach((partition, committed) -> offsets.put(partition, committed.offset()));
+    return offsets;
   }
 
   boolean hasAborted(String transactionalId) throws ExecutionException, InterruptedException {

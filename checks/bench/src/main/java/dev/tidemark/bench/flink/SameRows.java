@@ -4,34 +4,39 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.LoadedSpec;
-import dev.tidemark.spec.PipelineSpec;
+import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
+import dev.tidemark.spec.WorkloadSpec.Feed;
 import dev.tidemark.taps.Rows;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.trial.Recording;
 import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Shortcuts;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Envelope;
 import dev.tidemark.workload.Scenario;
+import dev.tidemark.workload.Scenarios;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import org.apache.flink.util.FileUtils;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Holds a trial with its faults to a MiniCluster that reads the same bytes from a real Kafka: both
  * must commit the same keys and values to the first output. It takes specs under {@code compare},
- * where nothing is late, of jobs that are on the class path and know {@code --brokers} and {@code
- * --prefix}, as the generator's do.
+ * where nothing is late, of jobs that are on the class path and know the options of the
+ * generator's. Each job takes the next {@link Course}, and its trial runs the connector's own
+ * reader.
  */
 public final class SameRows implements Recording {
   private record Row(String key, String value) {
@@ -44,30 +49,71 @@ public final class SameRows implements Recording {
     }
   }
 
-  private final LoadedSpec loaded;
-  private final String prefix;
-  private final List<String> topics;
-  private final Map<String, Integer> partitions = new HashMap<>();
-  private final List<ProducerRecord<byte[], byte[]>> input = new ArrayList<>();
-  private final List<Row> simulated = new ArrayList<>();
+  private static final int MOST_SEEDS = 40;
 
-  private SameRows(Path spec, String prefix) {
-    loaded = SpecFile.load(spec, List.of("workload.edges.negative-time=never"));
+  private final LoadedSpec loaded;
+  private final Spec spec;
+  private final String prefix;
+  private final Course course;
+  private final List<Row> simulated = new ArrayList<>();
+  private @Nullable Scenario scenario;
+  private String history = "";
+
+  private SameRows(Path file, String prefix, Course course) {
+    List<String> settings = new ArrayList<>(List.of("workload.edges.negative-time=never"));
+    course.options().forEach(option -> settings.add("pipeline.options." + option + "=yes"));
+    if (course == Course.GROWTH) {
+      settings.add("pipeline.options.eager=yes");
+    }
+    if (course.bounded) {
+      settings.add(
+          "pipeline.bounded=" + SpecFile.load(file, List.of()).spec().contract().inputs().keySet());
+      // The connector has FLINK-31006, and the real backfill keeps its job manager.
+      settings.add("assume.bounded-sources-end=true");
+    }
+    loaded = SpecFile.load(file, settings);
+    spec = course == Course.GROWTH ? withGrowth(loaded.spec()) : loaded.spec();
     this.prefix = prefix;
-    topics = loaded.spec().contract().inputs().keySet().stream().map(prefix::concat).toList();
+    this.course = course;
   }
 
-  /** Takes specs, and exits with 1 unless all of them agree. The Nth runs the seed N. */
+  /**
+   * No input of a comparison gets a partition, since its first events would be late. They are not
+   * for a job that finds it at once.
+   */
+  private static Spec withGrowth(Spec fixed) {
+    Map<String, Feed> feeds = new LinkedHashMap<>(fixed.workload().inputs());
+    feeds.replaceAll(
+        (input, feed) ->
+            new Feed(
+                feed.partitions(),
+                feed.share(),
+                feed.weights(),
+                feed.skew(),
+                feed.late(),
+                feed.tooLate(),
+                feed.corrupt(),
+                feed.versions(),
+                feed.byKey(),
+                feed.preloaded(),
+                feed.partitions() > 1 && !feed.preloaded() && !feed.byKey(),
+                feed.resends()));
+    return fixed.withWorkload(fixed.workload().withInputs(feeds));
+  }
+
+  /** Takes specs, and exits with 1 unless all of them agree. */
   public static void main(String[] specs) throws Exception {
     Path folder = Files.createTempDirectory("same-rows");
     int agreed = 0;
     RealFlink flink = new RealFlink();
     try (RealKafka kafka = new RealKafka(folder)) {
-      for (int seed = 0; seed < specs.length; seed++) {
-        SameRows job = new SameRows(Path.of(specs[seed]), "job" + seed + "-");
-        String difference = job.difference(seed, kafka, flink);
-        String same = "the same " + job.simulated.size() + " rows";
-        System.out.println(specs[seed] + ": " + (difference == null ? same : difference));
+      for (int number = 0; number < specs.length; number++) {
+        Course course = Course.values()[number % Course.values().length];
+        SameRows job = new SameRows(Path.of(specs[number]), "job" + number + "-", course);
+        String difference = job.difference(job.seedFor(number), kafka, flink, folder);
+        String same = "the same %d rows (%s)".formatted(job.simulated.size(), job.history);
+        System.out.printf(
+            "%s, %s: %s%n", specs[number], course, difference == null ? same : difference);
         agreed += difference == null ? 1 : 0;
       }
     } finally {
@@ -78,12 +124,27 @@ public final class SameRows implements Recording {
     System.exit(agreed == specs.length ? 0 : 1);
   }
 
+  /** A seed that takes no shortcuts, and adds a partition if the course needs one and any does. */
+  private long seedFor(int number) {
+    Scenarios scenarios = Scenarios.of(spec);
+    int inputs = spec.contract().inputs().size();
+    long first = (long) number * Shortcuts.PERIOD;
+    return LongStream.iterate(first, seed -> seed + Shortcuts.PERIOD)
+        .limit(MOST_SEEDS)
+        .filter(
+            seed ->
+                course != Course.GROWTH
+                    || !RealCourse.growthOf(
+                            scenarios.create(seed, getClass().getClassLoader()).workload(), inputs)
+                        .isEmpty())
+        .findFirst()
+        .orElse(first);
+  }
+
   @Override
-  public void began(Scenario scenario) {
-    input.clear();
+  public void began(Scenario begun) {
+    scenario = begun;
     simulated.clear();
-    InputRecords.forEach(scenario, topics, input::add);
-    topics.forEach(it -> partitions.put(it, scenario.workload().partitions(topics.indexOf(it))));
   }
 
   @Override
@@ -98,16 +159,18 @@ public final class SameRows implements Recording {
     }
   }
 
-  private @Nullable String difference(long seed, RealKafka kafka, RealFlink flink)
+  private @Nullable String difference(long seed, RealKafka kafka, RealFlink flink, Path folder)
       throws Exception {
-    try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
+    try (Harness harness = Harness.open(spec, loaded.jars())) {
       Verdict verdict = harness.run(seed, new Progress(), this);
       if (verdict.outcome() != Outcome.PASS || simulated.isEmpty()) {
         return "NOT COMPARED, as seed " + seed + " did not pass with rows: " + verdict.reason();
       }
     }
-    var output = loaded.spec().contract().outputs().entrySet().iterator().next();
-    runForReal(kafka, flink);
+    var output = spec.contract().outputs().entrySet().iterator().next();
+    history =
+        new RealCourse(kafka, flink, folder, spec, prefix, Objects.requireNonNull(scenario))
+            .run(course);
     kafka.awaitCommits(prefix + output.getKey());
     List<Row> real =
         kafka.committedRecords(prefix + output.getKey()).stream()
@@ -122,23 +185,6 @@ public final class SameRows implements Recording {
                 real.size(),
                 simulated.size(),
                 real.stream().filter(row -> !simulated.contains(row)).limit(3).toList());
-  }
-
-  private void runForReal(RealKafka kafka, RealFlink flink) throws Exception {
-    for (Map.Entry<String, Integer> topic : partitions.entrySet()) {
-      kafka.createForDrawnTimes(topic.getKey(), topic.getValue());
-    }
-    for (String output : loaded.spec().contract().outputs().keySet()) {
-      kafka.createForDrawnTimes(prefix + output, 1);
-    }
-    kafka.send(input::forEach);
-    PipelineSpec pipeline = loaded.spec().pipeline();
-    List<String> arguments =
-        new ArrayList<>(List.of("--brokers", kafka.address(), "--prefix", prefix));
-    pipeline.options().forEach((name, value) -> arguments.addAll(List.of("--" + name, value)));
-    flink.await(
-        flink.submit(
-            pipeline.entryPoint(), pipeline.parallelism(), arguments, pipeline.configuration()));
   }
 
   /** What a reader who relies on the guarantee has in the end. */

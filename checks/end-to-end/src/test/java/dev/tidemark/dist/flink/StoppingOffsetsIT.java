@@ -3,8 +3,6 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.tidemark.trial.Harness;
-import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.BadInputException;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
@@ -44,17 +42,6 @@ class StoppingOffsetsIT {
     assertThat(new HostedJob(folder, "2.3").run(TUMBLING, "", START + start, one, other, ENDS))
         .map(Verdict::outcome)
         .containsOnly(Outcome.PASS);
-  }
-
-  @Test
-  void aBackfillCannotPassUntilItsEndAfterARestoreIsAssumed() throws Exception {
-    try (Harness harness =
-        new HostedJob(folder, "2.3").open(TUMBLING, "", START + "bounded", BOUNDED)) {
-      Verdict verdict = harness.run(1, new Progress());
-
-      assertThat(verdict.outcome()).isEqualTo(Outcome.INCONCLUSIVE);
-      assertThat(verdict.reason()).contains("FLINK-31006", "bounded-sources-end: true");
-    }
   }
 
   @ParameterizedTest

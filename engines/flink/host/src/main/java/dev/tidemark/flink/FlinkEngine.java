@@ -301,6 +301,7 @@ final class FlinkEngine implements Engine {
     Sandbox.enterRelease(job.userCode());
     TableInternals.compileFor(job.userCode());
     bindings().forEach(binding -> binding.tasksStart(hosts.get(0)));
+    trial.coordinators().tasksStart(hosts.get(0));
     List<SimTask> tasks = new ArrayList<>();
     for (TaskHost host : hosts) {
       // The simulator remembers every task, and must not keep a checkpoint alive through one.
@@ -308,6 +309,16 @@ final class FlinkEngine implements Engine {
       tasks.add(new HostedTask(trial, job, host, checkpoint, order));
     }
     return tasks;
+  }
+
+  @Override
+  public void checkpointBegins(long checkpoint) {
+    trial.coordinators().checkpointBegins(checkpoint);
+  }
+
+  @Override
+  public void checkpointEnds(long checkpoint, boolean complete) {
+    trial.coordinators().checkpointEnds(checkpoint, complete);
   }
 
   private void handOver(RestoredOperators.Author author, TaskHost to) {

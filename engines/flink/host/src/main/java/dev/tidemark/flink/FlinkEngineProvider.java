@@ -3,6 +3,7 @@ package dev.tidemark.flink;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BindingProvider;
+import dev.tidemark.flink.coordinator.Coordinators;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.plan.UnboundGraph;
@@ -16,10 +17,10 @@ import dev.tidemark.flink.state.Keeping;
 import dev.tidemark.flink.state.LostWatermarks;
 import dev.tidemark.flink.state.StateScales;
 import dev.tidemark.flink.task.ExecutorTargets;
+import dev.tidemark.flink.task.Failures;
 import dev.tidemark.flink.task.GuardAggregates;
 import dev.tidemark.flink.task.Ticks;
 import dev.tidemark.flink.task.Trial;
-import dev.tidemark.flink.task.WatermarkGroups;
 import dev.tidemark.sim.spi.Engine;
 import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.sim.spi.Instructions;
@@ -109,7 +110,7 @@ public final class FlinkEngineProvider implements EngineProvider {
             new StateScales(),
             new JavaRecords(),
             new EventTimers(spec.contract()),
-            new WatermarkGroups(),
+            new Coordinators(seed, Hosting.delaysEvents(seed), Failures::reported),
             new GuardAggregates(),
             new BackendChanges(spec.assume()),
             spec.assume().has(Assumption.RELIABLE_LOOKUPS),
@@ -145,7 +146,7 @@ public final class FlinkEngineProvider implements EngineProvider {
     Set<String> lines = new LinkedHashSet<>();
     lines.add(release(spec.pipeline()));
     lines.add(
-        "Real: the job's main method and all its functions, and Flink's tasks, operator chains, partitioners, barrier alignment, watermark valve, window and join operators, operator state and sink operators.");
+        "Real: the job's main method and all its functions, and Flink's tasks, source coordinators, operator chains, partitioners, barrier alignment, watermark valve, window and join operators, operator state and sink operators.");
     lines.add(
         "Replaced: the job manager, network, clocks and checkpoint storage are the simulator's.");
     lines.add(

@@ -30,6 +30,11 @@ record Hosting(boolean shortcuts, boolean losesStatics, boolean copiesState) {
         turn == 3 || Math.floorMod(seed, SEEDS_PER_EVEN_COPYING) == 2 * Shortcuts.PERIOD);
   }
 
+  /** Whether what a coordinator sends takes time to reach its task. No right row depends on it. */
+  static boolean delaysEvents(long seed) {
+    return Math.floorMod(seed, 2 * Shortcuts.PERIOD) == Shortcuts.PERIOD;
+  }
+
   /**
    * A comparison's runs without faults never copy. Otherwise a job that is right on only one kind
    * of backend would agree with itself on both. They share the order of maps, which no cluster

@@ -57,6 +57,9 @@ public enum Cause {
   WAITS_FOR_OWN_LOCK(
       "The sink updates a row that its own prepared transaction has locked, and so never gets to commit that.",
       "Upsert with auto-commit and at-least-once, or only insert new rows in two-phase commits."),
+  SOURCE_NEVER_ENDS(
+      "The source has read up to its stopping offsets, but its connector never ends it, so the last windows never fire.",
+      "Stop it with setBounded, and build with Kafka connector 5.1.0 or later."),
   NO_ALIGNMENT(
       "Events from behind a barrier get into its snapshot or its commit, so a restore counts them"
           + " twice.",

@@ -170,7 +170,10 @@ final class CauseRules {
               observed.faultless() && observed.history().eventCount() == 1);
       case MALFORMED_OUTPUT -> Cause.MALFORMED_ROWS;
       case NOT_RESTARTED -> Cause.RESTARTS_LIMITED;
-      case DEADLOCK -> Cause.WAITS_FOR_OWN_LOCK;
+      case DEADLOCK ->
+          observed.shows(Symptom.SOURCE_NEVER_ENDS)
+              ? Cause.SOURCE_NEVER_ENDS
+              : Cause.WAITS_FOR_OWN_LOCK;
       case OUT_OF_ORDER -> Cause.ORDER_LOST;
       case CRASH_LOOP -> CommitRules.crashLoop(observed);
     };

@@ -36,6 +36,7 @@ final class Marks {
       // These lie in a setting, or in several operators at once.
       case NO_ALIGNMENT,
           RESTARTS_LIMITED,
+          SOURCE_NEVER_ENDS,
           TRANSACTION_ID_CLASH,
           STATE_UNCLAIMED,
           GUARD_WITHOUT_TIMELINE,

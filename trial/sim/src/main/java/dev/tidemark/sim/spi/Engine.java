@@ -62,6 +62,12 @@ public interface Engine extends AutoCloseable {
    */
   List<SimTask> createTasks(List<TaskHost> hosts, List<List<Object>> stored);
 
+  /** A checkpoint begins. No task has been asked for its barrier yet. */
+  default void checkpointBegins(long checkpoint) {}
+
+  /** A checkpoint is complete, or has been given up. No task has been told yet. */
+  default void checkpointEnds(long checkpoint, boolean complete) {}
+
   /** Says that such a checkpoint may be restored long after later ones, and other restarts. */
   default void retain(List<List<Object>> stored) {}
 

@@ -11,11 +11,23 @@ public interface LogOffsets {
   /** Starts reading a partition as {@code read_uncommitted} does, with the aborted records. */
   Partition openUncommitted(String topic, int partition, long offset);
 
+  /**
+   * Starts fetching a partition that the task has opened. The oracle sees only what the task then
+   * reads itself, which it always can as far as was fetched.
+   */
+  Partition fetch(String topic, int partition, long offset, boolean committedOnly);
+
   /** The place of the newest version that a producer of the topic has used, and so registered. */
   int newestVersion(String topic);
 
   /** The offset of the next record to be appended. */
   long end(String topic, int partition);
+
+  /**
+   * The offset that follows all that will ever be appended, with the marker of the producer's last
+   * transaction.
+   */
+  long finalEnd(String topic, int partition);
 
   /** The first record so far whose timestamp is not before the time. */
   OptionalLong firstSince(String topic, int partition, long epochMillis);

@@ -45,6 +45,8 @@ public interface TaskHost extends TaskView {
   /** Those of them that the job's coordinator did not outlive, as it does a task's failure. */
   int coordinatorRestarts();
 
+  JobManagerHost jobManager();
+
   InputReach reach();
 
   @Nullable StoredState restored();
@@ -155,6 +157,9 @@ public interface TaskHost extends TaskView {
    * Fails the trial: this task's thread would wait for ever, for what only it could bring about.
    */
   void deadlocks(String waitingFor);
+
+  /** The same, of a source that has read all it is to read, and should now end. */
+  void neverEnds(String waitingFor);
 
   EngineTap tap();
 }

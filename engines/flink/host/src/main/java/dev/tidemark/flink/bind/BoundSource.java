@@ -1,26 +1,25 @@
 package dev.tidemark.flink.bind;
 
+import dev.tidemark.sim.spi.TaskHost;
 import java.util.List;
 import java.util.function.ToIntFunction;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.api.connector.source.SourceSplit;
-import org.apache.flink.api.connector.source.SplitEnumerator;
-import org.apache.flink.api.connector.source.SplitEnumeratorContext;
-import org.apache.flink.core.io.SimpleVersionedSerializer;
 
 /**
  * A source that reads the simulated log inside Flink's own source operator, so that the job's
- * watermark strategy runs for each split. It has no enumerator: splits are handed out at a start
- * with no checkpoint, and after that Flink restores and redistributes them as operator state.
+ * watermark strategy runs for each split. Flink's own coordinator runs its enumerator. One that
+ * stands in for a whole connector has an enumerator that does nothing: its splits are handed out at
+ * a start with no checkpoint, and after that Flink restores and redistributes them.
  *
  * <p>Its reader emits records until the task has mail, each after {@link RunningTask#setLineage}.
  * When no partition gives a record it returns {@code NOTHING_AVAILABLE}, with {@link
  * RunningTask#nextStep()} as its availability. Once all its partitions are finished it returns
  * {@code END_OF_INPUT}.
  */
-public interface BoundSource<T, S extends SourceSplit> extends Source<T, S, Void> {
+public interface BoundSource<T, S extends SourceSplit> extends Source<T, S, Object> {
   /** The contract's inputs that it reads. */
   List<String> topics();
 
@@ -39,27 +38,20 @@ public interface BoundSource<T, S extends SourceSplit> extends Source<T, S, Void
   /** Whether a start with no checkpoint may begin later than the first record. */
   boolean startMoves();
 
-  /** Called as the task, after its reader has started. */
+  /** Whether its enumerator is the connector's own, and so has state in each checkpoint. */
+  boolean isEnumerated();
+
+  /**
+   * When its enumerator's periodic look can next find something new, by the trial's clock, or the
+   * highest number if never. The looks in between are left out.
+   */
+  long nextLookMillis(TaskHost host, long firstLookMillis);
+
+  /** Called as the task, after its reader has started, unless it is enumerated. */
   List<S> initialSplits();
 
   @Override
   default Boundedness getBoundedness() {
     return Boundedness.CONTINUOUS_UNBOUNDED;
-  }
-
-  @Override
-  default SplitEnumerator<S, Void> createEnumerator(SplitEnumeratorContext<S> context) {
-    throw new UnsupportedOperationException("the host assigns a bound source's splits");
-  }
-
-  @Override
-  default SplitEnumerator<S, Void> restoreEnumerator(
-      SplitEnumeratorContext<S> context, Void checkpoint) {
-    return createEnumerator(context);
-  }
-
-  @Override
-  default SimpleVersionedSerializer<Void> getEnumeratorCheckpointSerializer() {
-    throw new UnsupportedOperationException("a bound source has no enumerator");
   }
 }

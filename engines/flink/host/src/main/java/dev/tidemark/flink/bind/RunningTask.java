@@ -8,6 +8,8 @@ import dev.tidemark.taps.OrderTap;
 import dev.tidemark.taps.Place;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -40,12 +42,20 @@ public final class RunningTask {
   private @Nullable OrderTap order;
   private @Nullable Place place;
   private @Nullable PendingWork pendingWork;
+  private @Nullable Enumerator enumerator;
+  private @Nullable Object server;
+  private boolean shortcuts;
 
   public RunningTask(TaskHost host, List<Binding> bindings, Doubts doubts) {
     this.doubts = doubts;
     heldRows = new HeldRows(doubts, () -> host.stageName());
     this.host = host;
     this.bindings = bindings;
+  }
+
+  /** For the host: what code gets that runs for this task's stage, but in the job manager. */
+  public RunningTask beside() {
+    return new RunningTask(host, bindings, doubts);
   }
 
   public static RunningTask current() {
@@ -175,6 +185,32 @@ public final class RunningTask {
   /** For the host. */
   public void handWorkTo(PendingWork work) {
     pendingWork = work;
+  }
+
+  /** Only a source's task has one. */
+  public Enumerator enumerator() {
+    return Objects.requireNonNull(enumerator);
+  }
+
+  /** Whether the trial may read the log without the connector's own reader. */
+  public boolean takesShortcuts() {
+    return shortcuts;
+  }
+
+  /** For the host. */
+  public void readsFor(Enumerator its, boolean withShortcuts) {
+    enumerator = its;
+    shortcuts = withShortcuts;
+  }
+
+  /** What a network client that is made just now is to talk to, if anything of that type. */
+  public <S> Optional<S> server(Class<S> type) {
+    return Optional.ofNullable(server).filter(type::isInstance).map(type::cast);
+  }
+
+  /** For a binding, before it calls a connector that may make a client. */
+  public void serveClientsWith(@Nullable Object current) {
+    server = current;
   }
 
   public Doubts doubts() {

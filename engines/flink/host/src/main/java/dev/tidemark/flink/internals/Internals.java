@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.apache.flink.api.common.eventtime.WatermarkAlignmentParams;
 import org.apache.flink.api.common.eventtime.WatermarkGenerator;
 import org.apache.flink.api.common.eventtime.WatermarksWithIdleness;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
@@ -42,7 +41,6 @@ import org.apache.flink.runtime.io.network.partition.ResultSubpartitionIndexSet;
 import org.apache.flink.runtime.io.network.partition.consumer.InputChannel;
 import org.apache.flink.runtime.io.network.partition.consumer.LocalInputChannel;
 import org.apache.flink.runtime.jobgraph.OperatorID;
-import org.apache.flink.runtime.operators.coordination.OperatorEventGateway;
 import org.apache.flink.runtime.plugable.SerializationDelegate;
 import org.apache.flink.streaming.api.functions.async.AsyncFunction;
 import org.apache.flink.streaming.api.graph.StreamConfig;
@@ -52,7 +50,6 @@ import org.apache.flink.streaming.api.operators.InputSelectable;
 import org.apache.flink.streaming.api.operators.OperatorSnapshotFutures;
 import org.apache.flink.streaming.api.operators.Output;
 import org.apache.flink.streaming.api.operators.SimpleOperatorFactory;
-import org.apache.flink.streaming.api.operators.SourceOperator;
 import org.apache.flink.streaming.api.operators.SourceOperatorFactory;
 import org.apache.flink.streaming.api.operators.StreamMap;
 import org.apache.flink.streaming.api.operators.StreamOperatorFactory;
@@ -104,14 +101,6 @@ public final class Internals {
 
   public static void replaceSource(SourceTransformation<?, ?, ?> site, Source<?, ?, ?> source) {
     set(site, "source", source);
-  }
-
-  public static WatermarkAlignmentParams alignmentOf(SourceOperator<?, ?> source) {
-    return get(source, "watermarkAlignmentParams");
-  }
-
-  public static void replaceGateway(SourceOperator<?, ?> source, OperatorEventGateway gateway) {
-    set(source, "operatorEventGateway", gateway);
   }
 
   public static WatermarkGenerator<?> generatorIn(WatermarksWithIdleness<?> wrapper) {

@@ -91,9 +91,9 @@ abstract class AbsentCluster implements ReleaseEnvironment {
     return null;
   }
 
-  /** Readers register with a coordinator, but the host has already given them their splits. */
+  /** Only a source has a coordinator, and its task has another gateway. */
   @Override
-  public final TaskOperatorEventGateway getOperatorCoordinatorEventGateway() {
+  public TaskOperatorEventGateway getOperatorCoordinatorEventGateway() {
     return new TaskOperatorEventGateway() {
       @Override
       public void sendOperatorEventToCoordinator(

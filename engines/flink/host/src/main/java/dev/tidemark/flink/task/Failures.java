@@ -11,10 +11,19 @@ import org.apache.flink.streaming.runtime.tasks.ExceptionInChainedOperatorExcept
 import org.apache.flink.streaming.runtime.tasks.TimerException;
 
 /** Sees through the exceptions that Flink wraps around a failure. */
-final class Failures {
+public final class Failures {
   private static final int MAX_CAUSES = 64;
 
   private Failures() {}
+
+  /** What a failure outside any task is reported as. */
+  public static Throwable reported(Throwable failure) {
+    try {
+      return unwrapped(new ExecutionException(failure));
+    } catch (Error notTheJobs) {
+      return notTheJobs;
+    }
+  }
 
   /**
    * The failure without the wrappers that only say where it passed. If a cause is not the job's

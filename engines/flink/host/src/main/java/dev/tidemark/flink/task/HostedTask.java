@@ -3,6 +3,7 @@ package dev.tidemark.flink.task;
 import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.flink.coordinator.Coordinators;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.internals.RowShortcuts;
 import dev.tidemark.flink.internals.TableInternals;
@@ -29,6 +30,7 @@ import java.util.concurrent.Future;
 import java.util.function.Supplier;
 import org.apache.flink.api.connector.source.SourceSplit;
 import org.apache.flink.core.execution.SavepointFormatType;
+import org.apache.flink.runtime.OperatorIDPair;
 import org.apache.flink.runtime.checkpoint.CheckpointMetaData;
 import org.apache.flink.runtime.checkpoint.CheckpointOptions;
 import org.apache.flink.runtime.checkpoint.CheckpointType;
@@ -38,8 +40,6 @@ import org.apache.flink.runtime.source.event.AddSplitEvent;
 import org.apache.flink.runtime.state.CheckpointStorageLocationReference;
 import org.apache.flink.streaming.api.graph.StreamConfig;
 import org.apache.flink.streaming.api.graph.StreamEdge;
-import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
-import org.apache.flink.streaming.api.operators.SourceOperator;
 import org.apache.flink.streaming.runtime.tasks.OneInputStreamTask;
 import org.apache.flink.streaming.runtime.tasks.SourceOperatorStreamTask;
 import org.apache.flink.streaming.runtime.tasks.StreamTask;
@@ -65,6 +65,7 @@ public final class HostedTask implements SimTask {
   private final PeriodicFlush flushes;
   private final AwakeAtTheEnd awake = new AwakeAtTheEnd();
   private final TaskEnvironment environment;
+  private final @Nullable SourceEvents events;
   private @Nullable StreamTask<?, ?> task;
   private @Nullable UnalignedInputs unaligned;
   private int callDepth;
@@ -93,6 +94,7 @@ public final class HostedTask implements SimTask {
             host, job.executionConfig().getAutoWatermarkInterval(), trial.ticks(), this::call);
     flushes = new PeriodicFlush(host, job, this::call);
     environment = new TaskEnvironment(trial, job, host, network, register, checkpoint);
+    events = stage.source() == null ? null : connectToCoordinator(checkpoint);
     LastTimers last = new LastTimers(host, timers, environment.clockTimers(), this::call);
     network.deferEnd(
         job.isEndless() ? end -> last.waitThen(flushes.before(end)) : this::endAsInProduction);
@@ -107,6 +109,17 @@ public final class HostedTask implements SimTask {
             last::roundMillis));
   }
 
+  /** Flink lists a chain's operators from its end, so the source is the last. */
+  private SourceEvents connectToCoordinator(RestoredOperators checkpoint) {
+    List<OperatorIDPair> operators = stage.vertex().getOperatorIDs();
+    Coordinators.Saved saved = checkpoint.sourceOf(operators.get(operators.size() - 1));
+    SourceEvents own =
+        new SourceEvents(trial.coordinators().lineTo(running, job, saved), host, job.userCode());
+    running.readsFor(own.line, trial.shortcuts());
+    environment.sendEventsTo(own);
+    return own;
+  }
+
   @Override
   public void start() throws Exception {
     call(
@@ -116,6 +129,9 @@ public final class HostedTask implements SimTask {
             host.tap().staysWhileAllInputsAreIdle();
           }
           environment.getTaskStateManager().claim(job, trial.backends());
+          if (events != null) {
+            events.line.taskStarts(environment.getExecutionId());
+          }
           StreamTask<?, ?> created = create();
           task = created;
           Internals.unthread(created, timers, new InlineExecutor(this::runAsynchronousWork));
@@ -164,12 +180,10 @@ public final class HostedTask implements SimTask {
           if (job.aligned() && job.own().unaligned()) {
             letBarriersOvertake(created, inFlight);
           }
-          for (AbstractStreamOperator<?> operator : Internals.operatorsOf(created)) {
-            if (operator instanceof SourceOperator<?, ?> source) {
-              trial.watermarkGroups().join(source, host, this::call);
-            }
+          if (events != null) {
+            events.connect(created, this::call);
           }
-          if (stage.source() != null && !headRestored) {
+          if (stage.source() != null && !stage.source().isEnumerated() && !headRestored) {
             assignSplits(created, stage.source());
           }
         });
@@ -253,6 +267,9 @@ public final class HostedTask implements SimTask {
             false,
             CheckpointOptions.NO_ALIGNED_CHECKPOINT_TIME_OUT);
     CheckpointMetaData metadata = new CheckpointMetaData(checkpoint, host.epochNowMillis());
+    if (events != null) {
+      events.triggered(checkpoint);
+    }
     post(() -> started().triggerCheckpointAsync(metadata, options));
   }
 
@@ -286,6 +303,8 @@ public final class HostedTask implements SimTask {
               var watermarks = environment.watermarksToSave();
               List<InFlight> inFlight =
                   unaligned == null ? List.of() : unaligned.savedFor(snapshot.checkpoint());
+              Coordinators.Saved source =
+                  events == null ? Coordinators.Saved.NOTHING : events.toSave();
               tapped.snapshotted(snapshot.checkpoint());
               host.snapshotTaken(
                   snapshot.checkpoint(),
@@ -297,6 +316,7 @@ public final class HostedTask implements SimTask {
                           stage.finishing(),
                           watermarks,
                           inFlight,
+                          source,
                           RestoredOperators.Author.of(host)));
             },
             work);
@@ -331,6 +351,9 @@ public final class HostedTask implements SimTask {
     environment.getTaskStateManager().release();
     executors.pending.drop();
     network.disconnect();
+    if (events != null) {
+      events.line.cut();
+    }
     environment.clockTimers().clear();
     environment.asynchronousState().drains().clear();
     timers.forget();

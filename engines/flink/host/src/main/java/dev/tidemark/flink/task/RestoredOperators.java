@@ -1,5 +1,6 @@
 package dev.tidemark.flink.task;
 
+import dev.tidemark.flink.coordinator.Coordinators;
 import dev.tidemark.flink.internals.FinishedTasks;
 import dev.tidemark.flink.network.InFlight;
 import dev.tidemark.flink.plan.BackendChanges;
@@ -44,6 +45,7 @@ public final class RestoredOperators {
 
   private final Map<OperatorID, Saved> operators = new TreeMap<>();
   private final Map<OperatorID, Finishing> finished = new TreeMap<>();
+  private final Map<OperatorID, Coordinators.Saved> sources = new TreeMap<>();
   private final List<List<List<InFlight>>> inFlightByStage = new ArrayList<>();
 
   /** With no state at all. */
@@ -59,6 +61,10 @@ public final class RestoredOperators {
       inFlightByStage.add(tasks.stream().map(TaskSnapshot::inFlight).toList());
       add(names, tasks);
       TaskSnapshot first = tasks.get(0);
+      Coordinators.Saved source =
+          new Coordinators.Saved(
+              first.source().state(), tasks.stream().allMatch(task -> task.source().finished()));
+      first.operators().keySet().forEach(id -> sources.put(id, source));
       if (first.finishing() != Finishing.WITH_THE_JOB) {
         first.operators().keySet().forEach(id -> finished.put(id, first.finishing()));
       }
@@ -98,6 +104,15 @@ public final class RestoredOperators {
   /** An operator's state by its old subtask. */
   Optional<List<OperatorSubtaskState>> of(OperatorIDPair operator) {
     return saved(operator).map(Saved::bySubtask);
+  }
+
+  /** What the chain that had this operator has saved of its source. */
+  Coordinators.Saved sourceOf(OperatorIDPair operator) {
+    return KeyGroups.idsOf(operator)
+        .filter(sources::containsKey)
+        .findFirst()
+        .map(sources::get)
+        .orElse(Coordinators.Saved.NOTHING);
   }
 
   List<Long> watermarksOf(OperatorIDPair operator) {

@@ -41,6 +41,7 @@ import org.apache.flink.runtime.io.network.partition.consumer.IndexedInputGate;
 import org.apache.flink.runtime.jobgraph.JobGraph;
 import org.apache.flink.runtime.jobgraph.JobVertexID;
 import org.apache.flink.runtime.jobgraph.OperatorID;
+import org.apache.flink.runtime.jobgraph.tasks.TaskOperatorEventGateway;
 import org.apache.flink.runtime.scheduler.strategy.ExecutionVertexID;
 import org.apache.flink.runtime.taskexecutor.GlobalAggregateManager;
 import org.apache.flink.runtime.taskmanager.TaskExecutionState;
@@ -79,6 +80,7 @@ final class TaskEnvironment extends AbsentCluster
   private @Nullable MailboxExecutor mailbox;
   private @Nullable Throwable failure;
   private @Nullable Runnable beforeOpening;
+  private @Nullable TaskOperatorEventGateway coordinator;
 
   TaskEnvironment(
       Trial trial,
@@ -307,6 +309,15 @@ final class TaskEnvironment extends AbsentCluster
   @Override
   public GlobalAggregateManager getGlobalAggregateManager() {
     return trial.guardAggregates().seenBy(host);
+  }
+
+  void sendEventsTo(TaskOperatorEventGateway gateway) {
+    coordinator = gateway;
+  }
+
+  @Override
+  public TaskOperatorEventGateway getOperatorCoordinatorEventGateway() {
+    return coordinator == null ? super.getOperatorCoordinatorEventGateway() : coordinator;
   }
 
   @Override

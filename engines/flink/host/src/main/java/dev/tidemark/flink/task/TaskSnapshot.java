@@ -1,5 +1,6 @@
 package dev.tidemark.flink.task;
 
+import dev.tidemark.flink.coordinator.Coordinators;
 import dev.tidemark.flink.internals.Internals;
 import dev.tidemark.flink.network.InFlight;
 import dev.tidemark.flink.plan.Finishing;
@@ -26,7 +27,7 @@ import org.apache.flink.util.concurrent.FutureUtils;
 
 /**
  * What one task uploads: the state of each of its operators, the watermarks that Flink would lose,
- * and the records that its barriers overtook.
+ * the records that its barriers overtook, and a copy of its coordinator's state.
  */
 record TaskSnapshot(
     Backend backend,
@@ -34,6 +35,7 @@ record TaskSnapshot(
     Map<OperatorID, OperatorSubtaskState> operators,
     Map<OperatorID, Long> watermarks,
     List<InFlight> inFlight,
+    Coordinators.Saved source,
     RestoredOperators.Author author) {
 
   /** Does the asynchronous part of a snapshot. */
@@ -44,6 +46,7 @@ record TaskSnapshot(
       Finishing finishing,
       Map<OperatorID, Long> watermarks,
       List<InFlight> inFlight,
+      Coordinators.Saved source,
       RestoredOperators.Author author)
       throws Exception {
     Map<OperatorID, OperatorSubtaskState> operators = new TreeMap<>();
@@ -55,7 +58,7 @@ record TaskSnapshot(
         throw Failures.unwrapped(e);
       }
     }
-    return new TaskSnapshot(backend, finishing, operators, watermarks, inFlight, author);
+    return new TaskSnapshot(backend, finishing, operators, watermarks, inFlight, source, author);
   }
 
   /**

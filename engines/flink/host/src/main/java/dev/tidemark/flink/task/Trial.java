@@ -1,6 +1,7 @@
 package dev.tidemark.flink.task;
 
 import dev.tidemark.flink.bind.Binding;
+import dev.tidemark.flink.coordinator.Coordinators;
 import dev.tidemark.flink.doubt.Doubts;
 import dev.tidemark.flink.plan.BackendChanges;
 import dev.tidemark.flink.state.AbandonedState;
@@ -28,7 +29,7 @@ public record Trial(
     StateScales scales,
     JavaRecords records,
     EventTimers eventTimers,
-    WatermarkGroups watermarkGroups,
+    Coordinators coordinators,
     GuardAggregates guardAggregates,
     BackendChanges backends,
     boolean reliableLookups,

@@ -2,15 +2,17 @@ package dev.tidemark.flink.kafka;
 
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.kafka.source.Discovery;
+import dev.tidemark.flink.kafka.source.Enumeration;
 import dev.tidemark.flink.kafka.source.Fetching;
+import dev.tidemark.flink.kafka.source.LogSplit;
 import dev.tidemark.flink.kafka.source.StartingOffsets;
 import dev.tidemark.spec.Spec;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.apache.flink.configuration.ConfigOption;
+import org.jspecify.annotations.Nullable;
 
 /** The properties of a KafkaSource or a FlinkKafkaConsumer, as its connector has left them. */
 final class ConsumerSettings {
@@ -54,7 +56,7 @@ final class ConsumerSettings {
     return values.getOrDefault(name, fallback);
   }
 
-  Fetching fetching(Spec spec, Site site) {
+  Fetching fetching(Spec spec, Site site, @Nullable Enumeration enumeration) {
     String isolation = get("isolation.level", READ_UNCOMMITTED);
     if (!isolation.equals(READ_COMMITTED) && !isolation.equals(READ_UNCOMMITTED)) {
       site.refuse(
@@ -77,9 +79,11 @@ final class ConsumerSettings {
     long intervalMillis =
         Math.min(discoveryMillis(), Math.max(1, spec.workload().spanMillis() / 4));
     return new Fetching(
+        consumer ? LogSplit.Connector.KAFKA_CONSUMER : LogSplit.Connector.KAFKA_SOURCE,
         start,
         isolation.equals(READ_COMMITTED),
-        new Discovery(intervalMillis, !consumer, consumer || readsNewPartitionsFromEarliest()));
+        new Discovery(intervalMillis),
+        enumeration);
   }
 
   /** How often it looks for new partitions; 0 for never. */
@@ -106,16 +110,6 @@ final class ConsumerSettings {
               .get(null);
       return ((ConfigOption<?>) option).defaultValue() instanceof Long millis ? millis : 0;
     } catch (ReflectiveOperationException e) {
-      throw KafkaSources.unsupportedVersion(e);
-    }
-  }
-
-  /** As from connector 3.1 on. */
-  private boolean readsNewPartitionsFromEarliest() {
-    try {
-      return Arrays.stream(connectorClass("enumerator.KafkaSourceEnumerator").getDeclaredFields())
-          .anyMatch(field -> field.getName().equals("newDiscoveryOffsetsInitializer"));
-    } catch (ClassNotFoundException e) {
       throw KafkaSources.unsupportedVersion(e);
     }
   }

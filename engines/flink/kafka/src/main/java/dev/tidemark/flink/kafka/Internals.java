@@ -8,7 +8,7 @@ import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.FieldUtils;
 
 /** Reads the private fields of a connector that is in the job's jar, in a version of its own. */
-final class Internals {
+public final class Internals {
   /** What flink-sql-connector-kafka puts before the names of Kafka's classes. */
   private static final String RELOCATION = "org.apache.flink.kafka.shaded.";
 
@@ -28,7 +28,7 @@ final class Internals {
                         .formatted(owner.getClass().getName(), name)));
   }
 
-  static void set(Object owner, String name, Object value) {
+  public static void set(Object owner, String name, Object value) {
     try {
       FieldUtils.writeField(owner, name, value, true);
     } catch (IllegalAccessException e) {

@@ -16,6 +16,7 @@ import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.StartingTime;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.verdict.Shortcuts;
 import dev.tidemark.workload.RecordEncoder;
 import dev.tidemark.workload.Scenarios;
 import java.util.ArrayList;
@@ -29,8 +30,8 @@ import org.apache.flink.api.connector.sink2.Sink;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One trial's Kafka, schema registry and store, as the job's connectors see them. A KafkaSource is
- * replaced. Sinks are not: the overlay replaces the clients underneath them.
+ * One trial's Kafka, schema registry and store, as the job's connectors see them. The connectors
+ * run, and the overlay replaces the clients underneath them. A FlinkKafkaConsumer is replaced.
  */
 public final class KafkaBinding
     implements Binding, SourceEnd.Owner, Seeker.Owner, RegistryApi.Owner {
@@ -43,16 +44,17 @@ public final class KafkaBinding
   private final Seeker.Memory offsets = new Seeker.Memory();
   private final Set<String> descriptions = new LinkedHashSet<>();
   private final List<SourceHazards> sources = new ArrayList<>();
-  private final ConnectorChanges connectors;
   private final CallsOfMain callsOfMain;
   private @Nullable RegistryApi registry;
+
+  /** A release that follows one whose enumerator cannot run would find no state for its own. */
+  private boolean enumeratorsRun = true;
 
   KafkaBinding(Spec spec, ClassLoader userCode, long seed) {
     this.spec = spec;
     this.userCode = userCode;
     this.topics = Topics.of(spec);
     this.sinks = new SinkBinding(spec, userCode, seed, uses, descriptions::add);
-    connectors = new ConnectorChanges(spec.pipeline().previous() != null);
     callsOfMain =
         new CallsOfMain(
             () -> Scenarios.of(spec).only(List.of()).create(seed, userCode), this::newRegistry);
@@ -67,16 +69,17 @@ public final class KafkaBinding
     }
     Internals.requireClient(site, userCode);
     boolean fromSavepoint = spec.pipeline().startsFromSavepoint();
+    enumeratorsRun &= KafkaSources.isConsumer(source) || KafkaSources.canEnumerate(source);
+    KafkaSources kafka = new KafkaSources(source, spec, site, enumeratorsRun);
     LogSource<?> bound =
         Topics.boundTo(site, spec)
             .filter(topics.inputs()::containsValue)
-            .<LogSource<?>>map(input -> KafkaSources.bind(source, input, spec, site))
-            .orElseGet(() -> KafkaSources.bind(source, topics.inputs(), spec, site));
+            .<LogSource<?>>map(kafka::bindTo)
+            .orElseGet(() -> kafka.bind(topics.inputs()));
     site.job().subscribes(KafkaSources.subscription(source).asMatchPredicate());
     ConsumerSettings settings = new ConsumerSettings(source);
     boolean stops = KafkaSources.hasStoppingOffsets(source);
     sources.add(new SourceHazards(site.name(), bound, settings.heeded(), stops));
-    connectors.add(source);
     TopicUses.Place place = TopicUses.Place.of(settings.get(TopicMoves.SETTING, ""));
     bound.topics().forEach(input -> uses.moves.add(input, site.job(), place));
     uses.read(site.name(), place, KafkaSources.subscription(source).asMatchPredicate())
@@ -85,11 +88,14 @@ public final class KafkaBinding
       bound.topics().forEach(input -> allowStop(input, site));
     }
     descriptions.add(
-        ("%s \"%s\": the job's deserializer and watermark strategy are real. Fetching is"
-                + " replaced: it reads %s from %s, and a schema registry is simulated.")
+        "%s \"%s\": the job's deserializer and watermark strategy are real. %s it reads %s from %s, and a schema registry is simulated."
             .formatted(
                 source.getClass().getSimpleName(),
                 site.name(),
+                bound.isEnumerated()
+                    ? "So are the connector's enumerator and state, and its reader in one trial of %d. The broker is replaced:"
+                        .formatted(Shortcuts.PERIOD)
+                    : "Fetching is replaced:",
                 String.join(" and ", bound.topics()),
                 fromSavepoint
                     ? "the first offset, as if from a savepoint"
@@ -181,7 +187,6 @@ public final class KafkaBinding
     sources.forEach(source -> source.report(spec, hazards));
     sinks.report(hazards);
     uses.moves.report(hazards);
-    connectors.report(hazards);
     if (registry != null) {
       registry.report(hazards);
     }

@@ -2,6 +2,8 @@ package dev.tidemark.flink.kafka;
 
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.SourceFormat;
+import dev.tidemark.flink.kafka.source.ConnectorParts;
+import dev.tidemark.flink.kafka.source.Enumeration;
 import dev.tidemark.flink.kafka.source.Lifetime;
 import dev.tidemark.flink.kafka.source.LogSource;
 import dev.tidemark.flink.kafka.source.RecordDecoder;
@@ -9,6 +11,7 @@ import dev.tidemark.flink.kafka.standin.Parts;
 import dev.tidemark.flink.kafka.standin.SampledFormat;
 import dev.tidemark.flink.kafka.standin.SchemaDecoder;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Spec;
 import java.io.IOException;
 import java.util.LinkedHashMap;
@@ -17,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.DeserializationSchema;
 import org.apache.flink.api.common.serialization.SimpleStringSchema;
@@ -35,7 +39,28 @@ final class KafkaSources {
   private static final String CONSUMER_SCHEMA =
       "org.apache.flink.streaming.connectors.kafka.KafkaDeserializationSchema";
 
-  private KafkaSources() {}
+  private static final String PARTS = "dev.tidemark.flink.overlay.KafkaSourceParts";
+  private static final String ENUMERATOR =
+      "org.apache.flink.connector.kafka.source.enumerator.KafkaSourceEnumerator";
+
+  private final Object source;
+  private final Spec spec;
+  private final Site site;
+  private final boolean enumerated;
+
+  KafkaSources(Object source, Spec spec, Site site, boolean enumeratorsRun) {
+    this.source = source;
+    this.spec = spec;
+    this.site = site;
+    enumerated = enumeratorsRun && !isConsumer(source);
+  }
+
+  /** Up to Flink 1.14 the enumerator had a consumer of its own, and another context. */
+  static boolean canEnumerate(Object source) {
+    return Internals.findClass(ENUMERATOR, source.getClass().getClassLoader()).stream()
+        .flatMap(type -> Stream.of(type.getDeclaredFields()))
+        .noneMatch(field -> field.getName().equals("consumer"));
+  }
 
   static boolean isKafka(Object source) {
     return Parts.extendsClass(source, "KafkaSource") || isConsumer(source);
@@ -79,7 +104,7 @@ final class KafkaSources {
             .collect(Collectors.joining("|")));
   }
 
-  static LogSource<?> bind(Object source, Map<String, String> known, Spec spec, Site site) {
+  LogSource<?> bind(Map<String, String> known) {
     Map<String, String> inputs = new LinkedHashMap<>();
     for (String topic : subscribed(subscriber(source), known, site)) {
       String input = known.get(topic);
@@ -92,18 +117,17 @@ final class KafkaSources {
         inputs.put(topic, input);
       }
     }
-    return reading(inputs, source, spec, site);
+    return reading(inputs, false);
   }
 
   /** Reads one input, under the name of the source's first topic. */
-  static LogSource<?> bind(Object source, String input, Spec spec, Site site) {
+  LogSource<?> bindTo(String input) {
     Object topics = namedTopics(subscriber(source));
     String topic = topics instanceof List<?> list ? String.valueOf(list.get(0)) : input;
-    return reading(Map.of(topic, input), source, spec, site);
+    return reading(Map.of(topic, input), true);
   }
 
-  private static LogSource<?> reading(
-      Map<String, String> inputs, Object source, Spec spec, Site site) {
+  private LogSource<?> reading(Map<String, String> inputs, boolean boundByName) {
     boolean consumer = isConsumer(source);
     // A consumer's schema may end it, but no word of the spec makes a KafkaSource stop.
     boolean ends =
@@ -116,9 +140,27 @@ final class KafkaSources {
         inputs,
         consumer ? new ConsumerDecoder<>(decoder, Internals.get(source, "deserializer")) : decoder,
         watermarks(source, site),
-        new ConsumerSettings(source).fetching(spec, site),
+        new ConsumerSettings(source)
+            .fetching(spec, site, enumerated ? enumeration(boundByName) : null),
         consumer,
         Lifetime.of(ends, inputs.values(), spec));
+  }
+
+  private Enumeration enumeration(boolean boundByName) {
+    try {
+      return new Enumeration(
+          Class.forName(PARTS, true, source.getClass().getClassLoader())
+              .asSubclass(ConnectorParts.class)
+              .getConstructor(Object.class)
+              .newInstance(source),
+          hasStoppingOffsets(source)
+              ? KafkaStarts.chooserIn(source, "stoppingOffsetsInitializer")
+              : null,
+          boundByName,
+          spec.assume().has(Assumption.BOUNDED_SOURCES_END));
+    } catch (ReflectiveOperationException e) {
+      throw unsupportedVersion(e);
+    }
   }
 
   static SourceFormat format(Object source, Site site) {

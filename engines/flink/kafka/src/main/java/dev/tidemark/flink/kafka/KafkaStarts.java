@@ -17,21 +17,23 @@ final class KafkaStarts {
         Boolean.parseBoolean(settings.get("enable.auto.commit", "false"))
             ? Math.max(1, Long.parseLong(settings.get("auto.commit.interval.ms", "5000")))
             : 0;
+    return new StartingOffsets(
+        chooserIn(source, "startingOffsetsInitializer"),
+        resetsToLatest(settings),
+        settings.get("group.id", ""),
+        autoCommitMillis,
+        Boolean.parseBoolean(settings.get("commit.offsets.on.checkpoint", "true")),
+        fromSavepoint,
+        KafkaSources.subscription(source));
+  }
+
+  /** Takes the name of one of a KafkaSource's two initializers. */
+  static OffsetChooser chooserIn(Object source, String initializer) {
     try {
-      OffsetChooser chooser =
-          Class.forName(INITIALIZER, true, source.getClass().getClassLoader())
-              .asSubclass(OffsetChooser.class)
-              .getConstructor(Object.class)
-              .newInstance(Internals.get(source, "startingOffsetsInitializer"));
-      return new StartingOffsets(
-          chooser,
-          true,
-          resetsToLatest(settings),
-          settings.get("group.id", ""),
-          autoCommitMillis,
-          Boolean.parseBoolean(settings.get("commit.offsets.on.checkpoint", "true")),
-          fromSavepoint,
-          KafkaSources.subscription(source));
+      return Class.forName(INITIALIZER, true, source.getClass().getClassLoader())
+          .asSubclass(OffsetChooser.class)
+          .getConstructor(Object.class)
+          .newInstance(Internals.get(source, initializer));
     } catch (ReflectiveOperationException e) {
       throw KafkaSources.unsupportedVersion(e);
     }
@@ -42,7 +44,6 @@ final class KafkaStarts {
       Object consumer, ConsumerSettings settings, boolean fromSavepoint) {
     return new StartingOffsets(
         chooserOf(consumer),
-        false,
         resetsToLatest(settings),
         settings.get("group.id", ""),
         0,

@@ -23,7 +23,9 @@ record SourceHazards(
           Assumption.NO_UPSTREAM_TRANSACTIONS, subject + " reads uncommitted records.");
     }
     hazards.trusted("retention and compaction", "remove no input record before it is read");
-    if (hasStoppingOffsets) {
+    if (hasStoppingOffsets && source.isEnumerated()) {
+      hazards.exercised(Assumption.BOUNDED_SOURCES_END, subject + " has stopping offsets.");
+    } else if (hasStoppingOffsets) {
       hazards.notModelled(Assumption.BOUNDED_SOURCES_END, subject + " has stopping offsets.");
     }
     Discovery discovery = fetching.discovery();

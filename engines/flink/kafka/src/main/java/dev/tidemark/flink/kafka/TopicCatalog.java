@@ -1,6 +1,7 @@
 package dev.tidemark.flink.kafka;
 
 import dev.tidemark.determinism.runtime.ClientFiles;
+import dev.tidemark.flink.kafka.source.TopicView;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.spec.Spec;
 import java.util.Map;
@@ -10,7 +11,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The topics as a main method's admin client sees them. Nothing that it does changes a trial's. */
-public final class TopicCatalog {
+public final class TopicCatalog implements TopicView {
   /** Each trial has a thread of its own. */
   private static final ThreadLocal<@Nullable TopicCatalog> OF_TRIAL = new ThreadLocal<>();
 
@@ -34,14 +35,19 @@ public final class TopicCatalog {
     OF_TRIAL.set(new TopicCatalog(spec, usualPartitions));
   }
 
-  public static TopicCatalog ofMain() {
+  public static void requireMain() {
     if (ClientFiles.current() == null) {
       throw new EngineFailure(
-          "A task uses Kafka's admin client, which is simulated only for the main method.");
+          "A task uses Kafka's admin client, which is simulated only for the main method and for a KafkaSource.");
     }
+  }
+
+  public static TopicCatalog ofMain() {
+    requireMain();
     return Objects.requireNonNull(OF_TRIAL.get());
   }
 
+  @Override
   public Set<String> names() {
     return partitions.keySet();
   }
@@ -52,6 +58,7 @@ public final class TopicCatalog {
   }
 
   /** A topic that a job asks about is taken to exist. */
+  @Override
   public int partitionsOf(String topic) {
     return partitions.getOrDefault(topic, usualPartitions);
   }

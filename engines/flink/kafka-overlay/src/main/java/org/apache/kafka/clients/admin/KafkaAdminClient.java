@@ -2,8 +2,10 @@ package org.apache.kafka.clients.admin;
 
 import static org.apache.kafka.common.KafkaFuture.completedFuture;
 
+import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.kafka.PartialClass;
 import dev.tidemark.flink.kafka.TopicCatalog;
+import dev.tidemark.flink.kafka.source.TopicView;
 import dev.tidemark.sim.spi.EngineFailure;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -14,6 +16,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.HostResolver;
@@ -24,11 +27,10 @@ import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.internals.KafkaFutureImpl;
 
 /**
- * Takes the place of Kafka's admin client, for a main method that lists, describes or creates
- * topics.
+ * Takes the place of Kafka's admin client, for an enumerator, and for a main method that lists,
+ * describes or creates topics.
  */
 public abstract class KafkaAdminClient extends AdminClient {
-  private final TopicCatalog topics = TopicCatalog.ofMain();
   private final Node broker = new Node(0, "broker", 9092);
 
   /** {@code Admin.create} names it. */
@@ -44,7 +46,18 @@ public abstract class KafkaAdminClient extends AdminClient {
     return simulated();
   }
 
+  TopicView topics() {
+    return TopicCatalog.ofMain();
+  }
+
   static KafkaAdminClient simulated() {
+    Optional<TopicView> ofAnEnumerator =
+        Optional.ofNullable(RunningTask.currentOrNull())
+            .flatMap(task -> task.server(TopicView.class));
+    if (ofAnEnumerator.isPresent()) {
+      return new EnumeratorsAdmin(ofAnEnumerator.get());
+    }
+    TopicCatalog.requireMain();
     try {
       return (KafkaAdminClient) whole().getConstructor().newInstance();
     } catch (ReflectiveOperationException e) {
@@ -68,7 +81,7 @@ public abstract class KafkaAdminClient extends AdminClient {
     Map<String, KafkaFuture<Object>> created = new LinkedHashMap<>();
     for (NewTopic topic : wanted) {
       KafkaFutureImpl<Object> outcome = new KafkaFutureImpl<>();
-      if (topics.create(topic.name())) {
+      if (TopicCatalog.ofMain().create(topic.name())) {
         outcome.complete(null);
       } else {
         outcome.completeExceptionally(
@@ -82,7 +95,7 @@ public abstract class KafkaAdminClient extends AdminClient {
   @Override
   public ListTopicsResult listTopics(ListTopicsOptions options) {
     Map<String, TopicListing> listed = new LinkedHashMap<>();
-    topics.names().forEach(name -> listed.put(name, make(TopicListing.class, name, false)));
+    topics().names().forEach(name -> listed.put(name, make(TopicListing.class, name, false)));
     return make(ListTopicsResult.class, completedFuture(listed));
   }
 
@@ -92,7 +105,7 @@ public abstract class KafkaAdminClient extends AdminClient {
     Map<String, KafkaFuture<TopicDescription>> described = new LinkedHashMap<>();
     for (String name : names) {
       List<TopicPartitionInfo> partitions =
-          IntStream.range(0, topics.partitionsOf(name))
+          IntStream.range(0, topics().partitionsOf(name))
               .mapToObj(
                   each -> new TopicPartitionInfo(each, broker, List.of(broker), List.of(broker)))
               .toList();

@@ -6,12 +6,8 @@ import java.io.Serializable;
  * How a Kafka source finds a partition that is added while it runs. It always looks when it starts.
  *
  * @param intervalMillis how often it looks after that; 0 for never
- * @param enumerated whether an enumerator looks. It does not start again when a task fails.
- * @param fromEarliest whether a new partition is read from its first record, and not from the
- *     source's starting offsets
  */
-public record Discovery(long intervalMillis, boolean enumerated, boolean fromEarliest)
-    implements Serializable {
+public record Discovery(long intervalMillis) implements Serializable {
   static final long NEVER = Long.MAX_VALUE;
 
   /** When a search that began at one time finds a partition that is added at another. */

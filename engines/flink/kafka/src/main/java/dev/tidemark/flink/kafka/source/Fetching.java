@@ -7,17 +7,15 @@ import org.jspecify.annotations.Nullable;
  * What a source's settings say of which records it gets.
  *
  * @param discovery null for a stand-in, which has every partition from the start
+ * @param enumeration null unless the connector's own enumerator runs
  */
-public record Fetching(StartingOffsets start, boolean committedOnly, @Nullable Discovery discovery)
+public record Fetching(
+    LogSplit.Connector connector,
+    StartingOffsets start,
+    boolean committedOnly,
+    @Nullable Discovery discovery,
+    @Nullable Enumeration enumeration)
     implements Serializable {
-  public static final Fetching EVERYTHING = new Fetching(StartingOffsets.FIRST, true, null);
-
-  LogSplit.Connector connector() {
-    if (discovery == null) {
-      return LogSplit.Connector.OTHER;
-    }
-    return discovery.enumerated()
-        ? LogSplit.Connector.KAFKA_SOURCE
-        : LogSplit.Connector.KAFKA_CONSUMER;
-  }
+  public static final Fetching EVERYTHING =
+      new Fetching(LogSplit.Connector.OTHER, StartingOffsets.FIRST, true, null, null);
 }

@@ -2,196 +2,198 @@ package dev.tidemark.flink.kafka.source;
 
 import dev.tidemark.api.Partition;
 import dev.tidemark.flink.bind.RunningTask;
-import dev.tidemark.taps.OrderTap;
-import dev.tidemark.taps.Place;
-import java.io.IOException;
+import dev.tidemark.sim.spi.TaskHost;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.apache.flink.api.common.eventtime.Watermark;
 import org.apache.flink.api.connector.source.ReaderOutput;
-import org.apache.flink.api.connector.source.SourceOutput;
 import org.apache.flink.api.connector.source.SourceReader;
+import org.apache.flink.api.connector.source.SourceSplit;
 import org.apache.flink.core.io.InputStatus;
-import org.apache.flink.util.Collector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads its partitions in turn, each until the simulator says that it has had its share. Each has
- * an output of its own, which is how Flink runs the job's watermark strategy for each partition.
+ * What every reader of a trial does, whoever moves its records: it opens its partitions for the
+ * oracle, keeps each until the trial's log has ended, and then ends.
  */
-final class LogReader<T> implements SourceReader<T, LogSplit> {
-  private final RunningTask task;
-  private final List<String> inputs;
-  private final RecordDecoder<T> decoder;
-  private final SourceEnd end;
-  private final Seeker seeker;
-  private final Assignments assignments;
-  private final boolean committedOnly;
-  private final Lifetime lifetime;
-  private final List<LogSplit> assigned = new ArrayList<>();
-  private final List<Cursor> cursors = new ArrayList<>();
-  private final Set<String> paused = new HashSet<>();
-  private int turn;
-  private int finished;
-  private boolean waitsForOthers;
-  private long asksAgainAtMillis;
-  private long endsAtMillis;
-  private int waitsBegun;
+abstract sealed class LogReader<T> implements SourceReader<T, SourceSplit>
+    permits DirectReader, ConnectorReader {
 
-  LogReader(
+  /** What a reader is made of. */
+  record Setting(
       RunningTask task,
       List<String> inputs,
-      RecordDecoder<T> decoder,
-      SourceEnd end,
+      Fetching fetching,
+      Lifetime lifetime,
+      SourceEnd peers,
       Seeker seeker,
-      Assignments assignments,
-      boolean committedOnly,
-      Lifetime lifetime) {
-    this.assignments = assignments;
-    this.committedOnly = committedOnly;
-    this.lifetime = lifetime;
-    this.seeker = seeker;
-    this.task = task;
-    this.inputs = inputs;
-    this.decoder = decoder;
-    this.end = end;
-  }
+      SplitSupply supply) {}
 
-  @Override
-  public InputStatus pollNext(ReaderOutput<T> output) throws IOException {
-    if (assignments.awaitsAny()) {
-      assignments.takeFound(end).forEach(this::assign);
-    }
-    while (cursors.size() < assigned.size()) {
-      cursors.add(new Cursor(assigned.get(cursors.size()), output));
-    }
-    if (cursors.isEmpty()) {
-      return pollWithoutPartitions(output);
-    }
-    if (seeker.autoCommitIsDue()) {
-      cursors.forEach(cursor -> seeker.commit(cursor.position()));
-    }
-    int dryInARow = 0;
-    while (dryInARow < cursors.size()) {
-      if (!cursors.get(turn).emitNext(output)) {
-        turn = (turn + 1) % cursors.size();
-        dryInARow++;
-      } else if (task.hasMail()) {
-        // Without mail, Flink would only ask again at once.
-        return InputStatus.MORE_AVAILABLE;
-      } else {
-        dryInARow = 0;
-      }
-    }
-    return finished == cursors.size() && !assignments.awaitsAny()
-        ? endInput(output)
-        : InputStatus.NOTHING_AVAILABLE;
-  }
+  final RunningTask task;
+  final Seeker seeker;
+  final List<LogSplit> assigned = new ArrayList<>();
 
-  /** Flink drops the final watermark of an idle source, and the last windows would never fire. */
-  private InputStatus endInput(ReaderOutput<T> output) {
-    if (waitsForOtherReaders() || lingers()) {
-      return InputStatus.NOTHING_AVAILABLE;
-    }
-    if (lifetime == Lifetime.BOUNDED) {
-      task.host().beforeEndOfInput();
-    } else if (lifetime == Lifetime.ENDLESS && task.host().offsets().anyTopicMayGoIdle()) {
-      task.endTime();
-    }
-    output.markActive();
-    return InputStatus.END_OF_INPUT;
+  /** In the order of {@link #assigned}, which may have more until the next poll. */
+  final List<OpenPartition<T>> open = new ArrayList<>();
+
+  private final Setting setting;
+  private final SplitSupply supply;
+  private final ReaderEnd end;
+  private final Set<String> paused = new HashSet<>();
+  private int finished;
+  private boolean polled;
+  private boolean waitsForOthers;
+
+  LogReader(Setting setting) {
+    this.setting = setting;
+    task = setting.task();
+    seeker = setting.seeker();
+    supply = setting.supply();
+    end = new ReaderEnd(task, setting.inputs(), setting.lifetime());
   }
 
   /**
-   * While the others are idle, one reader's end would be the end of time for the whole job, with
-   * events still to come. No endless source does that.
+   * Emits records of this step's share, and calls {@link #settle} for the partitions that are dry.
+   *
+   * @return false once the share is used up
    */
-  private boolean endsWithOtherReaders() {
-    return lifetime == Lifetime.ENDLESS
-        && inputs.stream().allMatch(task.host().offsets()::mayGoIdle);
+  abstract boolean emitSome(ReaderOutput<T> output) throws Exception;
+
+  /** These have been added to {@link #assigned}. */
+  abstract void taken(List<LogSplit> splits);
+
+  /** One for each of {@link #assigned}. */
+  abstract List<LogSplit> positions(long checkpoint);
+
+  /** What the connector's reader would still wait for, with all read; null if it would end. */
+  abstract @Nullable String awaitedByTheConnector() throws Exception;
+
+  /** Whether the connector has work left that it does without being asked. */
+  boolean isBusy() {
+    return false;
   }
 
-  private boolean waitsForOtherReaders() {
-    if (!endsWithOtherReaders()) {
-      return false;
+  @Override
+  public InputStatus pollNext(ReaderOutput<T> output) throws Exception {
+    openPartitions(output);
+    if (seeker.autoCommitIsDue()) {
+      open.forEach(each -> seeker.commit(each.split.at(each.position())));
     }
-    long nowMillis = task.host().nowMillis();
-    if (nowMillis >= asksAgainAtMillis) {
-      long millis = task.host().offsets().millisUntilAllIsRead();
-      asksAgainAtMillis = nowMillis + millis;
-      if (millis > 0) {
-        task.host().schedule(millis, task.host()::wake);
+    return pollOpen(output);
+  }
+
+  final InputStatus pollOpen(ReaderOutput<T> output) throws Exception {
+    if (emitSome(output)) {
+      return InputStatus.MORE_AVAILABLE;
+    }
+    if (finished == open.size() && !supply.awaitsAny()) {
+      if (setting.peers().readerIsDone()) {
+        task.doubts().ended(setting.inputs());
+      }
+      if (!open.isEmpty() || setting.peers().isReached()) {
+        return mayEnd() ? end.endInput(output) : InputStatus.NOTHING_AVAILABLE;
       }
     }
-    return nowMillis < asksAgainAtMillis;
-  }
-
-  private boolean lingers() {
-    long nowMillis = task.host().nowMillis();
-    while (lifetime == Lifetime.ENDLESS
-        && nowMillis >= endsAtMillis
-        && waitsBegun < task.lingering().size()) {
-      long millis = task.lingering().get(waitsBegun++).getAsLong();
-      endsAtMillis = nowMillis + millis;
-      if (millis > 0) {
-        task.host().schedule(millis, task.host()::wake);
-      }
-    }
-    return nowMillis < endsAtMillis;
-  }
-
-  private InputStatus pollWithoutPartitions(ReaderOutput<T> output) {
-    if (end.isReached()) {
-      return endInput(output);
-    }
-    if (!waitsForOthers && task.spareReadersIdle()) {
+    if (open.isEmpty() && !waitsForOthers && task.spareReadersIdle() && !supply.hasAnyOnTheWay()) {
       waitsForOthers = true;
       output.markIdle();
     }
     return InputStatus.NOTHING_AVAILABLE;
   }
 
+  private void openPartitions(ReaderOutput<T> output) {
+    List<LogSplit> found = supply.takeFound(setting.peers());
+    if (!found.isEmpty()) {
+      assign(found);
+    }
+    while (open.size() < assigned.size()) {
+      open.add(open(assigned.get(open.size()), output));
+    }
+    if (!polled) {
+      polled = true;
+      supply.takeForeign().forEach(output::releaseOutputForSplit);
+    }
+  }
+
+  private OpenPartition<T> open(LogSplit split, ReaderOutput<T> output) {
+    TaskHost host = task.host();
+    long offset = seeker.seek(split);
+    Partition records =
+        setting.fetching().committedOnly()
+            ? host.log().open(split.input(), split.partition(), offset)
+            : host.offsets().openUncommitted(split.input(), split.partition(), offset);
+    return new OpenPartition<>(
+        task, split, offset, records, output.createOutputForSplit(split.splitId()));
+  }
+
+  /** A backfill ends only if its connector ends it, and nothing else is left to happen. */
+  private boolean mayEnd() throws Exception {
+    Enumeration enumeration = setting.fetching().enumeration();
+    if (setting.lifetime() != Lifetime.BOUNDED || enumeration == null || task.host().rolledBack()) {
+      return true;
+    }
+    if (enumeration.endIsAssumed() || task.enumerator().hadFinished()) {
+      notifyNoMoreSplits();
+    }
+    String awaited = awaitedByTheConnector();
+    if (awaited != null && !isBusy()) {
+      task.host().neverEnds(awaited);
+    }
+    return awaited == null;
+  }
+
+  /** Lets go of a partition that has given no record, if it never will again. */
+  final void settle(OpenPartition<T> partition, ReaderOutput<T> output) {
+    if (setting.lifetime() == Lifetime.BRIEF
+        && !partition.timeEnded
+        && !partition.records.lagging()) {
+      // Flink sends this when a source ends.
+      partition.timeEnded = true;
+      partition.emitWatermark(Watermark.MAX_WATERMARK);
+    }
+    if (partition.records.finished() || (partition.stopped && partition.records.lagging())) {
+      partition.released = true;
+      finished++;
+      // A reader that waits can go idle only through a partition that it still has.
+      if (finished < open.size() || !end.endsWithOtherReaders()) {
+        output.releaseOutputForSplit(partition.split.splitId());
+      }
+    }
+  }
+
   /** Finished partitions stay in the state, so that every start of the job accounts for them. */
   @Override
-  public List<LogSplit> snapshotState(long checkpoint) {
-    List<LogSplit> state = new ArrayList<>(assigned);
-    for (int i = 0; i < cursors.size(); i++) {
-      state.set(i, assigned.get(i).at(cursors.get(i).nextOffset));
-    }
-    seeker.snapshotTaken(checkpoint, state);
+  public final List<SourceSplit> snapshotState(long checkpoint) {
+    List<SourceSplit> state = new ArrayList<>(positions(checkpoint));
+    state.addAll(supply.dormant());
     return state;
   }
 
   @Override
-  public void notifyCheckpointComplete(long checkpoint) {
-    seeker.checkpointCompleted(checkpoint);
-  }
-
-  @Override
-  public CompletableFuture<Void> isAvailable() {
+  public final CompletableFuture<Void> isAvailable() {
     return task.nextStep();
   }
 
   @Override
-  public void addSplits(List<LogSplit> splits) {
-    splits.forEach(split -> assign(seeker.restored(split)));
+  public final void addSplits(List<SourceSplit> splits) {
+    assign(supply.accept(splits.stream().map(LogSplit.class::cast).toList()));
     task.host().wake();
   }
 
-  private void assign(LogSplit split) {
-    assigned.add(split);
-    end.assigned(split);
+  private void assign(List<LogSplit> splits) {
+    assigned.addAll(splits);
+    splits.forEach(setting.peers()::assigned);
+    taken(splits);
   }
 
   @Override
   public void start() {
-    assignments.awaitNew();
-    end.readerStarted();
+    supply.start();
+    setting.peers().readerStarted();
     task.host().wake();
   }
 
@@ -199,94 +201,10 @@ final class LogReader<T> implements SourceReader<T, LogSplit> {
   public void pauseOrResumeSplits(Collection<String> toPause, Collection<String> toResume) {
     paused.addAll(toPause);
     paused.removeAll(toResume);
-    cursors.forEach(cursor -> cursor.paused = paused.contains(cursor.split.splitId()));
+    open.forEach(each -> each.paused = paused.contains(each.split.splitId()));
     task.host().offsets().pausesPartitions(!paused.isEmpty());
     if (!toResume.isEmpty()) {
       task.host().wake();
     }
-  }
-
-  @Override
-  public void notifyNoMoreSplits() {}
-
-  @Override
-  public void close() {}
-
-  /** One open partition. Elements get the record's timestamp, as Kafka's emitter gives them. */
-  private final class Cursor implements Collector<T> {
-    private final LogSplit split;
-    private final Partition partition;
-    private final SourceOutput<T> splitOutput;
-    private final long firstOffset;
-    private final @Nullable Supplier<Place> places;
-    private @Nullable Place place;
-    private long nextOffset;
-    private long timestamp;
-    private boolean paused;
-    private boolean released;
-    private boolean timeEnded;
-
-    Cursor(LogSplit split, ReaderOutput<T> output) {
-      this.split = split;
-      this.firstOffset = seeker.seek(split);
-      this.partition =
-          committedOnly
-              ? task.host().log().open(split.input(), split.partition(), firstOffset)
-              : task.host()
-                  .offsets()
-                  .openUncommitted(split.input(), split.partition(), firstOffset);
-      this.splitOutput = output.createOutputForSplit(split.splitId());
-      this.nextOffset = split.offset();
-      OrderTap order = task.order();
-      places = order == null ? null : order.partitionOf(split.input());
-    }
-
-    LogSplit position() {
-      return split.at(Math.max(firstOffset, nextOffset));
-    }
-
-    boolean emitNext(ReaderOutput<T> output) throws IOException {
-      if (released || paused) {
-        return false;
-      }
-      if (partition.next()) {
-        task.recordArrives();
-        timestamp = partition.timestamp();
-        place = places == null ? null : places.get();
-        task.setLineage(partition.lineage());
-        decoder.decode(split.topic(), split.partition(), partition, this);
-        nextOffset = partition.offset() + 1;
-        return true;
-      }
-      if (lifetime == Lifetime.BRIEF && !timeEnded && !partition.lagging()) {
-        // Flink sends this when a source ends.
-        timeEnded = true;
-        splitOutput.emitWatermark(Watermark.MAX_WATERMARK);
-      }
-      if (partition.finished()) {
-        released = true;
-        finished++;
-        // A reader that waits can go idle only through a partition that it still has.
-        if (finished < cursors.size() || !endsWithOtherReaders()) {
-          output.releaseOutputForSplit(split.splitId());
-        }
-        end.partitionFinished();
-        if (end.isReached()) {
-          task.doubts().ended(inputs);
-        }
-      }
-      return false;
-    }
-
-    @Override
-    public void collect(T element) {
-      // A decoder may emit several elements, and the chain may have changed the register.
-      task.setLineage(partition.lineage());
-      task.setPlace(place);
-      splitOutput.collect(element, timestamp);
-    }
-
-    @Override
-    public void close() {}
   }
 }

@@ -3,22 +3,32 @@ package dev.tidemark.flink.kafka.source;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.sim.spi.StartingTime;
+import dev.tidemark.sim.spi.TaskHost;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.eventtime.WatermarkStrategy;
 import org.apache.flink.api.common.serialization.DeserializationSchema.InitializationContext;
+import org.apache.flink.api.connector.source.Source;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceReaderContext;
+import org.apache.flink.api.connector.source.SourceSplit;
+import org.apache.flink.api.connector.source.SplitEnumerator;
+import org.apache.flink.api.connector.source.SplitEnumeratorContext;
 import org.apache.flink.core.io.SimpleVersionedSerializer;
 import org.apache.flink.metrics.MetricGroup;
 import org.apache.flink.util.UserCodeClassLoader;
+import org.jspecify.annotations.Nullable;
 
-/** Reads topics of the simulated log with the job's decoder, one split for each partition. */
-public final class LogSource<T> implements BoundSource<T, LogSplit> {
+/**
+ * Reads topics of the simulated log, one split for each partition. For a KafkaSource, it passes
+ * Flink's calls on to that source's own enumerator, serializers and reader.
+ */
+public final class LogSource<T> implements BoundSource<T, SourceSplit> {
   private static final long serialVersionUID = 1;
 
   private final String name;
@@ -77,7 +87,7 @@ public final class LogSource<T> implements BoundSource<T, LogSplit> {
     inputsByTopic.forEach(
         (topic, input) ->
             IntStream.range(0, partitions.applyAsInt(input))
-                .forEach(partition -> busy.set(Assignments.owner(topic, partition, readers))));
+                .forEach(partition -> busy.set(OwnAssignments.owner(topic, partition, readers))));
     return readers - busy.cardinality();
   }
 
@@ -92,12 +102,63 @@ public final class LogSource<T> implements BoundSource<T, LogSplit> {
   }
 
   @Override
-  public List<LogSplit> initialSplits() {
-    return assignments(RunningTask.current()).initial();
+  public boolean isEnumerated() {
+    return fetching.enumeration() != null;
   }
 
   @Override
-  public SourceReader<T, LogSplit> createReader(SourceReaderContext context) throws Exception {
+  public long nextLookMillis(TaskHost host, long firstLookMillis) {
+    Discovery discovery = Objects.requireNonNull(fetching.discovery());
+    return inputsByTopic.values().stream()
+        .mapToLong(input -> host.offsets().addedAtMillis(input, host.log().partitions(input) - 1))
+        .filter(addedAtMillis -> addedAtMillis > host.nowMillis())
+        .map(addedAtMillis -> discovery.foundAtMillis(firstLookMillis, addedAtMillis))
+        .min()
+        .orElse(Discovery.NEVER);
+  }
+
+  @Override
+  public List<SourceSplit> initialSplits() {
+    RunningTask task = RunningTask.current();
+    return List.copyOf(ownAssignments(task, seeker(task)).initial());
+  }
+
+  @Override
+  public SplitEnumerator<SourceSplit, Object> createEnumerator(
+      SplitEnumeratorContext<SourceSplit> context) throws Exception {
+    return isEnumerated() ? preparedSource().createEnumerator(context) : new NoEnumerator();
+  }
+
+  @Override
+  public SplitEnumerator<SourceSplit, Object> restoreEnumerator(
+      SplitEnumeratorContext<SourceSplit> context, Object state) throws Exception {
+    return isEnumerated() ? preparedSource().restoreEnumerator(context, state) : new NoEnumerator();
+  }
+
+  private Source<?, SourceSplit, Object> preparedSource() {
+    Enumeration enumeration = Objects.requireNonNull(fetching.enumeration());
+    enumeration.prepare(inputsByTopic, seeker(RunningTask.current()));
+    return enumeration.parts().source();
+  }
+
+  @Override
+  public SimpleVersionedSerializer<Object> getEnumeratorCheckpointSerializer() {
+    ConnectorParts parts = parts();
+    return parts == null ? new NoEnumerator() : parts.source().getEnumeratorCheckpointSerializer();
+  }
+
+  @Override
+  public SimpleVersionedSerializer<SourceSplit> getSplitSerializer() {
+    return new SplitSerializer(fetching.connector(), inputsByTopic, parts());
+  }
+
+  @Override
+  public SourceReader<T, SourceSplit> createReader(SourceReaderContext context) throws Exception {
+    RunningTask task = RunningTask.current();
+    ConnectorParts parts = parts();
+    if (parts != null && !task.takesShortcuts()) {
+      return new ConnectorReader<>(setting(task), parts, context);
+    }
     decoder.open(
         new InitializationContext() {
           @Override
@@ -110,31 +171,34 @@ public final class LogSource<T> implements BoundSource<T, LogSplit> {
             return context.getUserCodeClassLoader();
           }
         });
-    RunningTask task = RunningTask.current();
-    int partitions = topics().stream().mapToInt(task.host().log()::partitions).sum();
-    SourceEnd end = task.binding(SourceEnd.Owner.class).ends().of(task.host(), name, partitions);
-    return new LogReader<>(
-        task,
-        topics(),
-        decoder,
-        end,
-        seeker(task),
-        assignments(task),
-        fetching.committedOnly(),
-        lifetime);
+    return new DirectReader<>(setting(task), decoder);
   }
 
-  private Assignments assignments(RunningTask task) {
-    return new Assignments(inputsByTopic, fetching.discovery(), task.host(), seeker(task));
+  private LogReader.Setting setting(RunningTask task) {
+    Seeker seeker = seeker(task);
+    return new LogReader.Setting(
+        task,
+        topics(),
+        fetching,
+        lifetime,
+        task.binding(SourceEnd.Owner.class).ends().of(task.host(), name),
+        seeker,
+        isEnumerated()
+            ? new EnumeratedSplits(inputsByTopic, task.enumerator(), task.host(), seeker)
+            : ownAssignments(task, seeker));
+  }
+
+  private @Nullable ConnectorParts parts() {
+    Enumeration enumeration = fetching.enumeration();
+    return enumeration == null ? null : enumeration.parts();
+  }
+
+  private OwnAssignments ownAssignments(RunningTask task, Seeker seeker) {
+    return new OwnAssignments(inputsByTopic, fetching.discovery(), task.host(), seeker);
   }
 
   private Seeker seeker(RunningTask task) {
     return new Seeker(
         fetching.start(), inputsByTopic, task.host(), task.binding(Seeker.Owner.class).offsets());
-  }
-
-  @Override
-  public SimpleVersionedSerializer<LogSplit> getSplitSerializer() {
-    return new LogSplit.Serializer(fetching.connector());
   }
 }

@@ -20,15 +20,11 @@ public final class Seeker {
     Memory offsets();
   }
 
-  /** What outlives a task: the enumerators' choices, and the groups' committed offsets. */
+  /** What outlives a task: the groups' committed offsets. */
   public static final class Memory {
-    private record Choice(int coordinator, int stage, String topic, int partition) {}
-
     private record Commit(@Nullable String group, String topic, int partition) {}
 
-    private final Map<Choice, Long> chosen = new HashMap<>();
     private final Map<Commit, Long> committed = new HashMap<>();
-    private final Map<Integer, Long> startMillisByCoordinator = new HashMap<>();
     private final StartingTimes times = new StartingTimes();
 
     public void startsLookBack(Map<String, Long> millisByTopic) {
@@ -51,28 +47,40 @@ public final class Seeker {
     committedAtMillis = host.nowMillis();
   }
 
-  long enumeratorStartMillis() {
-    return memory.startMillisByCoordinator.computeIfAbsent(
-        host.coordinatorRestarts(), first -> host.nowMillis());
+  /**
+   * Where an enumerator is to start a partition: an offset, or a marker that its reader resolves.
+   *
+   * @param atItsStart false for a partition that it has found later
+   */
+  long enumeratedStart(String topic, int partition, boolean atItsStart) {
+    return atItsStart && start.fromSavepoint() && host.restored() == null
+        ? 0
+        : chosenOffset(foundSplit(topic, partition), atItsStart && host.coordinatorRestarts() == 0);
   }
 
-  /** The split that a reader is given when there is no checkpoint. */
+  /** The split that a reader with no enumerator takes when there is no checkpoint. */
   LogSplit initialSplit(String topic, int partition) {
-    return start.fromSavepoint() && host.restored() == null
-        ? new LogSplit(topic, input(topic), partition, 0)
-        : chosenSplit(topic, partition, host.coordinatorRestarts() == 0);
+    LogSplit split = foundSplit(topic, partition);
+    if (start.fromSavepoint() && host.restored() == null) {
+      return split;
+    }
+    long choice = chosenOffset(split, host.restarts() == 0);
+    return split.at(choice >= 0 ? noteSkip(split, choice) : seek(split.at(choice)));
   }
 
   /**
-   * A restored split. Another connector's offsets are in a state that this one never reads. A
-   * KafkaSource then starts afresh, and a restored consumer reads what it does not know in full.
+   * A split that such a reader has restored. Another connector's offsets are in a state that it
+   * never sees, and it reads what it does not know in full.
    */
   LogSplit restored(LogSplit split) {
-    String topic = topicNow(split);
-    if (split.offset() == LogSplit.OF_ANOTHER_CONNECTOR) {
-      return foundSplit(topic, split.partition(), !start.enumerated());
-    }
-    return topic.equals(split.topic()) ? split : foundSplit(topic, split.partition(), true);
+    return split.offset() == LogSplit.OF_ANOTHER_CONNECTOR || hasMoved(split)
+        ? foundSplit(topicNow(split), split.partition())
+        : split;
+  }
+
+  /** Whether the split's input now comes from another topic. */
+  boolean hasMoved(LogSplit split) {
+    return !topicNow(split).equals(split.topic());
   }
 
   /** An input may now come from another topic, whose partitions are new, and so read in full. */
@@ -89,28 +97,17 @@ public final class Seeker {
   }
 
   /** The split of a partition that was added while the job ran. */
-  LogSplit foundSplit(String topic, int partition, boolean fromEarliest) {
-    return fromEarliest
-        ? new LogSplit(topic, input(topic), partition, 0)
-        : chosenSplit(topic, partition, false);
+  LogSplit foundSplit(String topic, int partition) {
+    return new LogSplit(topic, input(topic), partition, 0);
   }
 
-  private LogSplit chosenSplit(String topic, int partition, boolean enumeratorSeesEmptyLog) {
-    LogSplit split = new LogSplit(topic, input(topic), partition, 0);
+  private long chosenOffset(LogSplit split, boolean logIsEmpty) {
     OptionalLong recorded = recordedStart(split);
     if (recorded.isPresent()) {
-      return split.at(skipped(split, recorded.getAsLong()));
+      return recorded.getAsLong();
     }
-    long choice =
-        start.enumerated()
-            ? memory.chosen.computeIfAbsent(
-                new Memory.Choice(host.coordinatorRestarts(), host.stage(), topic, partition),
-                first -> choose(split, enumeratorSeesEmptyLog))
-            : choose(split, host.restarts() == 0);
-    if (choice >= 0) {
-      return split.at(skipTo(split, choice));
-    }
-    return split.at(start.enumerated() ? choice : seek(split.at(choice)));
+    long choice = choose(split, logIsEmpty);
+    return choice >= 0 ? withinTheLog(split, choice) : choice;
   }
 
   /** A recording has production's calendar, and was all written before any job could ask for it. */
@@ -138,32 +135,32 @@ public final class Seeker {
         firstStart
             ? atFirst
             : start.chooser().choose(split.topic(), split.partition(), new View(false));
-    if (choice == OffsetChooser.EARLIEST) {
-      return 0;
-    }
     return choice < 0 ? choice : Math.max(0, choice - Math.max(0, atFirst));
   }
 
   /** The offset of a split's next record, also if it holds a marker. */
   long seek(LogSplit split) {
-    if (split.offset() >= 0) {
-      return split.offset();
+    if (split.offset() >= 0 || split.offset() == OffsetChooser.EARLIEST) {
+      return Math.max(0, split.offset());
     }
     View now = new View(host.restarts() == 0);
     long end = now.end(split.topic(), split.partition());
-    return skipTo(
-        split,
+    long wanted =
         split.offset() == OffsetChooser.LATEST
             ? end
-            : now.committed(split.topic(), split.partition()).orElse(reset(end)));
+            : now.committed(split.topic(), split.partition()).orElse(reset(end));
+    return noteSkip(split, withinTheLog(split, wanted));
   }
 
-  private long skipTo(LogSplit split, long wanted) {
+  private long withinTheLog(LogSplit split, long wanted) {
     long end = host.offsets().end(split.input(), split.partition());
-    return skipped(split, wanted > end ? reset(end) : wanted);
+    // Only a group's offset can lie past the marker that closes the log.
+    boolean closes =
+        wanted == end + 1 && wanted == host.offsets().finalEnd(split.input(), split.partition());
+    return wanted <= end ? wanted : closes ? end : reset(end);
   }
 
-  private long skipped(LogSplit split, long offset) {
+  long noteSkip(LogSplit split, long offset) {
     if (offset > 0) {
       host.offsets().skipped(split.input(), split.partition(), offset);
     }
@@ -198,9 +195,11 @@ public final class Seeker {
   }
 
   void commit(LogSplit position) {
-    memory.committed.put(
-        new Memory.Commit(start.group(), position.topic(), position.partition()),
-        position.offset());
+    commit(position.topic(), position.partition(), position.offset());
+  }
+
+  void commit(String topic, int partition, long offset) {
+    memory.committed.put(new Memory.Commit(start.group(), topic, partition), offset);
   }
 
   private String input(String topic) {

@@ -25,7 +25,7 @@ public final class SourceEnd {
 
     private final Map<Key, List<SourceEnd>> readers = new HashMap<>();
 
-    SourceEnd of(TaskHost host, String source, int partitions) {
+    SourceEnd of(TaskHost host, String source) {
       List<SourceEnd> peers = new ArrayList<>();
       if (!host.rolledBack()) {
         Key key = new Key(host.stage(), source);
@@ -33,25 +33,23 @@ public final class SourceEnd {
         before.stream().filter(reader -> !reader.host.rolledBack()).forEach(peers::add);
         readers.put(key, peers);
       }
-      peers.add(new SourceEnd(host, partitions));
+      peers.add(new SourceEnd(host));
       peers.forEach(reader -> reader.peers = peers);
       return peers.get(peers.size() - 1);
     }
   }
 
   private final TaskHost host;
-  private final int partitions;
   private final Set<String> held = new HashSet<>();
 
   /** With this one. */
   private List<SourceEnd> peers = List.of();
 
   private boolean started;
-  private int finished;
+  private boolean done;
 
-  private SourceEnd(TaskHost host, int partitions) {
+  private SourceEnd(TaskHost host) {
     this.host = host;
-    this.partitions = partitions;
   }
 
   /** The reader has been given its restored splits. It is woken whenever it may have news. */
@@ -76,14 +74,22 @@ public final class SourceEnd {
   }
 
   boolean isReached() {
-    return peers.stream().mapToInt(peer -> peer.finished).sum() == partitions;
+    return haveAllStarted() && peers.stream().allMatch(peer -> peer.done);
   }
 
-  void partitionFinished() {
-    finished++;
-    if (isReached()) {
+  /**
+   * The reader has finished its partitions, if it has any, and gets no more.
+   *
+   * @return whether it is the last to say so
+   */
+  boolean readerIsDone() {
+    boolean news = !done;
+    done = true;
+    if (news && isReached()) {
       wakeAll();
+      return true;
     }
+    return false;
   }
 
   private void wakeAll() {

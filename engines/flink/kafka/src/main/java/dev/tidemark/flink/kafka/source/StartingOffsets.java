@@ -8,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 /**
  * How a source finds its place in a partition of which no checkpoint knows.
  *
- * @param enumerated whether an enumerator chooses, as in a KafkaSource. It outlives a task's
- *     failure, and hands out the same choices again. A marker then stays in the reader's state
- *     until the partition's first record. Otherwise each reader chooses, and seeks at once.
  * @param resetsToLatest whether a partition with no committed offset is read from its end
  * @param autoCommitMillis how often the consumer commits its position by itself; 0 for never
  * @param commitsOnCheckpoint whether a complete checkpoint's positions are committed to the group
@@ -20,7 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record StartingOffsets(
     OffsetChooser chooser,
-    boolean enumerated,
     boolean resetsToLatest,
     @Nullable String group,
     long autoCommitMillis,
@@ -32,7 +28,6 @@ public record StartingOffsets(
   public static final StartingOffsets FIRST =
       new StartingOffsets(
           (topic, partition, offsets) -> OffsetChooser.EARLIEST,
-          false,
           false,
           null,
           0,
@@ -51,6 +46,15 @@ public record StartingOffsets(
           ? resetsToLatest || autoCommitMillis > 0
           : choice == OffsetChooser.LATEST || choice >= LongLog.MIDDLE;
     } catch (RuntimeException failsInTheTrialToo) {
+      return false;
+    }
+  }
+
+  /** Whether a chooser names the start of a partition, however long that is. */
+  static boolean isAlwaysFirst(OffsetChooser chooser, String topic) {
+    try {
+      return chooser.choose(topic, 0, new LongLog()) == OffsetChooser.EARLIEST;
+    } catch (RuntimeException asksForWhatOnlyProductionHas) {
       return false;
     }
   }

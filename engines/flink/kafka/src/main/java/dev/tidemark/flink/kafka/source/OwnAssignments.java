@@ -8,8 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Which partitions one reader is given: at a start with no checkpoint, and as they are found. */
-final class Assignments {
+/**
+ * The partitions of a reader that has no enumerator, as in a FlinkKafkaConsumer: at a start with no
+ * checkpoint, and as it finds them.
+ */
+final class OwnAssignments implements SplitSupply {
   private record Awaited(String topic, int partition, long foundAtMillis) {}
 
   private final Map<String, String> inputsByTopic;
@@ -19,7 +22,7 @@ final class Assignments {
   private final long searchBeganAtMillis;
   private final List<Awaited> awaited = new ArrayList<>();
 
-  Assignments(
+  OwnAssignments(
       Map<String, String> inputsByTopic,
       @Nullable Discovery discovery,
       TaskHost host,
@@ -28,10 +31,7 @@ final class Assignments {
     this.discovery = discovery;
     this.host = host;
     this.seeker = seeker;
-    searchBeganAtMillis =
-        discovery != null && discovery.enumerated()
-            ? seeker.enumeratorStartMillis()
-            : host.nowMillis();
+    searchBeganAtMillis = host.nowMillis();
   }
 
   List<LogSplit> initial() {
@@ -47,8 +47,14 @@ final class Assignments {
     return splits;
   }
 
+  @Override
+  public List<LogSplit> accept(List<LogSplit> splits) {
+    return splits.stream().map(seeker::restored).toList();
+  }
+
   /** Begins to wait for this reader's partitions that were not there when the trial began. */
-  void awaitNew() {
+  @Override
+  public void start() {
     inputsByTopic.forEach(
         (topic, input) -> {
           int last = host.log().partitions(input) - 1;
@@ -63,13 +69,30 @@ final class Assignments {
         });
   }
 
-  boolean awaitsAny() {
+  @Override
+  public boolean hasAnyOnTheWay() {
+    return false;
+  }
+
+  @Override
+  public List<LogSplit> dormant() {
+    return List.of();
+  }
+
+  @Override
+  public List<String> takeForeign() {
+    return List.of();
+  }
+
+  @Override
+  public boolean awaitsAny() {
     return !awaited.isEmpty();
   }
 
   /** The partitions that are found by now, and that no reader has in its restored state. */
-  List<LogSplit> takeFound(SourceEnd readers) {
-    if (!readers.haveAllStarted()) {
+  @Override
+  public List<LogSplit> takeFound(SourceEnd readers) {
+    if (awaited.isEmpty() || !readers.haveAllStarted()) {
       return List.of();
     }
     List<LogSplit> found = new ArrayList<>();
@@ -82,11 +105,9 @@ final class Assignments {
         host.offsets()
             .undiscovered(
                 Objects.requireNonNull(inputsByTopic.get(next.topic())), next.partition());
-        readers.partitionFinished();
       } else if (next.foundAtMillis() <= host.nowMillis()) {
         each.remove();
-        boolean fromEarliest = Objects.requireNonNull(discovery).fromEarliest();
-        found.add(seeker.foundSplit(next.topic(), next.partition(), fromEarliest));
+        found.add(seeker.foundSplit(next.topic(), next.partition()));
       }
     }
     return found;
@@ -100,7 +121,9 @@ final class Assignments {
     return owner(topic, partition, host.parallelism()) == host.subtask();
   }
 
-  /** Kafka's enumerator deals a topic's partitions round the readers, from a hashed start. */
+  /**
+   * Both of Flink's Kafka sources deal a topic's partitions round the readers, from a hashed start.
+   */
   static int owner(String topic, int partition, int readers) {
     return (((topic.hashCode() * 31) & Integer.MAX_VALUE) % readers + partition) % readers;
   }

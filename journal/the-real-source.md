@@ -1,0 +1,65 @@
+# The real Kafka source
+
+Up to 0.8.0 a trial ran a `KafkaSource`'s deserializer and starting offsets, and imitated the rest. So it passed a rollback that the older connector refuses, and a backfill
+that never ends after a restore. For a while, an interim rule made both inconclusive. Now the connector's own code decides.
+
+## What runs
+
+| Part | Seeds | How |
+|---|---|---|
+| Flink's `SourceCoordinator`, also for watermark alignment | All | Flink's provider makes it. Its two pools are then replaced by one queue, which is drained at once |
+| The enumerator, its subscriber and both serializers | All | Over an admin client that answers from the log |
+| `KafkaSourceReader`, its fetcher and its split reader | Multiples of 16 | The task calls the fetcher's `runOnce` whenever that would not wait, over a consumer that never does |
+| Delays between a coordinator and its tasks, of up to 50 ms | Odd multiples of 16 | In the others an event arrives at once |
+
+A coordinator outlives its tasks' failures, and takes back the splits that it assigned since the checkpoint. It is made anew from the checkpoint after a JobManager's loss,
+a rescale, an upgrade, or its own failure, which restarts the whole job. Its state is taken when a checkpoint begins. Its later events wait for the task's snapshot, as in Flink's gateway.
+
+Deleted: `WatermarkGroups`, `ConnectorChanges`, the assumption `compatible-connectors`, and the imitation's memory of an enumerator's choices, of when it started, and of what each release does with a new partition.
+`FlinkKafkaConsumer` and the stand-ins have no enumerator, so `OwnAssignments` and `DirectReader` would stay even if the real reader were free.
+
+## Decisions
+
+**The oracle counts a record as read when it is emitted, and not when it is fetched.** A fetcher runs ahead of its reader, and the oracle's watermark must not.
+A list that reads the log as it is iterated would have cost nothing. But connector 5.1 looks at a batch's last record first, and the consumer's position must be known at the poll.
+So the consumer has a second cursor that the oracle does not see, and the reader's own cursor follows the offsets that the connector emits. A record that the connector skips counts as read, and so is lost.
+
+**The job's offsets are still translated.** They are those of production's topics, and a trial's log begins empty. So the enumerator's two initializers are replaced by ones that ask the job's own, and translate.
+A stopping offset is the end of the whole log. Under a transactional producer that lies behind a last marker, as on a real broker. `PartitionOffsetsRetrieverImpl` therefore does not run.
+
+**Periodic work that would find nothing is left out.** A discovery every 10 s is 260,000 steps in a span of 30 days. The coordinator makes the first look, and then only the first one after a partition was added.
+It announces watermarks only after some reader has reported one. This hides a race between two overlapping looks, which connector 5.1 has mended.
+
+**A partition stays open until the log ends,** even if the connector has finished it. The oracle and the wait for preloaded inputs count on that. Such a split stays in the state, with no part of the connector's.
+
+**A backfill that does not end fails with `deadlock`.** The trial knows that all is read, that the enumerator has no look ahead, and that no event is on its way. So it needs no time-out.
+A checkpoint in which all readers had ended is exempt, since Flink would not start that source again. `bounded-sources-end` stays as an assumption, because no connector for Flink 1.20 has the fix.
+
+**The enumerator's admin client is an ordinary class.** The one for `main` is completed at run time, and defining a class costs each trial new class loaders.
+So the overlay is compiled against a short `Admin` of its own, which its jar leaves out.
+
+**Each poll goes on with the partition that the last one was reading.** At first it always began with the first. The imitation's order is as true to Kafka, and with it the real reader gives the imitation's trace byte for byte.
+That turned the frozen corpus into a differential test, and kept the seeds that other tests name.
+
+## The connector's old bugs
+
+| Bug | Fails on | Passes on | Seeds |
+|---|---|---|---|
+| FLINK-34470: a bounded read hangs on a transaction's marker | 3.2.0 | 3.4.0 | With the real reader, and a transactional producer |
+| FLINK-39728: alignment pauses a partition that the consumer has let go | 5.0.0 | 5.1.0 | With the real reader |
+| FLINK-31006: a restored backfill never ends | 5.0.0 | 5.1.0 | All that restore the enumerator |
+| A rollback to a connector that cannot read the state | 5.0.0 to 4.0.1 | 3.4.0 to 3.2.0, and the upgrade alone | All that roll back |
+
+`OlderConnectorsIT` has all four. `BackfillFidelityIT` shows FLINK-31006 on a real broker and MiniCluster too. It also shows what we had not known: under `setUnbounded` a source never ends,
+whatever its Javadoc says, since the enumerator tells only a bounded source's readers that no more splits come. Trials had passed such jobs.
+
+FLINK-39728 cannot show while a fetch and its hand-over are one step. A real fetcher is often between the two, since the queue is full. So once a reader has paused a partition,
+its fetcher stalls for 5 s with each batch that ends a split. It does not if the input may go idle, since the oracle would not excuse idleness that the stall has caused.
+
+FLINK-38453 does not show. It needs a checkpoint between discovery and a reader's registration, and here both take no time. FLINK-41797 needs a poll that fails, and none does.
+
+## Against the imitation
+
+The corpus has 1,169 frozen verdicts of 628 jobs. With the real source, 1,168 are judged the same, and 1,109 have the same digests, about 490 of them with the real reader.
+The traces that were compared part where a spare reader learns of the end, or where a discovery comes a few milliseconds later. The one other verdict is a seed of a job with unaligned barriers,
+which failed 8 of 32 seeds before, and fails 7 now. Four planted bugs of `flink-risk` whose digests changed keep every verdict in 32 seeds.
