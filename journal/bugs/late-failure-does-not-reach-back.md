@@ -25,3 +25,16 @@ The other commits turn red a moment after the failure is saved. A submit never w
 Two commits may now keep each other: one has the verdicts, and the other the failure. A count of borrowers would keep both for ever, so an expiry looks whether only commits that are due themselves need this one, and then takes them all.
 
 **Tests.** Five of `ReuseTest`, from `aBorrowersLaterFailureReachesItsLenderAndTheOtherBorrowers` on. `ReuseHistoriesTest` now demands that jars which differ only in an unread entry fail together, and still that no row is left in the end.
+
+## Four more ways past an alike commit's failure
+
+A model that recorded the cluster from outside then found four passes that the manual rules out. None had a wrong verdict: each lacked a seed that an alike commit had failed.
+
+| How | Cause | Fix |
+|---|---|---|
+| 32 other commits failed in between | The search compared only so many failed commits | It compares all that are in view. The limit now holds only for verdicts, where leaving one out costs a run |
+| The failure still waited for a witness, and its run had saved nothing, or five alike commits were newer | Such a commit counted as a mere lender | It is always compared |
+| An earlier trial of the failing run timed out | That made the commit's reads unknown | They stay known for its failures, and it still lends no verdict |
+| The machine that confirmed the failure was distrusted later | The failure was dropped, though a trusted machine had found it | The new run takes the seed up |
+
+A failure that waits for a witness at another size still casts no doubt, since nothing stores what its trial read. It spreads once it is confirmed.

@@ -50,7 +50,7 @@ class PlantedMistakesIT {
     REUSING_BY_WHAT_THE_FIRST_TRIAL_READ(
         Promise.REPLAY_IS_EXACT,
         "coordinator/state/Readings",
-        "row == null || !known || !all.equals(had)",
+        "row == null || !known || !all.equals(row.reads)",
         "row == null"),
     ENDING_A_RUN_BEFORE_ITS_RECHECKS(
         Promise.NO_FALSE_PASS,

@@ -36,7 +36,7 @@ final class LenderSearch {
     resemblance = Resemblance.of(rows, comparison, submission, hosts);
   }
 
-  /** Commits that have failed have their own share of the limits, so no pass crowds them out. */
+  /** The limits hold only for verdicts. To leave out a failure, even an unconfirmed one, is wrong. */
   List<Likeness> offers() {
     Set<String> recent =
         RecentCommits.below(rows, Long.MAX_VALUE, submission.pipeline(), submission.harness())
@@ -48,36 +48,43 @@ final class LenderSearch {
             .findFirst()
             .map(Reads::asked)
             .orElse(Questions.NONE);
-    Map<Boolean, List<String>> bySpoilt =
-        recent.stream()
-            .filter(this::hasAnyToLend)
-            .collect(Collectors.partitioningBy(this::isSpoilt));
-    List<Likeness> offers = new ArrayList<>();
-    bySpoilt.forEach((spoilt, ids) -> offers.addAll(offersAmong(ids, spoilt, usual)));
-    return offers;
-  }
-
-  private List<Likeness> offersAmong(List<String> ids, boolean spoilt, Questions usual) {
     List<Likeness> offers = new ArrayList<>();
     int compared = 0;
-    for (String id : ids) {
-      CommitReader.Stored stored = commits.read(id);
-      if (stored != null && (spoilt || resemblance.hasTheSpecOf(stored.commit()))) {
-        resemblance
-            .asACommit(stored.commit())
-            .filter(likeness -> isOfUse(likeness, usual))
-            .or(
-                () ->
-                    spoilt
-                        ? resemblance.asABuild(stored.commit(), this::hasFailed)
-                        : Optional.empty())
-            .ifPresent(offers::add);
-        if (++compared == COMPARED || offers.size() == OFFERED) {
-          break;
-        }
+    int lending = 0;
+    int failing = 0;
+    for (String id : recent) {
+      boolean spoilt = failing < OFFERED && isSpoilt(id);
+      boolean doubted = isDoubted(id);
+      boolean mayLend = compared < COMPARED && lending < OFFERED && hasAnyToLend(id);
+      CommitReader.Stored stored = spoilt || doubted || mayLend ? commits.read(id) : null;
+      if (stored == null || !(spoilt || resemblance.hasTheSpecOf(stored.commit()))) {
+        continue;
+      }
+      compared += spoilt || doubted ? 0 : 1;
+      Likeness likeness =
+          resemblance
+              .asACommit(stored.commit())
+              .filter(found -> isOfUse(found, usual))
+              .or(
+                  () ->
+                      spoilt
+                          ? resemblance.asABuild(stored.commit(), this::hasFailed)
+                          : Optional.empty())
+              .orElse(null);
+      if (likeness != null && hasFailed(likeness)) {
+        offers.add(likeness);
+        failing += hasFailed(likeness.withoutDistrustedFailures(rows)) ? 1 : 0;
+      } else if (likeness != null && (doubted || mayLend)) {
+        offers.add(likeness);
+        lending += doubted ? 0 : 1;
       }
     }
     return offers;
+  }
+
+  private boolean isDoubted(String commit) {
+    Book book = Book.find(rows, commit);
+    return book != null && Findings.undecidedSeeds(rows, book).findAny().isPresent();
   }
 
   private boolean hasFailed(Likeness likeness) {

@@ -1,5 +1,8 @@
 package dev.tidemark.coordinator.state;
 
+import dev.tidemark.verdict.Verdict;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Ending;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
@@ -27,8 +30,16 @@ public final class Readings {
    */
   public record Note(String commit, Reads reads, List<Integer> executions) {}
 
-  /** The reads are null once they are not known. A commit with no verdict has no row. */
-  private record Row(@Nullable Reads reads) {}
+  /**
+   * A commit with no verdict has no row.
+   *
+   * @param reads null once they are not known
+   * @param cutShort whether they leave out a trial that its machine ended with no finding. They
+   *     still cover every failure
+   */
+  private record Row(@Nullable Reads reads, boolean cutShort) {}
+
+  private static final Reads NONE_YET = new Reads("", Questions.NONE);
 
   private Readings() {}
 
@@ -43,15 +54,20 @@ public final class Readings {
         covered.addAll(note.executions);
       }
     }
-    Set<String> unknown = new TreeSet<>();
     for (int i = 0; i < fates.size(); i++) {
       if (fates.get(i) == Receipt.Fate.SAVED && !covered.contains(i)) {
-        unknown.add(save.executions().get(i).commit());
+        Command.Execution unknown = save.executions().get(i);
+        byte[] key = Key.readsOf(Book.of(change, unknown.commit()).number());
+        Row row = change.get(key, Row.class);
+        Reads kept = !isCutShort(unknown) ? null : row == null ? NONE_YET : row.reads;
+        change.putJson(key, new Row(kept, true));
       }
     }
-    for (String commit : unknown) {
-      change.putJson(Key.readsOf(Book.of(change, commit).number()), new Row(null));
-    }
+  }
+
+  private static boolean isCutShort(Command.Execution execution) {
+    Verdict verdict = VerdictCodec.decode(execution.seed(), execution.verdict());
+    return verdict.outcome() == Outcome.INCONCLUSIVE && verdict.ending() != Ending.Kind.DIVERGED;
   }
 
   /** Returns false if the reads rest on a basis that was never saved here. */
@@ -68,19 +84,19 @@ public final class Readings {
 
   static void add(Change change, long commitNumber, Reads reads) {
     Row row = change.get(Key.readsOf(commitNumber), Row.class);
-    Reads had = row == null ? new Reads(reads.hosts(), Questions.NONE) : row.reads;
+    Reads had = row == null || NONE_YET.equals(row.reads) ? new Reads(reads.hosts(), Questions.NONE) : row.reads;
     if (had != null) {
       Reads all = new Reads(had.hosts(), had.asked().and(reads.asked()));
       boolean known = had.hosts().equals(reads.hosts()) && all.asked().size() <= Questions.MOST;
-      if (row == null || !known || !all.equals(had)) {
-        change.putJson(Key.readsOf(commitNumber), new Row(known ? all : null));
+      if (row == null || !known || !all.equals(row.reads)) {
+        change.putJson(Key.readsOf(commitNumber), new Row(known ? all : null, row != null && row.cutShort));
       }
     }
   }
 
   /** Empty if the commit has no verdict yet, or its reads are not known. */
   static Optional<Reads> of(Rows rows, long commitNumber) {
-    return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class)).map(Row::reads);
+    return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class)).filter(row -> !row.cutShort).map(Row::reads);
   }
 
   static void noteHosts(Change change, long commitNumber, String hosts) {
@@ -104,7 +120,9 @@ public final class Readings {
   static void keepIfSpoilt(Change change, Run run) {
     byte[] key = Key.readsAtFailure(run.plan.commitNumber(), run.plan.number());
     if (run.echoOf == null && run.isSpoilt() && change.get(key) == null) {
-      of(change, run.plan.commitNumber())
+      Optional.ofNullable(change.get(Key.readsOf(run.plan.commitNumber()), Row.class))
+          .map(Row::reads)
+          .filter(reads -> !reads.equals(NONE_YET))
           .ifPresent(
               reads -> {
                 change.putJson(key, reads);

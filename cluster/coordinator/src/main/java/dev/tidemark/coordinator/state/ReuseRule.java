@@ -95,10 +95,19 @@ final class ReuseRule {
     return run.plan.seeds().count() >= asked.trials();
   }
 
-  /** The run decides these itself, or a new commit would be a way around an unconfirmed failure. */
+  /**
+   * The run decides these itself, or a new commit would be a way around a failure that is not
+   * confirmed, or that a distrusted machine has saved.
+   */
   Stream<Long> undecidedSeeds() {
     return holding.stream()
-        .flatMap(each -> Findings.undecidedSeeds(change, Book.of(change, each.lender())));
+        .flatMap(
+            each ->
+                Stream.concat(
+                    Findings.undecidedSeeds(change, Book.of(change, each.lender())),
+                    each.runs(change)
+                        .filter(run -> each.disregarded().contains(run.plan.number()))
+                        .flatMap(Run::failedSeeds)));
   }
 
   /** Makes the run an echo or has it wait, and says so, or else copies what it can. */

@@ -1,5 +1,7 @@
 package dev.tidemark.coordinator.state;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -174,6 +176,49 @@ class ReuseTest {
   }
 
   @Test
+  void otherCommitsFailuresDoNotCrowdOutThatOfAnAlikeOne() {
+    gated("aXa", THREE);
+    gated("aXb", RunOptions.of(1, 4L, 0));
+    for (char other = 'b'; other < 'b' + 40; other++) {
+      cluster.submit("c" + (int) other, other + "Xa", RunOptions.of(1, 4L, 0), ReuseFixture.HOSTS);
+      cluster.work();
+    }
+
+    assertThat(gated("aXc", THREE).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
+  void aFailureSpreadsThoughAnEarlierTrialOfItsRunWasCutShort() {
+    RunStatus earlier = gated("aXa", THREE);
+    String commit = cluster.submit("aXb", RunOptions.of(2, 3L, 0)).commitId();
+    Verdict stopped = Verdict.inconclusive(3, new Ending(Ending.Kind.STOPPED, "It loops"));
+    cluster.save(commit, stopped, ReuseFixture.readsOf(3), "one");
+    cluster.work();
+
+    assertThat(cluster.now(earlier).outcome()).isEqualTo(Result.FAIL);
+    assertThat(gated("aXc", THREE).outcome()).isEqualTo(Result.FAIL);
+    assertThat(gated("aac", THREE).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 6})
+  void aNewCommitDecidesAnAlikeOnesUnconfirmedFailure_howeverManyAreNewer(int newer) {
+    gated("aXa", THREE);
+    RunStatus doubted = cluster.submit("aXb", RunOptions.of(1, 4L, 0));
+    cluster.state.apply(new Command.Stop(doubted.run(), RunStatus.State.CANCELLED, "Cancelled", 2_000));
+    for (int each = 0; each < newer; each++) {
+      gated("aX" + each, RunOptions.of(1, 10 + 5L * each, 0));
+    }
+    Word word = Word.of("three", 3, false, ReuseFixture.trial("aXb", 4), null);
+    cluster.state.apply(
+        new Command.Testify(
+            new Command.Save(List.of(), List.of(), List.of(), List.of(), 0),
+            List.of(new Findings.Note(new TrialId(doubted.commitId(), 4), Findings.Entry.of(word)))));
+
+    assertThat(gated("aXc", THREE).outcome()).isEqualTo(Result.FAIL);
+  }
+
+  @Test
   void aSubmitIsSentAgainIfAFailureWasSavedAfterItsSearch() {
     gated("aXa", THREE);
     cluster.submit("aXb", TEN);
@@ -307,6 +352,15 @@ class ReuseTest {
 
     assertThat(cluster.work()).isOne();
     assertThat(cluster.now(next).outcome()).isEqualTo(Result.PASS);
+  }
+
+  @Test
+  void aTrueFailureThatADistrustedMachineSavedIsRunAgain() {
+    gated("aXa", THREE);
+    gated("aXb", RunOptions.of(1, 4L, 0));
+    cluster.state.apply(new Command.ChangeTrust(Trust.Change.distrusting("one"), true, 0));
+
+    assertThat(cluster.submit("aXc", THREE).extraSeeds()).containsExactly("4");
   }
 
   @Test
