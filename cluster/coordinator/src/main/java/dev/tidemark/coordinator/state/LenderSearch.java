@@ -6,10 +6,8 @@ import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Collectors;
 
 /**
  * The leader's look for the commits that could lend to a submission. It runs outside the log, since
@@ -36,7 +34,9 @@ final class LenderSearch {
     resemblance = Resemblance.of(rows, comparison, submission, hosts);
   }
 
-  /** The limits hold only for verdicts. To leave out a failure, even an unconfirmed one, is wrong. */
+  /**
+   * The limits hold only for verdicts. To leave out a failure, even an unconfirmed one, is wrong.
+   */
   List<Likeness> offers() {
     Set<String> recent =
         RecentCommits.below(rows, Long.MAX_VALUE, submission.pipeline(), submission.harness())

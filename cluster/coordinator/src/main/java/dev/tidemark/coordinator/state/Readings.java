@@ -1,8 +1,5 @@
 package dev.tidemark.coordinator.state;
 
-import dev.tidemark.verdict.Verdict;
-import dev.tidemark.verdict.Outcome;
-import dev.tidemark.verdict.Ending;
 import dev.tidemark.coordinator.store.Change;
 import dev.tidemark.coordinator.store.Key;
 import dev.tidemark.coordinator.store.Rows;
@@ -10,11 +7,13 @@ import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.Receipt;
 import dev.tidemark.protocol.reuse.Questions;
 import dev.tidemark.protocol.reuse.Reads;
+import dev.tidemark.verdict.Ending;
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Verdict;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,19 +83,25 @@ public final class Readings {
 
   static void add(Change change, long commitNumber, Reads reads) {
     Row row = change.get(Key.readsOf(commitNumber), Row.class);
-    Reads had = row == null || NONE_YET.equals(row.reads) ? new Reads(reads.hosts(), Questions.NONE) : row.reads;
+    Reads had =
+        row == null || NONE_YET.equals(row.reads)
+            ? new Reads(reads.hosts(), Questions.NONE)
+            : row.reads;
     if (had != null) {
       Reads all = new Reads(had.hosts(), had.asked().and(reads.asked()));
       boolean known = had.hosts().equals(reads.hosts()) && all.asked().size() <= Questions.MOST;
       if (row == null || !known || !all.equals(row.reads)) {
-        change.putJson(Key.readsOf(commitNumber), new Row(known ? all : null, row != null && row.cutShort));
+        change.putJson(
+            Key.readsOf(commitNumber), new Row(known ? all : null, row != null && row.cutShort));
       }
     }
   }
 
   /** Empty if the commit has no verdict yet, or its reads are not known. */
   static Optional<Reads> of(Rows rows, long commitNumber) {
-    return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class)).filter(row -> !row.cutShort).map(Row::reads);
+    return Optional.ofNullable(rows.get(Key.readsOf(commitNumber), Row.class))
+        .filter(row -> !row.cutShort)
+        .map(Row::reads);
   }
 
   static void noteHosts(Change change, long commitNumber, String hosts) {

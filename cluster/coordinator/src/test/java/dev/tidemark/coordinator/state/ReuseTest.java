@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.state;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -27,6 +25,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commits with other jars, which {@link ReuseFixture} spells. Seed 4 reads the second entry. */
 class ReuseTest {
@@ -205,7 +205,8 @@ class ReuseTest {
   void aNewCommitDecidesAnAlikeOnesUnconfirmedFailure_howeverManyAreNewer(int newer) {
     gated("aXa", THREE);
     RunStatus doubted = cluster.submit("aXb", RunOptions.of(1, 4L, 0));
-    cluster.state.apply(new Command.Stop(doubted.run(), RunStatus.State.CANCELLED, "Cancelled", 2_000));
+    cluster.state.apply(
+        new Command.Stop(doubted.run(), RunStatus.State.CANCELLED, "Cancelled", 2_000));
     for (int each = 0; each < newer; each++) {
       gated("aX" + each, RunOptions.of(1, 10 + 5L * each, 0));
     }
@@ -213,7 +214,8 @@ class ReuseTest {
     cluster.state.apply(
         new Command.Testify(
             new Command.Save(List.of(), List.of(), List.of(), List.of(), 0),
-            List.of(new Findings.Note(new TrialId(doubted.commitId(), 4), Findings.Entry.of(word)))));
+            List.of(
+                new Findings.Note(new TrialId(doubted.commitId(), 4), Findings.Entry.of(word)))));
 
     assertThat(gated("aXc", THREE).outcome()).isEqualTo(Result.FAIL);
   }
