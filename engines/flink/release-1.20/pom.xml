@@ -117,12 +117,6 @@
       <artifactId>slf4j-api</artifactId>
       <version>${flink.slf4j.version}</version>
     </dependency>
-    <dependency>
-      <groupId>org.slf4j</groupId>
-      <artifactId>slf4j-nop</artifactId>
-      <version>${flink.slf4j.version}</version>
-      <scope>runtime</scope>
-    </dependency>
     <!-- The test sources are jobs, which the packaged product's tests run. -->
     <dependency>
       <groupId>com.example</groupId>

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,8 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Finds the causes of failures with slots that have no trial to run. Trials always come first: once
- * one waits, an inquest is dropped at its next step, and the coordinator deals it again later.
+ * Finds the causes of failures with slots that have no trial to run. Trials come first: once one
+ * waits, an inquest is dropped at its next step, and the coordinator deals it again later. Only
+ * within its {@link InquestShare} does a busy worker take one, which it then finishes.
  *
  * <p>An inquest begins by running the trial again. If that disagrees with the saved verdict, it is
  * reported like any other execution, and explains nothing.
@@ -52,7 +54,12 @@ final class Explainer {
   /** After its machine failed it, a worker leaves inquests to the others for this long. */
   private static final Duration REST = Duration.ofSeconds(30);
 
-  private record Task(InquestRequest.Inquest inquest, Subject subject) {}
+  private static final Duration PATIENCE_WHEN_BUSY = Duration.ofMinutes(1);
+
+  /**
+   * @param ofTheShare whether it goes before waiting trials
+   */
+  private record Task(InquestRequest.Inquest inquest, Subject subject, boolean ofTheShare) {}
 
   private final WorkerInfo worker;
   private final ClusterClient client;
@@ -61,6 +68,8 @@ final class Explainer {
   private final Queue<Task> waiting = new ArrayDeque<>();
   private final Map<TrialId, Slot> running = new HashMap<>();
   private final List<InquestRequest.Ended> ended = new ArrayList<>();
+  private final InquestShare share;
+  private @Nullable TrialId ofTheShare;
   private boolean offered;
   private volatile long restUntilNanos = System.nanoTime();
 
@@ -70,13 +79,14 @@ final class Explainer {
     this.client = client;
     this.held = held;
     this.fetch = fetch;
+    share = new InquestShare(worker.slots(), Explainer::nowMillis);
   }
 
   /** One turn of the loop that hands in accounts and takes new inquests. */
   void exchange() throws InterruptedException {
     boolean wasOffered = awaitTurn();
     InquestRequest request =
-        request(held.isIdle() && !held.isLeaving() && System.nanoTime() - restUntilNanos >= 0);
+        request(!held.isLeaving() && System.nanoTime() - restUntilNanos >= 0, held.isIdle());
     if ((request.room() == 0 || !wasOffered)
         && request.holding().isEmpty()
         && request.ended().isEmpty()) {
@@ -92,7 +102,7 @@ final class Explainer {
       held.expect(List.of(inquest.commit())).forEach(fetch);
       Subject subject = held.subject(inquest.commit());
       if (subject != null) {
-        add(new Task(inquest, subject));
+        add(new Task(inquest, subject, request.busy()));
         held.wake();
       } else {
         restUntilNanos = System.nanoTime() + REST.toNanos();
@@ -115,6 +125,15 @@ final class Explainer {
     return !waiting.isEmpty();
   }
 
+  /** Whether an inquest waits that goes before the trials. */
+  synchronized boolean hasUrgentWork() {
+    return waiting.stream().anyMatch(Task::ofTheShare);
+  }
+
+  private static long nowMillis() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+
   /** Holds an inquest in the slot, if one is left. */
   void explainIn(Slot slot) {
     Task task = begin(slot);
@@ -123,10 +142,11 @@ final class Explainer {
     }
     TrialId id = task.inquest.id();
     InquestRequest.Ended end = null;
+    long startMillis = nowMillis();
     try {
-      Account account = account(task, slot);
-      boolean fits = Json.MAPPER.writeValueAsBytes(account).length <= Limits.VERDICT_BYTES;
-      end = new InquestRequest.Ended(id, fits ? account : null);
+      Account whole = account(task, slot);
+      Account account = fits(whole) ? whole : whole.inWordsAlone();
+      end = new InquestRequest.Ended(id, fits(account) ? account : null);
     } catch (CancellationException madeWay) {
       LOG.debug("Seed {} of {} will be explained later", id.seed(), id.commit());
     } catch (IOException | UncheckedIOException machineFailed) {
@@ -137,8 +157,13 @@ final class Explainer {
       LOG.info("Seed {} of {} has no account: {}", id.seed(), id.commit(), failure.toString());
       end = new InquestRequest.Ended(id, null);
     } finally {
+      share.spend(task.ofTheShare ? nowMillis() - startMillis : 0);
       finish(id, end);
     }
+  }
+
+  private static boolean fits(Account account) throws IOException {
+    return Json.MAPPER.writeValueAsBytes(account).length <= Limits.VERDICT_BYTES;
   }
 
   private Account account(Task task, Slot slot) {
@@ -149,7 +174,7 @@ final class Explainer {
             slot.lab(task.subject, saved.seed()),
             SpecJson.write(spec),
             saved,
-            held::hasWaitingTrials,
+            () -> task.ofTheShare ? held.isLeaving() : held.hasWaitingTrials(),
             (rerun, wallMillis) ->
                 held.forewarn(
                     new Report.Result(
@@ -162,7 +187,8 @@ final class Explainer {
                         slot.lastWasShared(),
                         false,
                         Runtime.version().feature())));
-    return Explanation.account(lab, spec, saved, PATIENCE, s -> {});
+    return Explanation.account(
+        lab, spec, saved, task.ofTheShare ? PATIENCE_WHEN_BUSY : PATIENCE, s -> {});
   }
 
   synchronized void offered() {
@@ -181,15 +207,14 @@ final class Explainer {
     return was;
   }
 
-  private synchronized InquestRequest request(boolean idle) {
-    if (!idle) {
-      waiting.clear();
-    }
+  private synchronized InquestRequest request(boolean able, boolean idle) {
+    waiting.removeIf(task -> !able || !(idle || task.ofTheShare));
     List<TrialId> holding =
         Stream.concat(running.keySet().stream(), waiting.stream().map(task -> task.inquest.id()))
             .toList();
-    int room = idle ? Math.max(0, Math.min(MAX_HELD, worker.slots()) - holding.size()) : 0;
-    return new InquestRequest(worker, holding, List.copyOf(ended), room);
+    int most = !able ? 0 : idle ? Math.min(MAX_HELD, worker.slots()) : share.allowsOne() ? 1 : 0;
+    int room = Math.max(0, most - holding.size());
+    return new InquestRequest(worker, holding, List.copyOf(ended), room, !idle);
   }
 
   private synchronized void acknowledged(List<InquestRequest.Ended> saved) {
@@ -204,12 +229,14 @@ final class Explainer {
     Task task = waiting.poll();
     if (task != null) {
       running.put(task.inquest.id(), slot);
+      ofTheShare = task.ofTheShare ? task.inquest.id() : ofTheShare;
     }
     return task;
   }
 
   private synchronized void finish(TrialId id, InquestRequest.@Nullable Ended end) {
     running.remove(id);
+    ofTheShare = id.equals(ofTheShare) ? null : ofTheShare;
     if (end != null) {
       ended.add(end);
       notifyAll();
@@ -221,6 +248,8 @@ final class Explainer {
   }
 
   private synchronized void interruptAll() {
-    running.values().forEach(Slot::interrupt);
+    running.entrySet().stream()
+        .filter(each -> !each.getKey().equals(ofTheShare))
+        .forEach(each -> each.getValue().interrupt());
   }
 }

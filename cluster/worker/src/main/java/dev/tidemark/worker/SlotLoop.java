@@ -31,8 +31,9 @@ final class SlotLoop {
   }
 
   void runOne() throws InterruptedException {
-    HeldTrials.Task task = next();
-    if (task == null && !explainer.hasWork()) {
+    boolean explains = explainer.hasUrgentWork();
+    HeldTrials.Task task = explains ? null : next();
+    if (task == null && !explains && !explainer.hasWork()) {
       warmUp();
       return;
     }

@@ -10,6 +10,7 @@ import dev.tidemark.determinism.hooks.Statics;
 import dev.tidemark.determinism.hooks.Submission;
 import dev.tidemark.determinism.hooks.TaskLocals;
 import dev.tidemark.determinism.hooks.TaskManagers;
+import dev.tidemark.determinism.load.ClassEditor;
 import dev.tidemark.determinism.load.CommitCode;
 import dev.tidemark.determinism.load.Stamps;
 import dev.tidemark.determinism.pools.PendingWork;
@@ -73,6 +74,9 @@ public final class Sandbox implements AutoCloseable {
   private volatile @Nullable World world;
   private @Nullable ProcessDefaults defaults;
   private @Nullable CommitCode previous;
+  private @Nullable CommitCode edited;
+  private @Nullable ClassEditor editor;
+  private volatile boolean editing;
   private List<String> parentFirst = CommitCode.EVERY_NAME;
   private Stamps stamps = Stamps.NONE;
   private List<Path> usersOwn = List.of();
@@ -245,8 +249,9 @@ public final class Sandbox implements AutoCloseable {
       throw new IllegalStateException("A trial cannot start another");
     }
     synchronized (ONE_TRIAL) {
-      ClassLoader loader = code.loaderForTrial();
-      previousLoader = previous == null ? null : previous.loaderBeside(code);
+      CommitCode current = editing ? Objects.requireNonNull(edited) : code;
+      ClassLoader loader = current.loaderForTrial();
+      previousLoader = previous == null ? null : previous.loaderBeside(current);
       supply(false);
       releaseSwitch = this::supply;
       processStart = this::startProcess;
@@ -285,6 +290,25 @@ public final class Sandbox implements AutoCloseable {
         endProcess();
         real.install();
       }
+    }
+  }
+
+  /**
+   * The trials of the work run copies of the team's classes, which an editor has changed. The
+   * copies and their editor are kept for the next such work, and the originals for all other
+   * trials.
+   */
+  public <E extends ClassEditor, T> T edited(
+      Class<E> type, Supplier<E> maker, Function<E, T> work) {
+    if (editor == null) {
+      editor = maker.get();
+      edited = code.editedBy(editor);
+    }
+    editing = true;
+    try {
+      return work.apply(type.cast(editor));
+    } finally {
+      editing = false;
     }
   }
 
@@ -458,6 +482,9 @@ public final class Sandbox implements AutoCloseable {
       return;
     }
     code.close();
+    if (edited != null) {
+      edited.close();
+    }
     if (previous != null) {
       previous.close();
     }

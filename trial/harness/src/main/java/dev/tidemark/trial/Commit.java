@@ -23,8 +23,18 @@ record Commit(
     InputLogs logs) {
 
   static Commit of(Spec written, EngineProvider engines, Sandbox sandbox) {
-    Queries queries =
-        new Queries(written, OneRelease.behind(engines).sqlRelease(written.pipeline()), sandbox);
+    String release = OneRelease.behind(engines).sqlRelease(written.pipeline());
+    return of(written, new Queries(written, release, sandbox), engines, sandbox);
+  }
+
+  /** The same job under another spec. Its queries are compiled anew only if they may differ. */
+  Commit studying(Spec other) {
+    return queries.areOf(other.contract())
+        ? of(other, queries, engines, sandbox)
+        : of(other, engines, sandbox);
+  }
+
+  private static Commit of(Spec written, Queries queries, EngineProvider engines, Sandbox sandbox) {
     Spec spec = queries.settle(written);
     Scenarios asWritten = Scenarios.of(spec, queries.copied(), queries.sketches(spec));
     Scenarios scenarios = asWritten;

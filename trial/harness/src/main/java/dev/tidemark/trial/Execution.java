@@ -3,6 +3,7 @@ package dev.tidemark.trial;
 import static dev.tidemark.spec.Assumption.HARMLESS_EXPIRY;
 
 import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.determinism.hooks.JobLog;
 import dev.tidemark.determinism.runtime.Clocks;
 import dev.tidemark.logs.chain.MadePlaces;
 import dev.tidemark.oracle.Judge;
@@ -122,6 +123,8 @@ final class Execution {
   private Verdict judge() {
     MachineWatch machine = new MachineWatch();
     Verdict verdict;
+    Recording.Log log = recording.log();
+    JobLog.readBy(log == null ? null : entry -> Sandbox.runExempt(() -> log.write(now(), entry)));
     try {
       verdict =
           sandbox.runTrial(
@@ -145,6 +148,8 @@ final class Execution {
     } catch (RuntimeException | Error e) {
       parts = null;
       verdict = cutShort(Breakdowns.endingBy(e));
+    } finally {
+      JobLog.readBy(null);
     }
     machine.throwIfFailed();
     Optional<Ending> refused =
@@ -379,7 +384,16 @@ final class Execution {
   }
 
   private Verdict verdict(List<Finding> findings, boolean ranToEnd, Ending judged) {
-    return parts().verdict(findings, ranToEnd, judged, standstills);
+    List<Finding> told =
+        findings.isEmpty()
+            ? findings
+            : AbortedReads.namedIn(findings, parts().simulation().timeline());
+    return parts().verdict(told, ranToEnd, judged, standstills);
+  }
+
+  private long now() {
+    Parts begun = parts;
+    return begun == null ? 0 : begun.simulation().nowMillis();
   }
 
   private long epochNowMillis() {

@@ -47,6 +47,7 @@ final class FolderRecording implements Recording, Closeable {
   private final Spec spec;
   private final Contract contract;
   private final Path folder;
+  private final @Nullable Log log;
   private final List<OutputStream> files = new ArrayList<>();
   private final List<FileChannel> channels = new ArrayList<>();
   private final OutputStream trace;
@@ -65,7 +66,8 @@ final class FolderRecording implements Recording, Closeable {
   private @Nullable Scenario scenario;
   private List<Happening> timeline = List.of();
 
-  FolderRecording(Spec spec, Path folder) throws IOException {
+  FolderRecording(Spec spec, Path folder, @Nullable Log log) throws IOException {
+    this.log = log;
     this.spec = spec;
     this.contract = spec.contract();
     this.folder = Files.createDirectories(folder);
@@ -90,7 +92,15 @@ final class FolderRecording implements Recording, Closeable {
   }
 
   @Override
+  public @Nullable Log log() {
+    return log;
+  }
+
+  @Override
   public void forget() {
+    if (log != null) {
+      log.beginsAgain();
+    }
     stretches.clear();
     try {
       for (OutputStream file : files) {

@@ -14,6 +14,7 @@ import dev.tidemark.sim.spi.Hazard;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.sim.spi.Instructions;
 import dev.tidemark.sim.spi.JobSketch;
+import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FormerTerms;
 import dev.tidemark.spec.JvmOptions;
@@ -25,12 +26,15 @@ import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.workload.Scenarios;
 import dev.tidemark.workload.Workload;
+import dev.tidemark.workload.mutants.Mutants;
+import dev.tidemark.workload.mutants.RuleMutants;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -66,15 +70,10 @@ public final class Harness implements AutoCloseable {
   /** Whether it was made for one question about a failed seed. */
   private boolean studies;
 
-  private Harness(
-      Spec spec,
-      List<Path> jars,
-      EngineProvider engines,
-      Sandbox sandbox,
-      List<String> description,
-      Writers writers) {
+  private Harness(Commit commit, List<Path> jars, List<String> description, Writers writers) {
     this.writers = writers;
-    commit = Commit.of(spec, engines, sandbox);
+    this.commit = commit;
+    Spec spec = commit.spec();
     scenes = newScenes();
     this.jars = jars;
     copiesTimes =
@@ -139,7 +138,7 @@ public final class Harness implements AutoCloseable {
           spec.pipeline().formerTerms() == null
               ? engines
               : OneRelease.own(engines, spec.pipeline());
-      Harness harness = new Harness(spec, own, hosts, sandbox, description, writers);
+      Harness harness = new Harness(Commit.of(spec, hosts, sandbox), own, description, writers);
       writers.open(spec, files);
       description.addAll(harness.check());
       description.addAll(writers.describe(spec));
@@ -256,8 +255,7 @@ public final class Harness implements AutoCloseable {
     if (upstream.isPresent()) {
       return upstream.get().withSpec(other);
     }
-    Harness harness =
-        new Harness(other, jars, commit.engines(), commit.sandbox(), description, writers);
+    Harness harness = new Harness(commit.studying(other), jars, description, writers);
     harness.studies = true;
     harness.trusted = trusted;
     harness.lookBacks = lookBacks;
@@ -265,6 +263,29 @@ public final class Harness implements AutoCloseable {
     harness.rehearsal = harness.spec().equals(spec()) ? rehearsal : Rehearsal.NONE;
     harness.scenes = harness.spec().equals(spec()) ? scenes : null;
     return harness;
+  }
+
+  /** By their names, the mutants of the contract's formulas and queries. */
+  public Map<String, Contract> mutants(Progress progress) {
+    Contract right = spec().contract();
+    Mutants all =
+        right.basis() == Contract.Basis.FAULT_FREE
+            ? commit.queries().mutants(spec(), progress::step)
+            : sandbox()
+                .runTrial(0, () -> 0, code -> new RuleMutants(right, code, Sandbox::tamedCopy));
+    Map<String, Contract> byName = new LinkedHashMap<>();
+    List<String> names = all.names();
+    for (int mutant = 0; mutant < names.size(); mutant++) {
+      if (!all.contractOf(mutant).equals(right)) {
+        byName.putIfAbsent(names.get(mutant), all.contractOf(mutant));
+      }
+    }
+    return byName;
+  }
+
+  /** Where the job's code runs. */
+  public Sandbox sandbox() {
+    return commit.sandbox();
   }
 
   Scenes newScenes() {
@@ -421,7 +442,12 @@ public final class Harness implements AutoCloseable {
 
   /** Runs one trial, and writes its verdict, trace, inputs and outputs into a folder. */
   public Verdict record(long seed, Path folder, Progress progress) {
-    Verdict verdict = recordLast(seed, folder, progress);
+    return record(seed, folder, progress, null);
+  }
+
+  /** The same, and shows the job's log to a reader. */
+  public Verdict record(long seed, Path folder, Progress progress, Recording.@Nullable Log log) {
+    Verdict verdict = recordLast(seed, folder, progress, log);
     // The files must be those of the trial that the verdict has its digests from.
     for (Harness job : writers.jobs) {
       Path its =
@@ -436,8 +462,9 @@ public final class Harness implements AutoCloseable {
     return verdict;
   }
 
-  private Verdict recordLast(long seed, Path folder, Progress progress) {
-    try (FolderRecording recording = new FolderRecording(spec(), folder)) {
+  private Verdict recordLast(
+      long seed, Path folder, Progress progress, Recording.@Nullable Log log) {
+    try (FolderRecording recording = new FolderRecording(spec(), folder, log)) {
       Verdict verdict = run(seed, progress, recording);
       recording.writeVerdict(verdict);
       return verdict;

@@ -43,12 +43,14 @@ import org.jspecify.annotations.Nullable;
 final class Queries {
   private final Map<String, Query> byOutput = new LinkedHashMap<>();
   final Release release;
+  private @Nullable Contract written;
 
   /**
    * @param sqlRelease the Flink that plans the job's own SQL, whose meaning the queries then have
    */
   Queries(Spec spec, @Nullable String sqlRelease, Sandbox sandbox) {
     Contract contract = spec.contract();
+    written = contract;
     release = Release.of(sqlRelease);
     JobCode job =
         work ->
@@ -64,6 +66,10 @@ final class Queries {
 
   private Queries(Release release) {
     this.release = release;
+  }
+
+  boolean areOf(Contract contract) {
+    return contract.equals(written);
   }
 
   /** Those of another contract of the same job. They can call none of its functions. */

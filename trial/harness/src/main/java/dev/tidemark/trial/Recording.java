@@ -1,5 +1,6 @@
 package dev.tidemark.trial;
 
+import dev.tidemark.determinism.hooks.JobLog;
 import dev.tidemark.oracle.Judge;
 import dev.tidemark.oracle.RouteListener;
 import dev.tidemark.sim.spi.Hazards;
@@ -18,6 +19,19 @@ import org.jspecify.annotations.Nullable;
  */
 public interface Recording {
   Recording NOTHING = new Recording() {};
+
+  /** Reads what the job logs, with real clocks and files. */
+  interface Log {
+    void write(long atMillis, JobLog.Entry entry);
+
+    /** What it has read was not of the execution that the verdict tells of. */
+    void beginsAgain();
+  }
+
+  /** Null if nobody reads the job's log. */
+  default @Nullable Log log() {
+    return null;
+  }
 
   default OutputStream trace() {
     return OutputStream.nullOutputStream();

@@ -92,6 +92,16 @@ public final class QueryMutants implements Mutants {
     return notMeasured;
   }
 
+  @Override
+  public Contract contractOf(int mutant) {
+    Mutant own = mutants.get(mutant);
+    Map<String, Contract.Output> outputs = new LinkedHashMap<>(spec.contract().outputs());
+    outputs.computeIfPresent(
+        own.output,
+        (name, output) -> output.withQuery(own.sql, Objects.requireNonNull(output.spelling())));
+    return spec.contract().withOutputs(outputs);
+  }
+
   /** One mutant's whole query, which a script could have. */
   public String sqlOf(int mutant) {
     return mutants.get(mutant).sql;

@@ -43,6 +43,17 @@ public record Spec(
     return withAssume(assume.withTaken(taken));
   }
 
+  public Spec withoutFaults() {
+    return withFaults(faults.only(List.of(), faults.exclude()));
+  }
+
+  /** The same with a parallelism of 1, unless the job has several versions. */
+  public Spec inOneSubtask() {
+    return pipeline.consumers().size() > 1 || pipeline.parallelism() == 1
+        ? this
+        : withPipeline(pipeline.deployedAs(pipeline.consumers().get(0), 1));
+  }
+
   public Spec withAssume(Assume other) {
     return new Spec(version, pipeline, workload, contract, faults, other, run, logs);
   }

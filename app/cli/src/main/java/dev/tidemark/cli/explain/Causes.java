@@ -25,6 +25,7 @@ import java.util.List;
  */
 final class Causes {
   private static final int POLL_MILLIS = 200;
+  private static final int PARTS_OF_THE_TIME = 6;
 
   /** An idle worker asks for work every second. */
   private static final Duration NO_WORKER_IS_IDLE = Duration.ofSeconds(3);
@@ -52,7 +53,8 @@ final class Causes {
     try {
       problems = causes.fromWorkers();
       boolean lacking = problems.stream().anyMatch(problem -> problem.account() == null);
-      return lacking && causes.hasTime() ? causes.completeHere(problems, runners) : problems;
+      problems = lacking && causes.hasTime() ? causes.completeHere(problems, runners) : problems;
+      return patience.isZero() ? problems : causes.withChanges(problems);
     } catch (IOException | RuntimeException failure) {
       Console.note("warning: some causes are not known: " + failure.getMessage());
       return problems;
@@ -67,12 +69,37 @@ final class Causes {
     long busyAtNanos = System.nanoTime();
     while (known.waiting() + known.underWay() > 0
         && hasTime()
+        && !isEnough(known)
         && System.nanoTime() - busyAtNanos < NO_WORKER_IS_IDLE.toNanos()) {
       Thread.sleep(POLL_MILLIS);
       known = client.problems(run.run());
       busyAtNanos = known.underWay() > 0 ? System.nanoTime() : busyAtNanos;
     }
     return known.problems();
+  }
+
+  /** A kind's further seeds seldom have another cause, so they get only a part of the time. */
+  private boolean isEnough(Problems known) {
+    return known.problems().stream().allMatch(problem -> problem.account() != null)
+        && System.nanoTime() - startNanos > patience.toNanos() / PARTS_OF_THE_TIME;
+  }
+
+  private List<Problem> withChanges(List<Problem> problems) throws IOException {
+    List<Problem> marked = new ArrayList<>();
+    try (Scratch scratch = Scratch.create()) {
+      LastGreen green = new LastGreen(client, run, scratch);
+      for (Problem problem : problems) {
+        Account account = problem.account();
+        marked.add(
+            account == null || account.lines() == null
+                ? problem
+                : new Problem(
+                    problem.example(),
+                    account.withConclusion(green.marked(account.conclusion(), account.lines())),
+                    problem.shares()));
+      }
+    }
+    return marked;
   }
 
   /** Each may use its share of the time that is left. */

@@ -5,6 +5,7 @@ import dev.tidemark.cli.support.ExitCode;
 import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.explain.evidence.Focus;
 import dev.tidemark.explain.evidence.KeyHistory;
+import dev.tidemark.explain.place.Suspect;
 import dev.tidemark.explain.story.Explanation;
 import dev.tidemark.explain.story.Story;
 import dev.tidemark.report.text.Figures;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Tells the story of a finding in the trial as it is, and takes its cause from a shrunk copy. */
+/** Shows the smallest case of a finding, and its cause; or tells the story of any key. */
 @Command(
     description = "Tells the story of a finding with its cause, or of any key and window.",
     sortOptions = false,
@@ -58,6 +59,7 @@ public final class ExplainCommand implements Callable<Integer> {
       @Nullable Finding finding,
       @Nullable String cause,
       @Nullable String operator,
+      List<Suspect> lines,
       List<Section> story) {}
 
   @Override
@@ -68,30 +70,42 @@ public final class ExplainCommand implements Callable<Integer> {
     try (Scratch scratch = Scratch.create()) {
       InquiryOptions.Opened opened = options.open(scratch);
       Inquiry inquiry = opened.inquiry();
-      Result result = key == null ? ofFinding(opened) : ofKey(inquiry);
+      Finding finding = key == null ? options.findingOf(opened.verdict()) : null;
+      Explanation found = finding == null ? null : inquiry.explain(finding, options.patience());
+      Result result =
+          finding == null || found == null
+              ? ofKey(inquiry)
+              : told(found, finding, inquiry, scratch);
       if (options.json) {
         Console.OUT.println(Json.MAPPER.writeValueAsString(result));
         return ExitCode.PASS;
       }
-      Finding finding = result.finding();
-      if (finding != null) {
+      if (finding != null && found != null) {
         VerdictText text = new VerdictText(Console.style());
         Console.OUT.print(text.heading(finding, Figures.count(finding.count(), "time")));
-        Console.OUT.print(text.finding(finding, opened.verdict().faults()));
+        Console.OUT.print(
+            text.finding(finding, found.needsNoFault() ? null : opened.verdict().faults()));
       }
       InquiryOptions.print(result.story());
       return ExitCode.PASS;
     }
   }
 
-  private Result ofFinding(InquiryOptions.Opened opened) {
-    Inquiry inquiry = opened.inquiry();
-    Finding finding = options.findingOf(opened.verdict());
-    KeyHistory history = inquiry.examine(inquiry.spec(), Focus.of(finding));
-    Explanation found = inquiry.explain(finding, options.patience());
-    List<Section> story = new ArrayList<>(found.story(history, finding));
-    story.add(found.conclusion());
-    return new Result(finding, found.cause().toString(), found.culprit().name(), story);
+  private Result told(Explanation found, Finding finding, Inquiry inquiry, Scratch scratch)
+      throws IOException {
+    List<Section> story =
+        new ArrayList<>(
+            found.story(() -> inquiry.examine(inquiry.spec(), Focus.of(finding)), finding));
+    story.add(
+        options
+            .trial
+            .ofItsRun(
+                (client, run) ->
+                    new LastGreen(client, run, scratch)
+                        .marked(found.conclusion(), found.place().ran().lines()))
+            .orElse(found.conclusion()));
+    return new Result(
+        finding, found.cause().toString(), found.culprit().name(), found.place().suspects(), story);
   }
 
   private Result ofKey(Inquiry inquiry) {
@@ -101,7 +115,7 @@ public final class ExplainCommand implements Callable<Integer> {
     Finding.Window bounds =
         window == null ? null : parse(window, inquiry.spec().contract().window());
     KeyHistory history = inquiry.examine(inquiry.spec(), new Focus(key, bounds, 0));
-    return new Result(null, null, null, Story.of(history, null));
+    return new Result(null, null, null, List.of(), Story.of(history, null));
   }
 
   /** Any time in a window of a fixed size names the latest one that holds it. */

@@ -39,7 +39,7 @@ final class InquiryOptions {
   @Option(
       names = "--seconds",
       paramLabel = "N",
-      description = "Stops shrinking after this long. Default: ${DEFAULT-VALUE}.")
+      description = "Stops shrinking and experimenting after this long. Default: ${DEFAULT-VALUE}.")
   int seconds = 600;
 
   @Option(names = "--json", description = "Prints one JSON object.")

@@ -7,7 +7,6 @@ import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.explain.shrink.CaseFile;
 import dev.tidemark.explain.shrink.Shrunk;
 import dev.tidemark.explain.story.Explanation;
-import dev.tidemark.explain.story.Story;
 import dev.tidemark.report.text.Figures;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.report.text.VerdictText;
@@ -120,7 +119,7 @@ public final class ShrinkCommand implements Callable<Integer> {
     VerdictText text = new VerdictText(Console.style());
     Console.OUT.print(text.heading(shrunk.finding(), Inquiry.size(shrunk)));
     Console.OUT.print(text.finding(shrunk.finding(), found.history().verdict().faults()));
-    InquiryOptions.print(Story.of(found.history(), shrunk.finding()));
+    InquiryOptions.print(found.story(found::history, shrunk.finding()));
     InquiryOptions.print(List.of(found.conclusion()));
     Console.OUT.println(
         Style.inert(

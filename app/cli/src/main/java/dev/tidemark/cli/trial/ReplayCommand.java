@@ -74,7 +74,10 @@ public final class ReplayCommand implements Callable<Integer> {
       if (!replay.hasDigests()) {
         Threads.named("second-execution").newThread(second).start();
       }
-      Verdict verdict = replay.execute(slot, out);
+      // Only an execution that keeps its files has its log read.
+      Verdict verdict =
+          replay.execute(
+              slot, out == null && debug ? Files.createDirectories(scratch.resolve("kept")) : out);
       slot.close();
       Replay.Result result =
           replay.hasDigests()
@@ -100,7 +103,7 @@ public final class ReplayCommand implements Callable<Integer> {
     OutputStream log = debug ? Console.ERR : null;
     if (out != null) {
       Files.createDirectories(out);
-      log = debug ? log : scratch.own(Files.newOutputStream(out.resolve("pipeline.log")));
+      log = scratch.own(Files.newOutputStream(out.resolve("pipeline.log")));
     }
     List<String> options = new ArrayList<>(plain.jvmOptions());
     if (debug) {

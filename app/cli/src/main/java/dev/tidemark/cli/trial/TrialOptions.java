@@ -7,6 +7,7 @@ import dev.tidemark.cli.support.SpecOptions;
 import dev.tidemark.explain.shrink.CaseFile;
 import dev.tidemark.explain.shrink.CaseOrigin;
 import dev.tidemark.protocol.client.ClusterClient;
+import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.verdict.BadInputException;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -55,6 +57,17 @@ public final class TrialOptions {
 
   public boolean onCluster() {
     return cluster.isGiven();
+  }
+
+  /** Asks the cluster about the trial's run. It is empty if the trial is of no cluster's. */
+  public <T> Optional<T> ofItsRun(BiFunction<ClusterClient, RunStatus, T> question)
+      throws IOException {
+    if (run == null) {
+      return Optional.empty();
+    }
+    try (ClusterClient client = cluster.connect()) {
+      return Optional.of(question.apply(client, client.status(run)));
+    }
   }
 
   /**

@@ -93,7 +93,7 @@ public record DashboardPages(List<String> coordinators) {
     RunHtml html =
         new RunHtml(
             run, problems.problems(), (name, seed) -> command(name, run.team(), run.run(), seed));
-    List<Html> content = new ArrayList<>(html.content());
+    List<Html> content = new ArrayList<>(html.content("/v1/runs/" + run.run() + "/cases/"));
     List<Html> others =
         Stream.ofNullable(run.obstacles())
             .flatMap(obstacles -> obstacles.failedRuns().stream())

@@ -15,13 +15,15 @@ import dev.tidemark.verdict.Section;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The boxes of a run's page: one for each thing that went wrong, with seeds that show it.
  *
  * @param command spells a command, given its name and a seed
+ * @param cases the address to which a seed is added to get its case; null in a saved report
  */
-record ProblemHtml(BinaryOperator<String> command) {
+record ProblemHtml(BinaryOperator<String> command, @Nullable String cases) {
 
   Html trouble(String title, String text, List<String> seeds) {
     return tag("section", tag("h2", title), tag("pre", text), seeds(seeds, "replay"))
@@ -37,6 +39,7 @@ record ProblemHtml(BinaryOperator<String> command) {
         tag(
             "section",
             heading(finding, ProblemText.size(problem, savedTrials)),
+            account == null ? null : smallestCase(account),
             account == null ? null : cause(account),
             account == null || account.job() == null
                 ? null
@@ -64,6 +67,9 @@ record ProblemHtml(BinaryOperator<String> command) {
           Timeline.draw(timeline, finding));
     }
     for (Section part : account == null ? List.<Section>of() : account.story()) {
+      if (part.title().equals(Account.SMALLEST_CASE)) {
+        continue;
+      }
       Html title =
           tag(
               "summary",
@@ -95,7 +101,7 @@ record ProblemHtml(BinaryOperator<String> command) {
             "section",
             heading(finding, size),
             tag("dl", facts(finding)),
-            new ProblemHtml(ofThisKind).seeds(group.seeds(), "explain", "shrink"))
+            new ProblemHtml(ofThisKind, cases).seeds(group.seeds(), "explain", "shrink"))
         .key("also " + group.kind());
   }
 
@@ -115,6 +121,30 @@ record ProblemHtml(BinaryOperator<String> command) {
         fact("expected", finding.expected()),
         fact("actual", finding.actual()),
         fact("transaction", finding.transaction()));
+  }
+
+  private @Nullable Html smallestCase(Account account) {
+    String file = account.seed() + ".case.json";
+    Html download =
+        cases == null || account.caseFile() == null
+            ? null
+            : tag(
+                "p",
+                tag("a", "Download it").with("href", cases + account.seed()).with("download", file),
+                ", and run ",
+                tag("code", "tidemark replay " + file + " --spec SPEC"));
+    return account.story().stream()
+        .filter(part -> part.title().equals(Account.SMALLEST_CASE))
+        .map(
+            part ->
+                tag(
+                        "div",
+                        tag("h3", part.title()),
+                        tag("pre", String.join("\n", part.lines())),
+                        download)
+                    .key("case"))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Html cause(Account account) {

@@ -53,6 +53,11 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
   }
 
   List<Html> content() {
+    return content(null);
+  }
+
+  /** Takes the address of the run's cases, if a coordinator serves the page. */
+  List<Html> content(@Nullable String cases) {
     List<Html> content = new ArrayList<>();
     content.add(
         tag(
@@ -62,7 +67,7 @@ public record RunHtml(RunStatus run, List<Problem> problems, BinaryOperator<Stri
     content.add(
         Page.bar(run.outcome(), run.trials(), run.passed(), run.failed(), run.inconclusive()));
     content.add(summary());
-    ProblemHtml boxes = new ProblemHtml(command);
+    ProblemHtml boxes = new ProblemHtml(command, cases);
     for (RunStatus.Alarm alarm : run.alarms()) {
       content.add(boxes.trouble("Determinism alarm", alarm.message(), List.of(alarm.seed())));
     }

@@ -71,7 +71,7 @@ public final class RunText {
         + verdicts.finding(finding, example.faults())
         + verdicts.line("ended by", example.reason())
         + verdicts.line("also found", others.isEmpty() ? null : others)
-        + (account == null ? "" : verdicts.cause(account.cause(), account.conclusion()))
+        + (account == null ? "" : verdicts.cause(account))
         + seeds(problem.seeds(), problem.trials())
         + verdicts.command("explain", command.apply("explain", Long.toString(example.seed())))
         + verdicts.help(finding.kind());

@@ -57,7 +57,7 @@ public final class ShortText {
     Finding finding = problem.finding();
     Account account = problem.account();
     return text.line("problem", title(problem))
-        + (account == null ? "" : text.cause(account.cause(), account.conclusion()))
+        + (account == null ? "" : text.cause(account))
         + text.line("what", finding.message())
         + text.line("ended by", problem.example().reason())
         + text.line("where", place(finding))

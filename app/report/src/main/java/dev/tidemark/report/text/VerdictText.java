@@ -1,5 +1,6 @@
 package dev.tidemark.report.text;
 
+import dev.tidemark.verdict.Account;
 import dev.tidemark.verdict.Check;
 import dev.tidemark.verdict.Checks;
 import dev.tidemark.verdict.Finding;
@@ -79,8 +80,8 @@ public final class VerdictText {
         + ")\n";
   }
 
-  /** What was wrong, where, and the faults that came before it. */
-  public String finding(Finding finding, List<Happening> faults) {
+  /** What was wrong, where, and the faults that came before it, unless those are null. */
+  public String finding(Finding finding, @Nullable List<Happening> faults) {
     Finding.Window window = finding.window();
     return line("what", finding.message())
         + line("stage", finding.stage())
@@ -90,7 +91,16 @@ public final class VerdictText {
         + line("expected", finding.expected())
         + line("actual", finding.actual())
         + line("transaction", finding.transaction())
-        + line("faults", faultsBefore(finding.atMillis(), faults));
+        + line("faults", faults == null ? null : faultsBefore(finding.atMillis(), faults));
+  }
+
+  /** The smallest case comes first, since the cause speaks of it. */
+  String cause(Account account) {
+    return account.story().stream()
+            .filter(part -> part.title().equals(Account.SMALLEST_CASE))
+            .map(part -> line("case", String.join("\n", part.lines())))
+            .collect(Collectors.joining())
+        + cause(account.cause(), account.conclusion());
   }
 
   public String cause(String name, Section conclusion) {

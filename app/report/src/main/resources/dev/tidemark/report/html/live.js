@@ -83,7 +83,7 @@ const anotherCoordinator = () =>
 
 // A link to a coordinator that is down would end on the browser's own error page.
 document.addEventListener('click', async event => {
-  const path = event.target.closest('a')?.getAttribute('href');
+  const path = event.target.closest('a:not([download])')?.getAttribute('href');
   if (!path?.startsWith('/') || event.ctrlKey || event.metaKey || event.shiftKey || event.altKey) return;
   event.preventDefault();
   const origin = await answering(location.origin, PROMPT_MILLIS).catch(anotherCoordinator).catch(() => location.origin);

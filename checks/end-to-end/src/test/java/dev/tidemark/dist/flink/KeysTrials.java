@@ -41,6 +41,12 @@ record KeysTrials(Path folder, String release, int lastSeed) {
 
   /** The first seed takes no shortcuts, and the others do. */
   List<Verdict> verdicts(String... sets) throws Exception {
+    try (Harness harness = open(sets)) {
+      return Examples.verdicts(harness, lastSeed).toList();
+    }
+  }
+
+  Harness open(String... sets) throws Exception {
     String lender = release.equals("1.20") ? "flink-json" : "flink-risk";
     String yaml =
         SPEC.formatted(
@@ -51,9 +57,7 @@ record KeysTrials(Path folder, String release, int lastSeed) {
             KeysJob.class.getName());
     LoadedSpec loaded =
         SpecFile.load(Files.writeString(folder.resolve("tidemark.yaml"), yaml), List.of(sets));
-    try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
-      return Examples.verdicts(harness, lastSeed).toList();
-    }
+    return Harness.open(loaded.spec(), loaded.jars());
   }
 
   List<Outcome> outcomes(String... sets) throws Exception {

@@ -5,8 +5,13 @@ import static dev.tidemark.verdict.Outcome.INCONCLUSIVE;
 import static dev.tidemark.verdict.Outcome.PASS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.explain.evidence.LogLines;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.Progress;
 import dev.tidemark.verdict.Verdict;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -34,6 +39,25 @@ class TaskManagerRulesIT {
     assertThat(trials.verdicts(STEP + "shallow-when-large", HEAP, calm))
         .map(Verdict::reason)
         .allSatisfy(reason -> assertThat(reason).contains("changes with its original"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"1.20", "2.3"})
+  void aReplayHasTheJobsLogAndTheSameVerdict(String release) throws Exception {
+    try (Harness harness = new KeysTrials(folder, release).open(STEP + "logs")) {
+      List<String> lines = new ArrayList<>();
+      LogLines log = new LogLines(harness.spec(), line -> lines.add(line.text()));
+
+      Verdict replayed = harness.record(1, folder.resolve("out"), new Progress(), log);
+
+      assertThat(replayed.outcome()).isEqualTo(PASS);
+      assertThat(replayed).isEqualTo(harness.run(1, new Progress()));
+      assertThat(lines)
+          .anyMatch(
+              line ->
+                  line.matches(
+                      "0:1\\d:\\S+ WARN  .+\\[\\d] attempt \\d+ \\S+KeysJob - \\S+ has Spoiled\\{calls=0}"));
+    }
   }
 
   @ParameterizedTest

@@ -42,6 +42,7 @@ import dev.tidemark.protocol.message.Trust;
 import dev.tidemark.protocol.stream.Frame;
 import dev.tidemark.protocol.stream.Notice;
 import dev.tidemark.verdict.BadInputException;
+import java.nio.charset.StandardCharsets;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -109,6 +110,7 @@ public record Api(
         Route.of("GET /v1/runs/*/verdicts", this::verdicts, Right.READ),
         Route.of("GET /v1/runs/*/verdicts/*", this::verdict, Right.READ),
         Route.of("GET /v1/runs/*/problems", call -> inquests.problems(first(call)), Right.READ),
+        Route.of("GET /v1/runs/*/cases/*", this::smallestCase, Right.READ),
         Route.of("GET /v1/runs", this::listRuns, Right.READ),
         Route.of("GET /v1/pipelines", call -> runs.pipelines(), Right.READ),
         Route.of(
@@ -250,6 +252,27 @@ public record Api(
   private Object verdict(Exchange call) {
     long seed = Exchange.whole("A seed", call.parts().get(1));
     return proposer.read(() -> queries.verdict(first(call), seed));
+  }
+
+  private Object smallestCase(Exchange call) {
+    long seed = Exchange.whole("A seed", call.parts().get(1));
+    return proposer.read(
+        () -> {
+          if (!readsForAllTeams(call)) {
+            ownership.requireCommit(
+                call.caller().teams(), queries.run(first(call)).plan().commit());
+          }
+          String text =
+              inquests
+                  .caseOf(first(call), seed)
+                  .orElseThrow(
+                      () ->
+                          new ApiException(
+                              ApiError.Code.NOT_FOUND,
+                              "No case of seed %d is kept. 'tidemark shrink' makes one."
+                                  .formatted(seed)));
+          return new Route.Raw(Call.JSON, text.getBytes(StandardCharsets.UTF_8));
+        });
   }
 
   private Object listRuns(Exchange call) {

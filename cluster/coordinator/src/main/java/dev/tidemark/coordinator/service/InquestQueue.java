@@ -28,6 +28,7 @@ public final class InquestQueue implements Effects.Listener {
 
   private static final class Entry {
     final String harness;
+    final boolean isFirst;
 
     /**
      * The seed's place among its group's examples, and one more for each time that it was dealt.
@@ -42,6 +43,7 @@ public final class InquestQueue implements Effects.Listener {
     Entry(String harness, int rank) {
       this.harness = harness;
       this.rank = rank;
+      isFirst = rank == 0;
     }
   }
 
@@ -90,6 +92,7 @@ public final class InquestQueue implements Effects.Listener {
     List<Map.Entry<TrialId, Entry>> dealt =
         entries.entrySet().stream()
             .filter(each -> waitsFor(each.getValue(), request.worker().harness()))
+            .filter(each -> each.getValue().isFirst || !request.busy())
             .sorted(Comparator.comparingInt(each -> each.getValue().rank))
             .limit(request.room())
             .toList();

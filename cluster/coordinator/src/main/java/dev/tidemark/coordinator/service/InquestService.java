@@ -109,11 +109,23 @@ public final class InquestService {
     List<TrialId> open = samples.stream().filter(id -> !accounts.has(id)).toList();
     int waiting = queue.count(open, false);
     int underWay = queue.count(open, true);
-    List<Account> found = samples.stream().map(accounts::of).flatMap(Optional::stream).toList();
+    List<Account> found =
+        samples.stream()
+            .map(accounts::of)
+            .flatMap(Optional::stream)
+            .map(Account::forAnyReader)
+            .toList();
     return new Problems(
         Problems.of(status, found, seed -> queries.verdict(status.run(), seed).verdict()),
         waiting,
         underWay);
+  }
+
+  /** The text of a seed's smallest case. Call it behind a barrier. */
+  public Optional<String> caseOf(String run, long seed) {
+    return accounts
+        .of(new TrialId(queries.run(run).source().commit(), seed))
+        .map(Account::caseFile);
   }
 
   private static void check(InquestRequest request) {

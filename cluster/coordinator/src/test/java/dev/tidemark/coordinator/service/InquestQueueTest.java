@@ -72,6 +72,13 @@ class InquestQueueTest {
     assertThat(deal("a", 1)).containsExactly(id(2));
   }
 
+  @Test
+  void aBusyWorkerGetsOnlyTheFirstSeedOfAKind() {
+    queue.note("c", "h", List.of(1L, 2L));
+    var busy = new InquestRequest(new WorkerInfo("a", "h", 4), List.of(), List.of(), 9, true);
+    assertThat(queue.deal(busy)).containsExactly(id(1));
+  }
+
   private List<TrialId> deal(String worker, int room, TrialId... holding) {
     return queue.deal(
         new InquestRequest(new WorkerInfo(worker, "h", 1), List.of(holding), List.of(), room));

@@ -5,6 +5,7 @@ import dev.tidemark.determinism.load.PartialJars;
 import dev.tidemark.determinism.load.Preloads;
 import dev.tidemark.determinism.runtime.Troubles;
 import dev.tidemark.explain.evidence.Inspector;
+import dev.tidemark.explain.evidence.LogLines;
 import dev.tidemark.spec.SpecJson;
 import dev.tidemark.trial.Harness;
 import dev.tidemark.trial.HeapMark;
@@ -151,8 +152,11 @@ public final class RunnerMain {
       }
       if (request instanceof Request.Keep keep) {
         Harness harness = harnesses.get(keep.subject());
+        // A job may replace System.out, and the log must not pass through its code.
+        PrintStream printed = System.out;
+        LogLines log = new LogLines(harness.spec(), line -> printed.println(line.text()));
         return new Reply.Judged(
-            harness.record(keep.seed(), Path.of(keep.folder()), progress), null);
+            harness.record(keep.seed(), Path.of(keep.folder()), progress, log), null);
       }
       if (request instanceof Request.Inspect inspect) {
         Harness harness = harnesses.get(inspect.subject());

@@ -130,6 +130,10 @@ public final class ClassPath implements AutoCloseable {
     usersOwn = jars.stream().map(jar -> jar.toAbsolutePath().normalize()).toList();
   }
 
+  boolean isUsers(Item item) {
+    return usersOwn.contains(item.root().path());
+  }
+
   Stamps stamps() {
     return stamps;
   }

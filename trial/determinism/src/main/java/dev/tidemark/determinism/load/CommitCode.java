@@ -24,6 +24,7 @@ public final class CommitCode implements AutoCloseable {
   private final String ownPrefix;
   private List<String> parentFirst = EVERY_NAME;
   private @Nullable CommitLayer layer;
+  private @Nullable ClassEditor editor;
 
   /**
    * @param ownPrefix see {@link KnownLibraries#isJobsOwn}
@@ -32,6 +33,19 @@ public final class CommitCode implements AutoCloseable {
     this.ownPrefix = ownPrefix;
     this.classPath = new ClassPath(jars);
     this.parent = parent;
+  }
+
+  private CommitCode(CommitCode original, ClassEditor editor) {
+    classPath = original.classPath;
+    parent = original.parent;
+    ownPrefix = original.ownPrefix;
+    parentFirst = original.parentFirst;
+    this.editor = editor;
+  }
+
+  /** The same jars in loaders of their own. Closing either closes the jars of both. */
+  public CommitCode editedBy(ClassEditor other) {
+    return new CommitCode(this, other);
   }
 
   /** For any other name, a class in the jars goes before the parent's. */
@@ -64,7 +78,7 @@ public final class CommitCode implements AutoCloseable {
       KEPT.removeIf(LibraryLayer::isSpoiled);
       if (layer == null || layer.libraries() == taken || !layer.libraries().serve(layer)) {
         release();
-        layer = new CommitLayer(classPath, suitableLibraries(taken), ownPrefix);
+        layer = new CommitLayer(classPath, suitableLibraries(taken), ownPrefix, editor);
         layer.libraries().serve(layer);
       }
       KEPT.remove(layer.libraries());

@@ -2,6 +2,9 @@ package dev.tidemark.determinism.load;
 
 import dev.tidemark.determinism.rewrite.KnownLibraries;
 import dev.tidemark.determinism.runtime.Control;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
@@ -18,17 +21,45 @@ final class CommitLayer extends Layer {
 
   private final ClassPath classPath;
   private final LibraryLayer libraries;
+  private final String ownPrefix;
+  private final @Nullable ClassEditor editor;
 
   /** Deserialization asks for each class of each object, and the JVM's own look-up is slow. */
   private final Map<String, Class<?>> byName = new ConcurrentHashMap<>();
 
-  CommitLayer(ClassPath classPath, LibraryLayer libraries, String ownPrefix) {
+  CommitLayer(
+      ClassPath classPath, LibraryLayer libraries, String ownPrefix, @Nullable ClassEditor editor) {
     super(
         libraries.getParent(),
         libraries.parentFirst,
         name -> KnownLibraries.isJobsOwn(name, ownPrefix));
     this.classPath = classPath;
     this.libraries = libraries;
+    this.ownPrefix = ownPrefix;
+    this.editor = editor;
+  }
+
+  @Override
+  byte[] codeOf(String className, ClassPath.Item classFile) {
+    return editor != null
+            && classPath.isUsers(classFile)
+            && KnownLibraries.isJobsOwn(className, ownPrefix)
+        ? editor.edit(classFile.read(), this::visibleClassFile)
+        : classFile.read();
+  }
+
+  private byte @Nullable [] visibleClassFile(String internalName) {
+    String file = internalName + ".class";
+    ClassPath.Item own = classPath.find(file);
+    if (own != null) {
+      return own.read();
+    }
+    ClassLoader owner = internalName.startsWith("java/") ? getPlatformClassLoader() : getParent();
+    try (InputStream in = owner.getResourceAsStream(file)) {
+      return in == null ? null : in.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   LibraryLayer libraries() {

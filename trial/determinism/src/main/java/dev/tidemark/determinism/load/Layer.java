@@ -65,6 +65,11 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   /** Called before a class is defined from this file. */
   abstract void beforeDefining(String className, ClassPath.Item classFile);
 
+  /** The file from which a class is defined. */
+  byte[] codeOf(String className, ClassPath.Item classFile) {
+    return classFile.read();
+  }
+
   abstract ClassPath classPath();
 
   abstract Object lock();
@@ -128,7 +133,9 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     }
     Rewriter.Result result =
         Hooks.rewriting(
-            name, () -> Rewriter.pipeline(PostgresDriverVisitor.rewrite(name, item.read()), plans));
+            name,
+            () ->
+                Rewriter.pipeline(PostgresDriverVisitor.rewrite(name, codeOf(name, item)), plans));
     if (result.companion().length > 0) {
       companions.put(name + Statics.COMPANION_SUFFIX, result.companion());
     }

@@ -35,7 +35,12 @@ final class SqlParserVisitor extends ClassVisitor {
         super.visitCode();
         super.visitVarInsn(Opcodes.ALOAD, 1);
         super.visitMethodInsn(
-            Opcodes.INVOKESTATIC, HOOKS + "ParsedSql", "note", "(Ljava/lang/String;)V", false);
+            Opcodes.INVOKESTATIC,
+            HOOKS + "ParsedSql",
+            "note",
+            "(Ljava/lang/String;)Ljava/lang/String;",
+            false);
+        super.visitVarInsn(Opcodes.ASTORE, 1);
       }
     };
   }

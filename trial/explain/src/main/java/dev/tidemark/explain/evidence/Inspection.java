@@ -1,5 +1,6 @@
 package dev.tidemark.explain.evidence;
 
+import dev.tidemark.explain.trace.Trace;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.verdict.Verdict;
 import java.util.List;
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param needs for each of the {@code events}, the earlier ones without which it makes no sense
  * @param specJson the spec that was asked for
+ * @param mutants the JSON of a spec, by the name of the mistake that its contract has
  */
 public record Inspection(
     @Nullable Verdict verdict,
@@ -19,7 +21,9 @@ public record Inspection(
     Map<Long, List<Long>> needs,
     @Nullable KeyHistory history,
     @Nullable String specJson,
-    Map<String, boolean[]> probes) {
+    Map<String, boolean[]> probes,
+    @Nullable Trace trace,
+    Map<String, String> mutants) {
 
   public Inspection(
       @Nullable Verdict verdict,
@@ -27,7 +31,7 @@ public record Inspection(
       List<Long> events,
       Map<Long, List<Long>> needs,
       @Nullable KeyHistory history) {
-    this(verdict, plan, events, needs, history, null, Map.of());
+    this(verdict, plan, events, needs, history, null, Map.of(), null, Map.of());
   }
 
   public static Inspection of(Verdict verdict) {

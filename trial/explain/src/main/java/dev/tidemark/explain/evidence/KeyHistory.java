@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param rows those of the focus, in the order of their commits
  * @param operators from upstream to downstream; empty unless the trial is small
  * @param wiring likewise, for a Flink job
+ * @param log the job's lines near the time of the focus
  */
 public record KeyHistory(
     Verdict verdict,
@@ -29,7 +30,22 @@ public record KeyHistory(
     List<Row> rows,
     List<Happening> timeline,
     List<OperatorLog> operators,
-    List<JobMap.Node> wiring) {
+    List<JobMap.Node> wiring,
+    List<String> log) {
+  /** One of a job that logs nothing. */
+  public KeyHistory(
+      Verdict verdict,
+      Focus focus,
+      long eventCount,
+      List<Input> events,
+      @Nullable String expected,
+      List<Row> rows,
+      List<Happening> timeline,
+      List<OperatorLog> operators,
+      List<JobMap.Node> wiring) {
+    this(
+        verdict, focus, eventCount, events, expected, rows, timeline, operators, wiring, List.of());
+  }
 
   /**
    * One event, with the one right route that the oracle gave it.

@@ -45,6 +45,7 @@ final class KeyHistoryRecorder implements Recording {
   private final List<KeyHistory.Row> rows = new ArrayList<>();
   private final List<KeyHistory.Input> events = new ArrayList<>();
   private OperatorRecorder operators;
+  private NearLines logged;
   private Scenario scenario;
   private EventLog log;
   private Event event;
@@ -56,6 +57,7 @@ final class KeyHistoryRecorder implements Recording {
   KeyHistoryRecorder(Spec spec, Focus focus) {
     this.spec = spec;
     this.focus = focus;
+    logged = new NearLines(focus.atMillis());
     contract = spec.contract();
     outputNames = List.copyOf(contract.outputs().keySet());
   }
@@ -71,7 +73,13 @@ final class KeyHistoryRecorder implements Recording {
   }
 
   @Override
+  public Log log() {
+    return new LogLines(spec, logged);
+  }
+
+  @Override
   public void forget() {
+    logged = new NearLines(focus.atMillis());
     arrivals.clear();
     rows.clear();
     events.clear();
@@ -236,6 +244,7 @@ final class KeyHistoryRecorder implements Recording {
             rows,
             timeline,
             operators.logs(),
-            operators.wiring());
+            operators.wiring(),
+            logged.lines());
   }
 }

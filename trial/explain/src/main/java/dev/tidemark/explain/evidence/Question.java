@@ -1,5 +1,6 @@
 package dev.tidemark.explain.evidence;
 
+import dev.tidemark.explain.trace.Tweak;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecJson;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +11,15 @@ import org.jspecify.annotations.Nullable;
  * @param mostEvents how many the asker has room for. If more are within reach, it is given none
  */
 public record Question(
-    Kind kind, String specJson, @Nullable Focus focus, Reach reach, int mostEvents) {
+    Kind kind,
+    String specJson,
+    @Nullable Focus focus,
+    Reach reach,
+    int mostEvents,
+    @Nullable Tweak tweak) {
+  public Question(Kind kind, String specJson, @Nullable Focus focus, Reach reach, int mostEvents) {
+    this(kind, specJson, focus, reach, mostEvents, null);
+  }
 
   /** Each kind fills in the part of the {@link Inspection} that has its name. */
   public enum Kind {
@@ -24,7 +33,11 @@ public record Question(
     /** The same trial, with its events as recorded lines. */
     SAVED,
     /** What this runner's instrumented classes have reached, after one more trial. */
-    PROBES
+    PROBES,
+    /** The spec with each mutant of its formulas and queries. No trial runs. */
+    MUTANTS,
+    /** What the team's code ran, with one change. Given a focus, it has the dossier too. */
+    TRACE
   }
 
   public static Question of(Kind kind, Spec spec, @Nullable Focus focus, Reach reach) {
@@ -32,6 +45,10 @@ public record Question(
   }
 
   public Question withRoomFor(int events) {
-    return new Question(kind, specJson, focus, reach, events);
+    return new Question(kind, specJson, focus, reach, events, tweak);
+  }
+
+  public Question with(Tweak change) {
+    return new Question(kind, specJson, focus, reach, mostEvents, change);
   }
 }

@@ -84,10 +84,45 @@ public record CaseFile(
       Path file, Shrunk shrunk, KeyHistory history, List<Path> jars, CaseOrigin origin)
       throws IOException {
     Path folder = Files.createDirectories(folderOf(file)).toRealPath();
-    JsonNode spec = Json.MAPPER.readTree(SpecJson.write(CaseRecords.write(shrunk.spec(), file)));
-    List<String> events = SavedEvents.of(history);
     Function<Path, String> relative =
         any -> folder.relativize(any.toAbsolutePath().normalize()).toString();
+    Files.writeString(
+        file,
+        text(
+            CaseRecords.write(shrunk.spec(), file),
+            shrunk,
+            history,
+            jars.stream().map(relative).toList(),
+            origin.search(),
+            origin.script() == null ? null : relative.apply(origin.script())));
+  }
+
+  /**
+   * The text of a case that names no jars, and so needs a spec. It is null if the case needs files
+   * that no spec has: recorded inputs, or a previous release.
+   */
+  public static @Nullable String withoutJars(
+      Shrunk shrunk, KeyHistory history, FaultSpec.Search search) {
+    Spec spec = shrunk.spec();
+    try {
+      return spec.logs() != null || spec.pipeline().previous() != null
+          ? null
+          : text(spec, shrunk, history, List.of(), search, null);
+    } catch (IOException e) {
+      throw new IllegalStateException("a spec cannot be read back", e);
+    }
+  }
+
+  private static String text(
+      Spec own,
+      Shrunk shrunk,
+      KeyHistory history,
+      List<String> jars,
+      FaultSpec.Search search,
+      @Nullable String script)
+      throws IOException {
+    JsonNode spec = Json.MAPPER.readTree(SpecJson.write(own));
+    List<String> events = SavedEvents.of(history);
     CaseFile saved =
         new CaseFile(
             FORMAT,
@@ -96,13 +131,12 @@ public record CaseFile(
             shrunk.finding(),
             events,
             checksum(Json.MAPPER.valueToTree(events)),
-            jars.stream().map(relative).toList(),
+            jars,
             checksum(spec),
             spec,
-            origin.search(),
-            origin.script() == null ? null : relative.apply(origin.script()));
-    Files.writeString(
-        file, Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(saved) + "\n");
+            search,
+            script);
+    return Json.MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(saved) + "\n";
   }
 
   /** Whatever is wrong with the file becomes a {@link BadInputException}. */
@@ -149,6 +183,10 @@ public record CaseFile(
    * is.
    */
   public LoadedSpec load(Path file) {
+    if (jars.isEmpty() && script == null && !SpecJson.read(spec.toString()).pipeline().isScript()) {
+      throw new BadInputException(
+          "The case %s names no jars. Give the job's spec too, with --spec.".formatted(file));
+    }
     JsonNode now =
         script == null
             ? spec

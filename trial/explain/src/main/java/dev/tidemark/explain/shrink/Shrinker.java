@@ -7,11 +7,13 @@ import dev.tidemark.explain.evidence.Question;
 import dev.tidemark.explain.evidence.Reach;
 import dev.tidemark.spec.Fault;
 import dev.tidemark.spec.FaultKind;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Point;
 import dev.tidemark.spec.Role;
 import dev.tidemark.spec.Scene;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Stretching;
+import dev.tidemark.spec.WorkloadSpec;
 import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.SpanCells;
@@ -29,9 +31,11 @@ import java.util.stream.Stream;
  * Cuts a failing trial down while it keeps its kind of finding.
  *
  * <ol>
+ *   <li>Try no fault at all. If that fails too, go on with a smaller workload and one subtask, if
+ *       those fail.
  *   <li>Guess: keep only the events around the finding's key and window, reaching ever wider.
  *   <li>Drop faults, and make those that remain as plain as they can be.
- *   <li>Drop events, in ever smaller runs. Go back to the first step until nothing more goes.
+ *   <li>Drop events, in ever smaller runs. Guess again, and so on until nothing more goes.
  *   <li>If more than two faults are left, try other plans of one or two, and start again.
  * </ol>
  *
@@ -43,6 +47,10 @@ public final class Shrinker {
   /** Below this, a guess would keep every event for its watermark. */
   private static final int WORTH_A_GUESS_EVENTS = 2_000;
 
+  private static final int SOON_CUT_EVENTS = 50_000;
+  private static final List<Integer> FEWER_EVENTS = List.of(60, 400, 1_900);
+  private static final int FEWEST_KEYS = 4;
+  private static final int EVENTS_OF_A_KEY = 100;
   private static final int WIDENINGS = 24;
   private static final long CHECKPOINT_LEAD_MILLIS = 70_000;
   private static final List<Role> DOWNSTREAM = List.of(Role.JOIN, Role.SINK, Role.WINDOW);
@@ -83,6 +91,45 @@ public final class Shrinker {
             .orElseGet(() -> asItFailed(best, cells));
     List<Fault> plan = lab.ask(Question.of(Question.Kind.PLAN, best, null, Reach.ALL)).plan();
     best = withFaults(plan, best.faults().exclude());
+    if (!plan.isEmpty() && !outOfTime.getAsBoolean()) {
+      // Most mistakes need none, and every later trial is then cheaper too.
+      keepIfFails(best.withoutFaults());
+    }
+    if (best.faults().pinned().isEmpty()) {
+      drawFewer();
+    }
+    PipelineSpec own = best.pipeline();
+    if (best.faults().pinned().isEmpty()
+        && !outOfTime.getAsBoolean()
+        && !best.inOneSubtask().equals(best)
+        && keepIfFails(best.inOneSubtask())) {
+      // Starting its tasks is most of what a small trial costs.
+      Shrunk narrow = cutAll();
+      return keepIfFails(best.withPipeline(own)) ? cutAll() : narrow;
+    }
+    return cutAll();
+  }
+
+  /**
+   * Each trial of a case draws all of its workload's events anew. A mistake in logic mostly shows
+   * in a far smaller workload too, and then every later step is cheap.
+   */
+  private void drawFewer() {
+    WorkloadSpec own = best.workload();
+    if (own.cutDown() || own.scene() != null || best.logs() != null) {
+      return;
+    }
+    for (int events : FEWER_EVENTS) {
+      int keys = Math.min(own.keys(), Math.max(FEWEST_KEYS, events / EVENTS_OF_A_KEY));
+      if (events > own.events() / 2
+          || outOfTime.getAsBoolean()
+          || keepIfFails(best.withWorkload(own.resized(events, keys)))) {
+        return;
+      }
+    }
+  }
+
+  private Shrunk cutAll() {
     for (int round = 0; round < MAX_ROUNDS && !outOfTime.getAsBoolean(); round++) {
       Spec before = best;
       if (!guess()) {
@@ -114,6 +161,8 @@ public final class Shrinker {
 
   private boolean guess() {
     long size = current(false).events();
+    // Without a fault few failures are races, and a small trial is sooner cut than widened.
+    boolean mayRace = !best.faults().pinned().isEmpty() || size > SOON_CUT_EVENTS;
     for (Reach reach : Reach.values()) {
       if (size < WORTH_A_GUESS_EVENTS || reach == Reach.ALL || outOfTime.getAsBoolean()) {
         break;
@@ -121,7 +170,8 @@ public final class Shrinker {
       List<Long> events = picker(reach).events();
       if (!events.isEmpty()
           && events.size() <= size / 2
-          && (keepIfFails(withEvents(events)) || (reach == Reach.WINDOW && widen(events)))) {
+          && (keepIfFails(withEvents(events))
+              || (mayRace && reach == Reach.WINDOW && widen(events)))) {
         return true;
       }
     }

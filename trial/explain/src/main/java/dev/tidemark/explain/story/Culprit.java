@@ -2,6 +2,8 @@ package dev.tidemark.explain.story;
 
 import dev.tidemark.verdict.JobMap.Node;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -35,7 +37,10 @@ public record Culprit(List<Node> operators, String why) {
     return operators.isEmpty() ? other.get() : this;
   }
 
-  List<String> lines() {
+  /**
+   * @param classes the code of each operator that has any, by its id
+   */
+  List<String> lines(Map<Integer, String> classes) {
     if (operators.isEmpty()) {
       return List.of();
     }
@@ -44,8 +49,9 @@ public record Culprit(List<Node> operators, String why) {
     return Stream.concat(
             Stream.of("It begins in the operator " + names + ", which " + why + "."),
             operators.stream()
-                .filter(node -> node.clause() != null)
-                .map(node -> "  " + node.clause()))
+                .flatMap(node -> Stream.of(node.clause(), classes.get(node.id())))
+                .filter(Objects::nonNull)
+                .map(code -> "  " + code))
         .toList();
   }
 }

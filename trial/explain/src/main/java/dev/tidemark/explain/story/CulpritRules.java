@@ -6,10 +6,12 @@ import dev.tidemark.verdict.Finding;
 import dev.tidemark.verdict.Happening;
 import dev.tidemark.verdict.JobMap.Node;
 import dev.tidemark.verdict.Symptom;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
@@ -28,7 +30,6 @@ final class CulpritRules {
 
   private static final Pattern ROW = Pattern.compile("(?s)\\{.*}");
   private static final Pattern RANKS = Pattern.compile("^\\w*Rank\\(");
-  private static final Pattern GROUPS = Pattern.compile("^\\w*(Aggregate|WindowTableFunction)\\(");
 
   private final Observations observed;
   private final Finding finding;
@@ -126,10 +127,10 @@ final class CulpritRules {
         .or(
             () ->
                 switch (finding.kind()) {
-                  case WRONG_TOTAL, WRONG_JOIN -> ofValues();
-                  case LOST -> ofValues().or(() -> withWhatComputesFor(ofLoss()));
-                  case PHANTOM -> ofValues().or(this::ofChoice);
-                  case DUPLICATE -> ofSurplus().or(this::ofChoice);
+                  case WRONG_TOTAL, WRONG_JOIN, PHANTOM -> ofValues().or(this::ofTheOnlyOne);
+                  case LOST ->
+                      ofValues().or(() -> withWhatComputesFor(ofLoss())).or(this::ofTheOnlyOne);
+                  case DUPLICATE -> ofSurplus().or(this::ofTheOnlyOne);
                   default -> Culprit.UNKNOWN;
                 });
   }
@@ -141,10 +142,24 @@ final class CulpritRules {
         graph == null
             ? -1
             : graph.tapped().stream().map(Stage::name).toList().indexOf(finding.stage());
-    return among(
-        flows.nodes(),
-        node -> Objects.equals(node.stage(), stage),
-        "is the first that breaks its stage's rule");
+    List<Node> suspects = new ArrayList<>();
+    flows.nodes().stream()
+        .filter(node -> Objects.equals(node.stage(), stage))
+        .forEach(node -> addWithItsFeeders(node, suspects));
+    Culprit byValues = suspects.size() > 1 ? ofValues() : Culprit.UNKNOWN;
+    return !byValues.operators().isEmpty() && suspects.containsAll(byValues.operators())
+        ? byValues
+        : among(flows.nodes(), suspects::contains, "is the first that breaks its stage's rule");
+  }
+
+  /** The oracle does not see what an operator between two stages has done to a record. */
+  private void addWithItsFeeders(Node node, List<Node> suspects) {
+    if (node.stage() != null || changesRecords(node)) {
+      suspects.add(node);
+    }
+    flows.inputsOf(node).stream()
+        .filter(input -> input.stage() == null)
+        .forEach(input -> addWithItsFeeders(input, suspects));
   }
 
   private Culprit ofValues() {
@@ -274,10 +289,32 @@ final class CulpritRules {
         "emits a record twice");
   }
 
-  private Culprit ofChoice() {
-    String why = "decides which rows there are";
-    return among(way, node -> has(node, CHOOSES), why)
-        .or(() -> among(way, node -> has(node, GROUPS), why));
+  /** If the sinks write what they get, and all other operators hand it on, one is left. */
+  private Culprit ofTheOnlyOne() {
+    List<Node> changing = way.stream().filter(this::changesRecords).toList();
+    long written =
+        observed.history().rows().stream()
+            .filter(row -> row.output().equals(finding.output()))
+            .count();
+    boolean sinksAreFaithful =
+        sinks.size() == 1
+            && flows.taken(sinks.get(0)).size() == written
+            && Collections.disjoint(
+                Flows.valuesIn(flows.taken(sinks.get(0))), rightValuesThatAreMissing());
+    return changing.size() == 1 && sinksAreFaithful && !changing.get(0).from().isEmpty()
+        ? new Culprit(changing, "is the only one that changes or drops a record")
+        : Culprit.UNKNOWN;
+  }
+
+  private Set<String> rightValuesThatAreMissing() {
+    Set<String> right =
+        values(Finding::actual).isEmpty() ? new TreeSet<>() : values(Finding::expected);
+    right.removeAll(values(Finding::actual));
+    return right;
+  }
+
+  private boolean changesRecords(Node node) {
+    return node.from().isEmpty() ? computes(node) : !flows.emitted(node).equals(flows.taken(node));
   }
 
   private static boolean has(Node node, Pattern clause) {

@@ -3,6 +3,10 @@ package dev.tidemark.explain.story;
 import dev.tidemark.explain.evidence.Focus;
 import dev.tidemark.explain.evidence.KeyHistory;
 import dev.tidemark.explain.evidence.Lab;
+import dev.tidemark.explain.place.ContractSearch;
+import dev.tidemark.explain.place.Locator;
+import dev.tidemark.explain.place.Place;
+import dev.tidemark.explain.shrink.CaseFile;
 import dev.tidemark.explain.shrink.Shrinker;
 import dev.tidemark.explain.shrink.Shrunk;
 import dev.tidemark.logs.chain.ChainVerdicts;
@@ -19,10 +23,14 @@ import dev.tidemark.verdict.Section;
 import dev.tidemark.verdict.Verdict;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A shrunk trial, looked at closely, and the cause that it points to.
@@ -30,27 +38,109 @@ import java.util.stream.Collectors;
  * @param evidence what further experiments showed
  */
 public record Explanation(
-    Shrunk shrunk, KeyHistory history, Cause cause, List<String> evidence, Culprit culprit) {
+    Shrunk shrunk,
+    KeyHistory history,
+    Cause cause,
+    List<String> evidence,
+    Culprit culprit,
+    Place place) {
+
+  private static final String LOG = "The job's log near the failure";
+
+  /**
+   * The search for the line gets one of them, since it often finds nothing however long it takes.
+   */
+  private static final int PARTS_OF_THE_TIME = 20;
+
+  private static final Duration LEAST_SEARCH = Duration.ofSeconds(15);
 
   public Explanation {
     culprit = Marks.fitting(cause, culprit, shrunk.finding().kind(), history);
   }
 
-  /** Shrinks the spec's trial around one of its findings, and finds the cause in what is left. */
+  private Explanation(
+      Shrunk shrunk, KeyHistory history, Cause cause, List<String> evidence, Culprit culprit) {
+    this(shrunk, history, cause, evidence, culprit, Place.UNKNOWN);
+  }
+
+  /**
+   * Shrinks the spec's trial around one of its findings, and finds the cause in what is left. The
+   * last fifth of the time is kept for that.
+   */
   public static Explanation of(
       Lab lab, Spec whole, Finding finding, Duration patience, Consumer<Shrunk> onProgress) {
-    long startNanos = System.nanoTime();
+    BooleanSupplier outOfTime = after(patience);
     Shrunk shrunk =
         Shrinker.shrink(
-            lab,
-            whole,
-            finding,
-            () -> System.nanoTime() - startNanos > patience.toNanos(),
-            onProgress);
+            lab, whole, finding, after(patience.multipliedBy(4).dividedBy(5)), onProgress);
+    KeyHistory history = lab.examine(shrunk.spec(), Focus.of(shrunk.finding()));
+    Duration search = Collections.max(List.of(LEAST_SEARCH, patience.dividedBy(PARTS_OF_THE_TIME)));
+    return byRules(lab, whole, shrunk, history, outOfTime)
+        .located(lab, sooner(outOfTime, search))
+        .likened(lab, sooner(outOfTime, search.dividedBy(4)));
+  }
+
+  private static BooleanSupplier after(Duration time) {
+    long startNanos = System.nanoTime();
+    return () -> System.nanoTime() - startNanos > time.toNanos();
+  }
+
+  private static BooleanSupplier sooner(BooleanSupplier outOfTime, Duration time) {
+    BooleanSupplier own = after(time);
+    return () -> outOfTime.getAsBoolean() || own.getAsBoolean();
+  }
+
+  /** What an experiment on the code shows goes before what the records suggest. */
+  private Explanation located(Lab lab, BooleanSupplier outOfTime) {
+    boolean hasAPlace = shrunk.faults() == 0 || !culprit.operators().isEmpty();
+    if (!shrunk.minimal() || !hasAPlace || outOfTime.getAsBoolean()) {
+      return this;
+    }
+    Place found =
+        Locator.find(lab, shrunk.spec(), shrunk.finding(), culprit.operators(), outOfTime);
+    boolean byItsTask = shrunk.finding().kind() == FindingKind.BAD_WATERMARK;
+    return new Explanation(
+        shrunk,
+        history,
+        cause == Cause.UNKNOWN ? Cause.WRONG_LOGIC.onlyIf(found.isMended()) : cause,
+        evidence,
+        found.operators().isEmpty() || byItsTask
+            ? culprit
+            : new Culprit(found.operators(), found.why()),
+        found);
+  }
+
+  /** A mend of a job's SQL says in the same words what a mutant of the query would. */
+  private Explanation likened(Lab lab, BooleanSupplier outOfTime) {
+    boolean isTold =
+        place.isMended() && culprit.operators().stream().anyMatch(node -> node.clause() != null);
+    Finding finding = shrunk.finding();
+    if (!shrunk.minimal()
+        || shrunk.faults() > 0
+        || finding.output() == null
+        || isTold
+        || outOfTime.getAsBoolean()) {
+      return this;
+    }
+    return ContractSearch.run(lab, shrunk.spec(), finding, history, outOfTime)
+        .map(
+            words ->
+                new Explanation(
+                    shrunk,
+                    history,
+                    cause == Cause.UNKNOWN ? Cause.WRONG_LOGIC : cause,
+                    Stream.concat(Stream.of(words), evidence.stream()).toList(),
+                    culprit,
+                    place))
+        .orElse(this);
+  }
+
+  private static Explanation byRules(
+      Lab lab, Spec whole, Shrunk shrunk, KeyHistory history, BooleanSupplier outOfTime) {
     Spec spec = shrunk.spec();
-    KeyHistory history = lab.examine(spec, Focus.of(shrunk.finding()));
     Finding small = shrunk.finding();
-    Optional<String> restamped = Restamping.evidence(lab, spec, small.kind());
+    Optional<String> restamped =
+        outOfTime.getAsBoolean() ? Optional.empty() : Restamping.evidence(lab, spec, small.kind());
     if (restamped.isPresent()) {
       return new Explanation(
           shrunk, history, Cause.LOG_TIMESTAMP_USED, List.of(restamped.get()), Culprit.UNKNOWN);
@@ -63,9 +153,9 @@ public record Explanation(
     if (evident.isPresent()) {
       return new Explanation(shrunk, history, evident.get(), evidence, culprit);
     }
-    Optional<Cause> hazard = NeededHazard.of(lab, whole, spec, small.kind());
+    Optional<Cause> hazard = NeededHazard.of(lab, whole, spec, small.kind(), outOfTime);
     if (hazard.isPresent()) {
-      evidence.add(NeededHazard.evidence(hazard.get()));
+      evidence.add(NeededHazard.evidence(hazard.get(), history.verdict()));
       boolean shown = NeededHazard.isMishandled(hazard.get(), observed);
       return new Explanation(shrunk, history, hazard.get().onlyIf(shown), evidence, culprit);
     }
@@ -128,20 +218,56 @@ public record Explanation(
         saved.seed(),
         found.cause.toString(),
         found.conclusion(),
-        found.story(history, finding),
-        Excerpt.ofShrunk(found.history.timeline(), found.shrunk.finding()),
+        found.story(() -> history, finding),
+        Excerpt.ofShrunk(
+            found.needsNoFault() ? List.of() : found.history.timeline(), found.shrunk.finding()),
         found.history.wiring().isEmpty()
             ? null
             : new JobMap(
-                found.history.wiring(),
-                found.culprit.operators().stream().map(JobMap.Node::id).toList()));
+                found.history.wiring().stream().map(JobMap.Node::forPeople).toList(),
+                found.culprit.operators().stream().map(JobMap.Node::id).toList()),
+        found.place.ran().lines(),
+        found.history.events().size() < found.history.eventCount()
+            ? null
+            : CaseFile.withoutJars(found.shrunk, found.history, spec.faults().search()));
   }
 
   /**
-   * The story of the whole trial. A row with no key, as a query's, has no events and rows of its
-   * own there, so the smallest case tells which bear on it.
+   * The smallest case, and what the job logged in it. If that case has faults, or is not the
+   * smallest, the story of the trial follows.
    */
-  public List<Section> story(KeyHistory whole, Finding finding) {
+  public List<Section> story(Supplier<KeyHistory> trial, Finding finding) {
+    List<Section> parts = new ArrayList<>(ofTheCase());
+    if (parts.isEmpty() || !needsNoFault() || !shrunk.minimal()) {
+      KeyHistory whole = trial.get();
+      if (parts.isEmpty() && !whole.log().isEmpty()) {
+        parts.add(new Section(LOG, whole.log()));
+      }
+      parts.addAll(ofTheTrial(whole, finding));
+    }
+    return parts;
+  }
+
+  /** It is empty if the case is too large to show. */
+  private List<Section> ofTheCase() {
+    if (history.events().size() < history.eventCount()) {
+      return List.of();
+    }
+    Section table = CaseTable.of(history, shrunk.finding(), place.ran().state());
+    return history.log().isEmpty()
+        ? List.of(table)
+        : List.of(table, new Section(LOG + Account.OF_THE_CASE, history.log()));
+  }
+
+  public boolean needsNoFault() {
+    return history.all(Happening.Kind.FAULT).isEmpty();
+  }
+
+  /**
+   * A row with no key, as a query's, has no events and rows of its own in the whole trial, so the
+   * smallest case tells which bear on it.
+   */
+  private List<Section> ofTheTrial(KeyHistory whole, Finding finding) {
     return finding.key() != null || finding.output() == null || history.operators().isEmpty()
         ? Story.of(whole, finding)
         : Story.of(history, shrunk.finding()).stream()
@@ -157,7 +283,11 @@ public record Explanation(
             .collect(Collectors.joining(", then "));
     List<String> lines = new ArrayList<>();
     lines.add(cause.mistake());
-    lines.addAll(culprit.lines());
+    lines.addAll(culprit.lines(place.ran().classes()));
+    if (!place.suspects().isEmpty()) {
+      lines.add(place.isMended() ? "The line at fault:" : "The likeliest lines:");
+      place.suspects().forEach(suspect -> lines.add("  " + suspect.inWords() + "."));
+    }
     lines.add(
         "The smallest case has %,d %s, and needs %s."
             .formatted(

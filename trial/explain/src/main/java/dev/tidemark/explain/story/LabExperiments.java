@@ -45,17 +45,14 @@ final class LabExperiments implements Experiments {
 
   private Optional<KeyHistory> examineWithoutFaults() {
     Inspection answer =
-        lab.ask(Question.of(Question.Kind.DOSSIER, calm(spec), Focus.of(finding), Reach.ALL));
+        lab.ask(
+            Question.of(Question.Kind.DOSSIER, spec.withoutFaults(), Focus.of(finding), Reach.ALL));
     return Optional.ofNullable(answer.history());
-  }
-
-  static Spec calm(Spec spec) {
-    return spec.withFaults(spec.faults().only(List.of(), spec.faults().exclude()));
   }
 
   /** A small trial of the same seed, with events that were not picked for the failure. */
   static Spec fresh(Spec spec, int events, int keys) {
-    return calm(spec)
+    return spec.withoutFaults()
         .withWorkload(spec.workload().resized(events, Math.min(spec.workload().keys(), keys)));
   }
 

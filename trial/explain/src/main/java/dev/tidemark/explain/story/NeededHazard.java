@@ -7,9 +7,12 @@ import dev.tidemark.spec.FaultKind;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.verdict.FindingKind;
 import dev.tidemark.verdict.Happening;
+import dev.tidemark.verdict.Verdict;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -19,10 +22,23 @@ import java.util.stream.Stream;
 final class NeededHazard {
   private NeededHazard() {}
 
-  static Optional<Cause> of(Lab lab, Spec whole, Spec shrunk, FindingKind kind) {
+  static Optional<Cause> of(
+      Lab lab, Spec whole, Spec shrunk, FindingKind kind, BooleanSupplier outOfTime) {
+    Spec mildest = shrunk;
+    for (Cause cause : Cause.values()) {
+      mildest =
+          cause.hazard() == null || mildest.assume().has(cause.hazard())
+              ? mildest
+              : mildest.assuming(cause.hazard());
+    }
+    // Most failures need none, and one trial shows that.
+    if (outOfTime.getAsBoolean() || has(lab.run(mildest), kind)) {
+      return Optional.empty();
+    }
     List<Cause> needed =
         Stream.of(Cause.values())
             .filter(cause -> cause.hazard() != null)
+            .takeWhile(cause -> !outOfTime.getAsBoolean())
             .filter(cause -> goes(lab, shrunk, cause, kind) && goes(lab, whole, cause, kind))
             .toList();
     return needed.size() == 1 ? Optional.of(needed.get(0)) : Optional.empty();
@@ -54,10 +70,18 @@ final class NeededHazard {
         .anyMatch(step -> step.kind() == Happening.Kind.RESTORE);
   }
 
-  static String evidence(Cause cause) {
+  static String evidence(Cause cause, Verdict ofTheCase) {
+    String choice =
+        cause == Cause.DEFAULT_TIME_ZONE
+            ? "time-zone/"
+            : cause == Cause.DEFAULT_LOCALE ? "locale/" : null;
     return "Neither that case nor the whole trial fails so in a world where "
         + Objects.requireNonNull(cause.hazard()).trusted()
-        + ".";
+        + "."
+        + ofTheCase.coverage().stream()
+            .filter(cell -> choice != null && cell.startsWith(choice))
+            .map(cell -> " This seed's machine has " + cell.substring(cell.indexOf('/') + 1) + ".")
+            .collect(Collectors.joining());
   }
 
   private static boolean goes(Lab lab, Spec spec, Cause cause, FindingKind kind) {
@@ -66,7 +90,10 @@ final class NeededHazard {
       return false;
     }
     var verdict = lab.run(spec.assuming(hazard));
-    return verdict.ending().ranToEnd()
-        && verdict.findings().stream().noneMatch(finding -> finding.kind() == kind);
+    return verdict.ending().ranToEnd() && !has(verdict, kind);
+  }
+
+  private static boolean has(Verdict verdict, FindingKind kind) {
+    return verdict.findings().stream().anyMatch(finding -> finding.kind() == kind);
   }
 }

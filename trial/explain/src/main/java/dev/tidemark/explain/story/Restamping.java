@@ -16,7 +16,7 @@ final class Restamping {
 
   /** What the experiment showed, if that is the mistake. */
   static Optional<String> evidence(Lab lab, Spec spec, FindingKind kind) {
-    Spec calm = LabExperiments.calm(spec);
+    Spec calm = spec.withoutFaults();
     List<String> bySendTime =
         spec.contract().inputs().entrySet().stream()
             .filter(input -> input.getValue().timestamp() == Contract.Timestamp.SEND_TIME)

@@ -1,5 +1,6 @@
 package dev.tidemark.workload.mutants;
 
+import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.SceneEvents;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -21,6 +22,9 @@ public interface Mutants {
 
   /** What is wrong with each, and where. */
   List<String> names();
+
+  /** The contract as one mutant has it. That of a model's mutant is the contract itself. */
+  Contract contractOf(int mutant);
 
   /** The parts of the contract that decide values and have no mutants. */
   List<String> notMeasured();

@@ -105,7 +105,7 @@ public final class RuleMutants implements Mutants {
     return mutants.stream().map(Mutant::name).toList();
   }
 
-  /** The contract with one mutant's formulas. */
+  @Override
   public Contract contractOf(int mutant) {
     return mutants.get(mutant).contract;
   }

@@ -17,6 +17,7 @@ import org.apache.flink.streaming.api.windowing.assigners.TumblingEventTimeWindo
 import org.apache.flink.streaming.api.windowing.windows.TimeWindow;
 import org.apache.flink.util.Collector;
 import org.apache.flink.util.Preconditions;
+import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Sums each key's amounts by the minute, under a key class of its own. */
@@ -86,9 +87,27 @@ public final class KeysJob {
           rows.keyBy(row -> row.key).map(new Choosing(step.startsWith("first")));
       case "deep-copy", "shallow-when-large" -> rows.keyBy(row -> 0).map(new Counting(step));
       case "slf4j-1" -> rows.filter(row -> !LoggerFactory.getLogger("job").isTraceEnabled());
+      case "logs" -> rows.filter(KeysJob::logs);
       case "slf4j-2" -> rows.filter(row -> LoggerFactory.getLogger("job").atInfo() != null);
       default -> rows;
     };
+  }
+
+  /** It drops the row if a logger has called the job's code, or has said that it is on. */
+  private static boolean logs(Row row) {
+    Logger log = LoggerFactory.getLogger(KeysJob.class);
+    Spoiled argument = new Spoiled();
+    log.warn("{} has {}", row.key, argument);
+    return argument.calls == 0 && !log.isDebugEnabled() && !log.isWarnEnabled();
+  }
+
+  private static final class Spoiled {
+    int calls;
+
+    @Override
+    public String toString() {
+      return "call " + ++calls;
+    }
   }
 
   private static final class Selector implements KeySelector<Row, Key> {

@@ -1,6 +1,7 @@
 package dev.tidemark.flink.plan;
 
 import dev.tidemark.determinism.Sandbox;
+import dev.tidemark.determinism.hooks.ParsedSql;
 import dev.tidemark.flink.internals.SavedSteps;
 import dev.tidemark.spec.PipelineSpec;
 import java.lang.ref.WeakReference;
@@ -34,6 +35,7 @@ final class ScriptPlans {
     List<Object> givens =
         List.of(
             pipeline.files(),
+            ParsedSql.replacements(),
             pipeline.configuration(),
             pipeline.environment(),
             pipeline.parallelism(),

@@ -61,7 +61,8 @@ public final class Wiring {
             job.dataflow().stages().get(stage).name(),
             from,
             inputs.stream().anyMatch(Planner::isDealt),
-            tapped != null && tapped.node() == id ? tapped.stage() : null));
+            tapped != null && tapped.node() == id ? tapped.stage() : null,
+            FunctionNames.of(operator)));
     for (StreamEdge edge : operator.getChainedOutputs(job.userCode())) {
       add(
           job,

@@ -1,0 +1,69 @@
+package dev.tidemark.dist.flink;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.tidemark.explain.evidence.Inspector;
+import dev.tidemark.explain.story.Explanation;
+import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.SpecFile;
+import dev.tidemark.trial.Harness;
+import dev.tidemark.trial.Progress;
+import dev.tidemark.verdict.Section;
+import dev.tidemark.verdict.Verdict;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each right example is held to a contract that differs from it in one place. */
+class PlacesIT {
+  private static Explanation explained(String example, String file, String change) {
+    LoadedSpec loaded =
+        SpecFile.load(
+            Examples.file(example, file),
+            List.of("workload.events=500", "workload.keys=5", "workload.span=10m", change));
+    try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
+      Verdict failed = harness.run(2, new Progress());
+      Explanation found =
+          Explanation.of(
+              question -> Inspector.answer(harness, 2, question, new Progress()),
+              loaded.spec(),
+              failed.findings().get(0),
+              Duration.ofHours(1),
+              progress -> {});
+      assertThat(harness.run(2, new Progress())).as("after the experiments").isEqualTo(failed);
+      return found;
+    }
+  }
+
+  @Test
+  void aLineIsNamedByTheChangeThatMendsIt() {
+    Explanation found =
+        explained(
+            "flink-json",
+            "tidemark.yaml",
+            "contract.outputs.averages.fields.average=sum(price + quantity) / sum(quantity)");
+
+    assertThat(found.culprit().name()).isEqualTo("TumblingEventTimeWindows");
+    assertThat(found.place().suspects().get(0).inWords())
+        .matches("Turnover.java:\\d+, in Turnover.add: the job passes with \\+ in place of \\*");
+    List<Section> story = found.story(found::history, found.shrunk().finding());
+    assertThat(story).hasSize(1);
+    assertThat(String.join("\n", story.get(0).lines()))
+        .containsSubsequence("trades/", "state", "accumulator(", "emits", "expected", "written");
+  }
+
+  @Test
+  void aClauseIsNamedByTheChangeThatMendsIt() {
+    Explanation found =
+        explained(
+            "flink-sql",
+            "query.yaml",
+            "contract.outputs.tiers.query=WITH cards AS (SELECT MAX(cents) AS spent FROM payments GROUP BY card)"
+                + " SELECT spent / 100000 AS tier, COUNT(*) AS cards, SUM(spent) AS cents FROM cards GROUP BY tier");
+
+    assertThat(found.place().suspects().get(0).mend()).matches("with MAX in place of (card, )?SUM");
+    assertThat(found.culprit().operators())
+        .singleElement()
+        .satisfies(node -> assertThat(node.clause()).contains("groupBy=[card]"));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.tidemark.explain.place;
+
+import dev.tidemark.explain.place.Bench.Effect;
+import dev.tidemark.explain.trace.Trace;
+import dev.tidemark.explain.trace.Tweak;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.ToDoubleFunction;
+
+/** Tries small changes to the lines that a failing case ran, one at a time, the likeliest first. */
+final class CodeSearch {
+  /** One change, and what it did. */
+  record Tried(Trace.Line line, Tweak tweak, String words, Effect effect) {}
+
+  private record Candidate(Trace.Line line, Tweak tweak, String words, double cost) {}
+
+  private static final int MOST_TRIES = 400;
+
+  /**
+   * A second mend in another operator would leave the place open, so the search goes on a while.
+   */
+  private static final int TRIES_AFTER_A_MEND = 25;
+
+  /** A line on which so many changes have left the rows as they were waits for all others. */
+  private static final int IDLE_TRIES = 3;
+
+  /** So many steps of rarity weigh as much as the whole range of suspicion. */
+  private static final int WEIGHT_OF_SUSPICION = 3;
+
+  private CodeSearch() {}
+
+  static List<Tried> run(
+      Bench bench,
+      List<Trace.Line> lines,
+      ToDoubleFunction<Trace.Line> suspicion,
+      Hints hints,
+      BooleanSupplier outOfTime) {
+    List<Candidate> open = new ArrayList<>();
+    for (Trace.Line line : lines) {
+      double cost = -WEIGHT_OF_SUSPICION * suspicion.applyAsDouble(line);
+      line.sites().forEach(site -> addCandidates(line, site, cost, hints, open));
+    }
+    List<Tried> tried = new ArrayList<>();
+    Map<String, Integer> idle = new HashMap<>();
+    Comparator<Candidate> order =
+        Comparator.comparingDouble(
+            each ->
+                each.cost
+                    + Math.max(0, idle.getOrDefault(each.line.key(), 0)) / (double) IDLE_TRIES);
+    for (int left = MOST_TRIES; left > 0 && !open.isEmpty() && !outOfTime.getAsBoolean(); left--) {
+      Candidate next = open.stream().min(order).orElseThrow();
+      open.remove(next);
+      Effect effect = bench.effectOf(next.tweak);
+      tried.add(new Tried(next.line, next.tweak, next.words, effect));
+      idle.merge(next.line.key(), effect == Effect.NONE ? 1 : -MOST_TRIES, Integer::sum);
+      if (effect == Effect.MENDS) {
+        open.removeIf(each -> each.line.equals(next.line));
+        left = Math.min(left, TRIES_AFTER_A_MEND);
+      }
+    }
+    return tried;
+  }
+
+  private static void addCandidates(
+      Trace.Line line, Trace.Site site, double cost, Hints hints, List<Candidate> all) {
+    for (int way = 0; way < site.ways().size(); way++) {
+      Trace.Way other = site.ways().get(way);
+      all.add(
+          new Candidate(
+              line, Tweak.ofWay(site.key(), way + 1), other.words(), cost + other.rarity()));
+    }
+    Trace.Constant constant = site.constant();
+    if (constant == null) {
+      return;
+    }
+    for (Hints.Value value : hints.insteadOf(constant)) {
+      String quote = constant.type() == 'L' ? "\"" : "";
+      String words =
+          "with %s in place of %s"
+              .formatted(quote + value.text() + quote, quote + constant.value() + quote);
+      all.add(
+          new Candidate(
+              line, Tweak.ofConstant(site.key(), value.text()), words, cost + value.rarity()));
+    }
+  }
+}
