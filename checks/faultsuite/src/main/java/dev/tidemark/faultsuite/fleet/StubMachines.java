@@ -14,6 +14,11 @@ import dev.tidemark.protocol.stream.WebSockets;
 import dev.tidemark.worker.HeldTrials;
 import dev.tidemark.worker.LeaderLoops;
 import dev.tidemark.worker.runner.Subject;
+import dev.tidemark.protocol.stream.Notice;
+import dev.tidemark.protocol.stream.Wire;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
@@ -34,22 +39,57 @@ public final class StubMachines {
 
   private static final int PATIENCE_MILLIS = 30_000;
 
+  /**
+   * Real machines each bring cores for their handshakes. Stubs that all dial at once starve each
+   * other until their dials time out, and then dial again, so only a few may be dialling.
+   */
+  private static final int MOST_DIALS = 12;
+
   private StubMachines() {}
 
-  public static void main(String[] arguments) throws IOException {
+  public static void main(String[] arguments) throws IOException, InterruptedException {
     ClusterFile file = ClusterFile.read(Path.of(arguments[0]));
     var tls = WebSockets.tls(Tls.context(file.identity(), List.of(file.authority())), true);
     tls.setSessionCachingEnabled(false);
     WebSockets sockets = new WebSockets(tls);
     ThreadLoop loop = new ThreadLoop();
+    Semaphore unconnected = new Semaphore(Math.max(MOST_DIALS, file.coordinators().size()));
     for (int i = Integer.parseInt(arguments[1]); i < Integer.parseInt(arguments[2]); i++) {
+      unconnected.acquire(file.coordinators().size());
       start(
           i,
           new Streams(
-              file.coordinators(), true, sockets, loop, new SplittableRandom(), PATIENCE_MILLIS),
+              file.coordinators(), true, releasing(unconnected, sockets), loop, new SplittableRandom(), PATIENCE_MILLIS),
           loop);
     }
     System.in.transferTo(OutputStream.nullOutputStream());
+  }
+
+  /** For one stub. It gives a permit back when it first hears from each coordinator. */
+  private static Wire.Dialer releasing(Semaphore permits, Wire.Dialer sockets) {
+    Set<String> heard = ConcurrentHashMap.newKeySet();
+    return (url, listener) ->
+        sockets.dial(
+            url,
+            new Wire.Listener() {
+              @Override
+              public void noticed(Notice notice) {
+                if (heard.add(url)) {
+                  permits.release();
+                }
+                listener.noticed(notice);
+              }
+
+              @Override
+              public void answered(long id, Answer answer) {
+                listener.answered(id, answer);
+              }
+
+              @Override
+              public void ended(Wire.End end, String why) {
+                listener.ended(end, why);
+              }
+            });
   }
 
   private static void start(int number, Streams streams, EventLoop loop) {
