@@ -49,6 +49,7 @@ final class Fleet {
 
   private record Silence(WorkerInfo info, long sinceMillis) {}
 
+  private final Pulse pulse;
   private long musteredAtMillis;
   private int joined;
   private int slots;
@@ -64,6 +65,7 @@ final class Fleet {
    */
   Fleet(boolean hasPast, FleetSize usual, long nowMillis) {
     this.usual = usual;
+    pulse = new Pulse(nowMillis);
     usualAtMillis = nowMillis;
     musteredAtMillis = nowMillis + (hasPast ? MUSTER_MILLIS : 0);
   }
@@ -89,7 +91,13 @@ final class Fleet {
     agent.info = info;
     agent.distrusted = distrusted.contains(info.machine());
     agent.heardAtMillis = nowMillis;
+    agent.heardAtRound = pulse.rounds(agents.size(), nowMillis);
     return agent;
+  }
+
+  WorkerState hearHeartbeat(WorkerInfo info, long nowMillis) {
+    pulse.beat(agents.size());
+    return hear(info, nowMillis);
   }
 
   void follow(Trust stated) {
@@ -136,8 +144,9 @@ final class Fleet {
   }
 
   List<WorkerState> removeSilent(long nowMillis) {
+    double round = pulse.rounds(agents.size(), nowMillis);
     List<WorkerState> silent =
-        agents.values().stream().filter(a -> nowMillis - a.heardAtMillis > SILENCE_MILLIS).toList();
+        agents.values().stream().filter(a -> Pulse.isSilence(nowMillis - a.heardAtMillis, round - a.heardAtRound)).toList();
     for (WorkerState agent : silent) {
       forget(agent);
       lost.put(agent.id, new Silence(agent.info, agent.heardAtMillis));

@@ -149,7 +149,7 @@ public final class Scheduler {
 
   public synchronized Heartbeat.Reply heartbeat(Heartbeat heartbeat) {
     long nowMillis = clock.monotonicMillis();
-    WorkerState agent = fleet.hear(heartbeat.worker(), nowMillis);
+    WorkerState agent = fleet.hearHeartbeat(heartbeat.worker(), nowMillis);
     agent.runs(heartbeat.running());
     loads.heard(heartbeat.running());
     loopLimit.noteStalls(agent);

@@ -68,6 +68,9 @@ final class WorkerState {
   List<TrialId> resumed = List.of();
 
   long heardAtMillis;
+
+  /** By the fleet's {@link Pulse}. */
+  double heardAtRound;
   long results;
 
   /** An operator has said that its machine is sick. */
