@@ -1,5 +1,7 @@
 package dev.tidemark.consensus;
 
+import java.util.regex.Pattern;
+
 /**
  * A voter of the group.
  *
@@ -8,8 +10,10 @@ package dev.tidemark.consensus;
  * @param serviceAddress where its owner serves clients; the log only carries it
  */
 public record Member(String id, String address, String serviceAddress) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0,62}");
+
   public Member {
-    if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]{0,62}")) {
+    if (!NAME.matcher(id).matches()) {
       throw new RefusedException(
           "'" + id + "' is not a member name: use up to 63 letters, digits, '.', '-' and '_'");
     }

@@ -16,7 +16,7 @@ import java.util.function.LongSupplier;
  * count.
  */
 final class QuietStart {
-  private static final long TICK_MILLIS = 20;
+  private static final long TICK_MILLIS = 50;
   private static final long SAMPLE_MILLIS = 500;
   private static final long IDLE_MILLIS = 3_000;
   private static final long LONGEST_MILLIS = 15_000;

@@ -27,6 +27,12 @@ public final class Handshake {
   private static final String VERSION = "tidemark-log/1";
   private static final int TIMEOUT_MILLIS = 3_000;
 
+  /**
+   * A cold caller on busy cores can take seconds over its part. Hanging up would waste what both
+   * have computed, and it would only call again.
+   */
+  private static final int LISTENER_MILLIS = 10_000;
+
   private record Tls(SSLContext context, String unit) {}
 
   private final LogConfig config;
@@ -47,7 +53,7 @@ public final class Handshake {
 
   Connection asListener(Socket socket) throws IOException {
     Connection connection = new Connection(socket, secure(socket, false));
-    String wanted = new String(connection.receive(TIMEOUT_MILLIS), UTF_8);
+    String wanted = new String(connection.receive(LISTENER_MILLIS), UTF_8);
     String actual = greeting(config.self());
     if (!wanted.equals(actual)) {
       PeerRefusal refusal = new PeerRefusal("that address belongs to " + actual);
@@ -73,7 +79,7 @@ public final class Handshake {
     socket.setEnabledProtocols(new String[] {"TLSv1.3"});
     socket.setUseClientMode(caller);
     socket.setNeedClientAuth(true);
-    socket.setSoTimeout(TIMEOUT_MILLIS);
+    socket.setSoTimeout(caller ? TIMEOUT_MILLIS : LISTENER_MILLIS);
     socket.startHandshake();
     socket.setSoTimeout(0);
     String subject = socket.getSession().getPeerPrincipal().getName();

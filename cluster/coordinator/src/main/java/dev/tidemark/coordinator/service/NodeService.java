@@ -80,7 +80,7 @@ public final class NodeService {
   }
 
   public boolean canDirectClients() {
-    return log.status().hasCaughtUp() && log.leader().isPresent();
+    return log.leader().isPresent() && log.status().hasCaughtUp();
   }
 
   public boolean awaitsFounding() {

@@ -3,6 +3,8 @@ package dev.tidemark.coordinator.setup;
 import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.verdict.BadInputException;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -46,11 +48,21 @@ public final class LandmarkFiles {
 
   /** What a running node's file holds now, or held at the start if it cannot be read. */
   public static Supplier<Position> watch(Path file, CoordinatorConfig atStart) {
+    // Every probe asks, and parsing the file each time took 5% of a cold start's CPU.
+    record Parsed(String text, Position landmark) {}
+    AtomicReference<Parsed> last = new AtomicReference<>(new Parsed("", atStart.landmarkOrNone()));
     return () -> {
       try {
-        CoordinatorConfig now = CoordinatorConfig.read(file);
-        return (now.cluster().equals(atStart.cluster()) ? now : atStart).landmarkOrNone();
-      } catch (BadInputException e) {
+        String text = Files.readString(file);
+        Parsed known = last.get();
+        if (!known.text.equals(text)) {
+          CoordinatorConfig now = CoordinatorConfig.read(file);
+          boolean isOwn = now.cluster().equals(atStart.cluster());
+          known = new Parsed(text, (isOwn ? now : atStart).landmarkOrNone());
+          last.set(known);
+        }
+        return known.landmark;
+      } catch (BadInputException | IOException e) {
         return atStart.landmarkOrNone();
       }
     };
