@@ -145,6 +145,17 @@ final class Machines implements AutoCloseable {
         .orElse(leader);
   }
 
+  /** How often a leader has let go of a stub. None ever stops, so each time was a mistake. */
+  long silences() throws IOException {
+    long count = 0;
+    for (Node node : coordinators.values()) {
+      try (Stream<String> lines = Files.lines(folder.resolve(node.id()).resolve("log"))) {
+        count += lines.filter(line -> line.contains("has gone silent")).count();
+      }
+    }
+    return count;
+  }
+
   double stubCpuSeconds() {
     return stubs.stream().mapToDouble(Node::cpuSeconds).sum();
   }

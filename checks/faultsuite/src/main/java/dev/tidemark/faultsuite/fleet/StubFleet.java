@@ -86,6 +86,7 @@ public final class StubFleet implements Callable<Integer> {
     repeat(() -> keepBusy(jar));
     Thread.sleep(2 * SETTLE_MILLIS);
     load();
+    System.out.printf("live stubs were called silent %,d times%n", machines.silences());
     fail("kill", kills);
     fail("freeze", freezes);
     return 0;

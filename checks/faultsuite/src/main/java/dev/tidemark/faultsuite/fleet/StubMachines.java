@@ -8,25 +8,25 @@ import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.protocol.security.ClusterFile;
 import dev.tidemark.protocol.security.Tls;
 import dev.tidemark.protocol.stream.EventLoop;
+import dev.tidemark.protocol.stream.Notice;
 import dev.tidemark.protocol.stream.Streams;
 import dev.tidemark.protocol.stream.ThreadLoop;
 import dev.tidemark.protocol.stream.WebSockets;
+import dev.tidemark.protocol.stream.Wire;
 import dev.tidemark.worker.HeldTrials;
 import dev.tidemark.worker.LeaderLoops;
 import dev.tidemark.worker.runner.Subject;
-import dev.tidemark.protocol.stream.Notice;
-import dev.tidemark.protocol.stream.Wire;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 
 /**
  * One process of stub workers. Each has the product's own loops and streams, and its own full TLS
@@ -59,7 +59,12 @@ public final class StubMachines {
       start(
           i,
           new Streams(
-              file.coordinators(), true, releasing(unconnected, sockets), loop, new SplittableRandom(), PATIENCE_MILLIS),
+              file.coordinators(),
+              true,
+              releasing(unconnected, sockets),
+              loop,
+              new SplittableRandom(),
+              PATIENCE_MILLIS),
           loop);
     }
     System.in.transferTo(OutputStream.nullOutputStream());

@@ -146,7 +146,9 @@ final class Fleet {
   List<WorkerState> removeSilent(long nowMillis) {
     double round = pulse.rounds(agents.size(), nowMillis);
     List<WorkerState> silent =
-        agents.values().stream().filter(a -> Pulse.isSilence(nowMillis - a.heardAtMillis, round - a.heardAtRound)).toList();
+        agents.values().stream()
+            .filter(a -> Pulse.isSilence(nowMillis - a.heardAtMillis, round - a.heardAtRound))
+            .toList();
     for (WorkerState agent : silent) {
       forget(agent);
       lost.put(agent.id, new Silence(agent.info, agent.heardAtMillis));

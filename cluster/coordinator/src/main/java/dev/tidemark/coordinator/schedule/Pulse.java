@@ -4,9 +4,9 @@ package dev.tidemark.coordinator.schedule;
  * Tells a worker that has stopped from one whose calls wait in line with everyone else's.
  *
  * <p>A worker sends a heartbeat a second after the answer to its last. So when the leader or the
- * network falls three seconds behind, every worker misses four seconds. Handing all their trials out
- * again would only add to the load. So silence is also measured in <i>rounds</i>, in each of which
- * the fleet gets one heartbeat a worker through.
+ * network falls three seconds behind, every worker misses four seconds. Handing all their trials
+ * out again would only add to the load. So silence is also measured in <i>rounds</i>, in each of
+ * which the fleet gets one heartbeat a worker through.
  */
 final class Pulse {
   /** Half of the four seconds' worth, so that the loss of half the fleet is noticed as soon. */
@@ -43,6 +43,7 @@ final class Pulse {
   }
 
   static boolean isSilence(long millis, double rounds) {
-    return millis > Fleet.SILENCE_MILLIS && (rounds >= SILENT_ROUNDS || millis > LONGEST_SILENCE_MILLIS);
+    return millis > Fleet.SILENCE_MILLIS
+        && (rounds >= SILENT_ROUNDS || millis > LONGEST_SILENCE_MILLIS);
   }
 }

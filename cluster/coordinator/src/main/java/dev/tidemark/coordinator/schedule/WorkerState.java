@@ -71,6 +71,7 @@ final class WorkerState {
 
   /** By the fleet's {@link Pulse}. */
   double heardAtRound;
+
   long results;
 
   /** An operator has said that its machine is sick. */

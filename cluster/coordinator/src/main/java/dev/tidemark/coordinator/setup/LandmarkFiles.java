@@ -4,11 +4,11 @@ import dev.tidemark.consensus.gate.Position;
 import dev.tidemark.protocol.message.Member;
 import dev.tidemark.verdict.BadInputException;
 import java.io.IOException;
-import java.util.concurrent.atomic.AtomicReference;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
