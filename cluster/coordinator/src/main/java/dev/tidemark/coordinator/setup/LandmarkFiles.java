@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -54,7 +55,7 @@ public final class LandmarkFiles {
     return () -> {
       try {
         String text = Files.readString(file);
-        Parsed known = last.get();
+        Parsed known = Objects.requireNonNull(last.get());
         if (!known.text.equals(text)) {
           CoordinatorConfig now = CoordinatorConfig.read(file);
           boolean isOwn = now.cluster().equals(atStart.cluster());
