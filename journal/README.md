@@ -250,6 +250,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Drafts take what the connectors know](drafts-from-connectors.md)
 - [Life cycles of keys](life-cycles-of-keys.md)
 - [Growing a sample of real records](samples.md)
+- [Elements from their type](elements-from-their-type.md)
+- [Tables that a job reads](tables-that-a-job-reads.md)
 - [Sweeping the right jobs](sweeping-the-right-jobs.md)
 - [Faults that operators cause](faults-that-operators-cause.md)
 - [A commit is what a trial sees](a-commit-is-what-a-trial-sees.md)

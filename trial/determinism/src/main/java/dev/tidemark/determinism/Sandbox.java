@@ -114,8 +114,10 @@ public final class Sandbox implements AutoCloseable {
   }
 
   /** Gives each trial the jars of another build too, in a loader of their own. */
-  public void addPreviousRelease(List<Path> jars, ClassLoader parent, Surroundings its) {
+  public void addPreviousRelease(
+      List<Path> jars, ClassLoader parent, Surroundings its, boolean isOlder) {
     previous = new CommitCode(jars, parent, own.prefix());
+    previous.builtForAnOlderHost(isOlder);
     previous.askParentFirstFor(parentFirst);
     previous.hide(stamps);
     previous.ofUser(usersOwn);
@@ -129,6 +131,14 @@ public final class Sandbox implements AutoCloseable {
   public Sandbox askingParentFirstFor(List<String> prefixes) {
     parentFirst = prefixes;
     code.askParentFirstFor(prefixes);
+    return this;
+  }
+
+  /**
+   * Lets jars for an older release link where a return type has changed. Call it before all else.
+   */
+  public Sandbox builtForAnOlderHost(boolean older) {
+    code.builtForAnOlderHost(older);
     return this;
   }
 

@@ -14,6 +14,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import java.util.zip.ZipFile;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses the Flink that hosts a job. There is one host for each major version. Unless the spec
@@ -73,6 +74,23 @@ final class FlinkReleases {
           ? replaced(host, jarsIn(hosts.resolve(minor)))
           : host;
     }
+  }
+
+  /**
+   * Only then may calls be linked anew. A jar that does not link against the release which the spec
+   * names would not do so in production either.
+   */
+  static boolean isOlderThanItsHost(@Nullable String wanted, PipelineSpec pipeline) {
+    if (wanted == null
+        || pipeline.flinkJars() != null
+        || !wanted.matches("\\d\\.\\d{1,3}(\\.\\d+)?")) {
+      return false;
+    }
+    return minorOf(wanted) < minorOf(nearest(wanted));
+  }
+
+  private static int minorOf(String release) {
+    return Integer.parseInt(release.split("\\.", -1)[1]);
   }
 
   private List<Path> classPath(String release, boolean usesTables) throws IOException {

@@ -131,7 +131,9 @@ public final class Harness implements AutoCloseable {
         sandbox.addPreviousRelease(
             classPath(then, previous, engines),
             engines.platform(),
-            new Surroundings(then.environment(), JvmOptions.of(then).properties(), files(then)));
+            new Surroundings(then.environment(), JvmOptions.of(then).properties(), files(then)),
+            FlinkReleases.isOlderThanItsHost(
+                spec.pipeline().wholePrevious().flinkVersion(), spec.pipeline()));
       }
       List<String> description = new ArrayList<>();
       EngineProvider hosts =
@@ -195,6 +197,7 @@ public final class Harness implements AutoCloseable {
             pipeline.environment(),
             files(pipeline))
         .hiding(new HiddenStamps(pipeline.stamps()))
+        .builtForAnOlderHost(FlinkReleases.isOlderThanItsHost(pipeline.flinkVersion(), pipeline))
         .askingParentFirstFor(engines.parentFirst(pipeline));
   }
 

@@ -2,6 +2,7 @@ package dev.tidemark.sim;
 
 import static dev.tidemark.sim.spi.OutsideSystem.DISK;
 import static dev.tidemark.sim.spi.OutsideSystem.LOOKUPS;
+import static dev.tidemark.sim.spi.OutsideSystem.READ_TABLES;
 import static dev.tidemark.sim.spi.OutsideSystem.SCHEMAS;
 import static dev.tidemark.sim.spi.OutsideSystem.STORE;
 import static dev.tidemark.sim.spi.OutsideSystem.SUBJECTS;
@@ -61,6 +62,9 @@ final class SystemOutages {
 
   private int repeatsAtCheckpoints;
 
+  /** A sink that heeds the store's outage would undo what a lookup swallowed at the same time. */
+  private int readTablesAtCheckpoints;
+
   SystemOutages(World world) {
     this.world = world;
   }
@@ -85,6 +89,10 @@ final class SystemOutages {
     if (draws.chance(LOOKUPS_SHARE) && !world.spec.assume().has(Assumption.RELIABLE_LOOKUPS)) {
       due.put(LOOKUPS, Objects.requireNonNull(due.get(STORE)));
     }
+    if (!world.spec.assume().has(Assumption.RELIABLE_LOOKUPS)) {
+      due.put(READ_TABLES, Objects.requireNonNull(due.get(STORE)));
+      readTablesAtCheckpoints = world.checkpoints.completed() + 2;
+    }
     return millis;
   }
 
@@ -103,6 +111,9 @@ final class SystemOutages {
   }
 
   private @Nullable Outage takeDue(OutsideSystem system) {
+    if (system == READ_TABLES && world.checkpoints.completed() < readTablesAtCheckpoints) {
+      return null;
+    }
     Outage outage = due.remove(system);
     if (system != STORE) {
       return outage;

@@ -96,8 +96,8 @@ public enum Assumption {
       "Give the function a client that the gate can replace, and name `itself` in `pipeline.stubs`."),
   RELIABLE_LOOKUPS(
       "no lookup fails or times out",
-      "An asynchronous lookup may be slow, fail or time out.",
-      "Have `timeout()` retry or fail the job. It must not drop the record."),
+      "A lookup may be slow, fail or time out.",
+      "Have it, and its `timeout()`, retry or fail the job. It must not drop the record."),
 
   HEAP_STATE_BACKEND(
       "state is kept on the heap, where a value is not copied",

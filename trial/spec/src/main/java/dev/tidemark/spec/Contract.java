@@ -580,6 +580,8 @@ public record Contract(
       @Nullable RowSpelling spelling,
       @Nullable List<String> summed,
       @Nullable Writes writes) {
+    /** A stand-in gives a row this field if it is summed: 1, or -1 for a retraction. */
+    public static final String COPIES = "@copies";
 
     /** One that states neither an order nor a delay. */
     public Output(

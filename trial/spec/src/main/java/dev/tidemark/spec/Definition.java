@@ -116,7 +116,7 @@ final class Definition {
           optional(
               "tables",
               TEXTS,
-              "The `CREATE TABLE` statement of each output that a Flink sink writes over JDBC, or with `USING iceberg` to Iceberg. That sink then runs as it is."),
+              "The `CREATE TABLE` statement of each output that a Flink sink writes over JDBC, or with `USING iceberg` to Iceberg. That sink then runs as it is. Under any other name, the `CREATE TABLE` and `INSERT` of [a table that the job only reads](flink-jdbc.md#tables-that-the-job-reads)."),
           optional(
               "job",
               integer(1, 1_000),

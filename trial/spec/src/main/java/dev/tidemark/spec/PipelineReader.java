@@ -137,7 +137,12 @@ final class PipelineReader {
         .forEach(
             (output, table) -> {
               if (!outputs.contains(output)) {
-                throw table.error(Nearest.unknown("output", output, outputs));
+                if (PipelineSpec.fillsItsTable(table.text())) {
+                  return;
+                }
+                throw table.error(
+                    Nearest.unknown("output", output, outputs)
+                        + " (for a table that the job only reads, add an INSERT with its rows)");
               }
               if (Objects.requireNonNull(contract.outputs().get(output)).wire().format()
                   != Wire.Format.JSON) {

@@ -68,6 +68,11 @@ public record PipelineSpec(
     return new BuildStamps(keep == null ? Set.of() : Set.copyOf(keep));
   }
 
+  /** Whether an entry of {@link #tables} gives its table rows, as one that is no output must. */
+  public static boolean fillsItsTable(String statements) {
+    return statements.matches("(?is).*;.*\\bINSERT\\b.*");
+  }
+
   public boolean isScript() {
     return Script.among(files).isPresent();
   }

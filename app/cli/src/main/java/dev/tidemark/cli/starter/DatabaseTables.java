@@ -35,7 +35,9 @@ record DatabaseTables(List<String> outputs) {
       return draft;
     }
     Yaml yaml = new Yaml();
-    yaml.line(1, "tables:", "the sink runs on these; see docs/flink-jdbc.md");
+    if (job.tables.isEmpty()) {
+      yaml.line(1, "tables:", "the sink runs on these; see docs/flink-jdbc.md");
+    }
     for (String output : outputs) {
       yaml.line(
           2,

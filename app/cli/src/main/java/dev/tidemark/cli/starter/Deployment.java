@@ -4,10 +4,12 @@ import static dev.tidemark.cli.starter.Yaml.quoted;
 
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** How a job is submitted: what the command line says, and then what a cluster would supply. */
@@ -25,6 +27,12 @@ final class Deployment {
 
   /** Real records, by topic. */
   final Map<String, Path> samples = new LinkedHashMap<>();
+
+  /** The statements of the tables that the job only reads, by name. */
+  final Map<String, String> tables = new LinkedHashMap<>();
+
+  /** The replaced outputs that were seen to get updates. */
+  final Set<String> updatedOutputs = new HashSet<>();
 
   /** Those that the job insists on, and that nobody gave. */
   final Map<String, String> guessedOptions = new LinkedHashMap<>();
@@ -97,6 +105,8 @@ final class Deployment {
           CHECKPOINT_INTERVAL + ": 30s",
           "the job sets none: if your cluster does not, it loses its state");
     }
+    // It comes last, so that the tables of outputs can follow.
+    yaml.map(1, "tables", tables);
     return yaml.toString();
   }
 

@@ -45,6 +45,7 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
   private static final String STAMP = "(1\\d{12}[,}]|\"\\d{4}-\\d\\d-\\d\\d[T ]\\d\\d:)";
   private static final Pattern CHANGED =
       Pattern.compile("with a wrong '([^']+)'\\. If the job means to change it");
+  private static final Pattern UPDATED = Pattern.compile("The job updates the rows of '(\\S+)'");
   private static final Pattern NOT_ONE_ROW =
       Pattern.compile("was emitted twice in one firing|was not emitted when its window fired");
   private static final String THROWS =
@@ -150,7 +151,8 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
       Survey survey,
       Slot slot)
       throws IOException, InterruptedException {
-    StarterSpec spec = new StarterSpec(survey, form, ignored, !job.throwsOnResends);
+    StarterSpec spec =
+        new StarterSpec(survey, form, ignored, !job.throwsOnResends, job.updatedOutputs);
     String drafted = Tolerances.withoutNeedless(spec.write(job.pipeline()), job.folder);
     DatabaseTables tables = DatabaseTables.of(survey.job());
     try {
@@ -179,6 +181,12 @@ record Draft(String yaml, List<String> leftOut, String hazards, Optional<String>
           && !job.outlastsItsSamples
           && obstacle(verdicts).orElse("").contains(Assumption.HARMLESS_EXPIRY + ":")) {
         job.outlastsItsSamples = true;
+        return of(form, ignored, job, survey, slot);
+      }
+      Matcher updated = UPDATED.matcher(obstacle(verdicts).orElse(""));
+      if (form == StarterSpec.Form.COMPARE
+          && updated.find()
+          && job.updatedOutputs.add(updated.group(1))) {
         return of(form, ignored, job, survey, slot);
       }
       // Production may never send a record twice.

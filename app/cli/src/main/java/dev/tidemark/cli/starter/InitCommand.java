@@ -9,6 +9,7 @@ import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.report.text.Style;
 import dev.tidemark.spec.Assume;
 import dev.tidemark.spec.LoadedSpec;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.SpecFile;
 import dev.tidemark.spec.sql.AgreedTables;
@@ -93,7 +94,7 @@ public final class InitCommand implements Callable<Integer> {
   @Option(
       names = "--schema",
       paramLabel = "TOPIC=FILE",
-      description = "An input's Avro schema, if only the registry has it. Repeatable.")
+      description = "An input's Avro schema, if the job does not hold it. Repeatable.")
   Map<String, Path> schemas = new LinkedHashMap<>();
 
   @Option(
@@ -102,6 +103,13 @@ public final class InitCommand implements Callable<Integer> {
       description =
           "A few hundred real records of an input, as kcat -J prints them or one JSON value a line. The draft then guesses no field. Repeatable.")
   Map<String, Path> samples = new LinkedHashMap<>();
+
+  @Option(
+      names = "--table",
+      paramLabel = "NAME=FILE",
+      description =
+          "A table that the job reads over JDBC: a file with its CREATE TABLE, and an INSERT with some rows. Repeatable.")
+  Map<String, Path> tables = new LinkedHashMap<>();
 
   @Option(names = "--out", paramLabel = "FILE", description = "Default: ${DEFAULT-VALUE}.")
   Path out = Path.of("tidemark.yaml");
@@ -157,6 +165,7 @@ public final class InitCommand implements Callable<Integer> {
     schemas.forEach(
         (topic, file) -> job.schemas.put(topic, SpecFile.text(readable("--schema: ", file))));
     samples.forEach((topic, file) -> job.samples.put(topic, readable("--sample: ", file)));
+    tables.forEach((name, file) -> job.tables.put(name, statementsIn(file)));
     for (String word : words.subList(0, named)) {
       if (word.matches("(?i).*\\.sql")) {
         job.script = Path.of(word);
@@ -255,6 +264,16 @@ public final class InitCommand implements Callable<Integer> {
 
   private static Path schema() {
     return Installation.home().resolve("docs/tidemark.schema.json");
+  }
+
+  private static String statementsIn(Path file) {
+    String statements = SpecFile.text(readable("--table: ", file)).strip();
+    if (!PipelineSpec.fillsItsTable(statements)) {
+      throw new BadInputException(
+          "--table: %s has no INSERT after its CREATE TABLE. Give it some rows. For a table that the job writes, the draft has a blank."
+              .formatted(file));
+    }
+    return statements;
   }
 
   private static Path readable(String option, Path file) {

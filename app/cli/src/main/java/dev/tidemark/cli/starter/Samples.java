@@ -106,7 +106,8 @@ final class Samples {
           new JobSketch.Sample(
               place,
               Arrays.copyOf(bytes, scenario.encoder().encode(event, bytes)),
-              topic.schema()));
+              topic.schema(),
+              topic.end().registry()));
     }
   }
 

@@ -7,6 +7,7 @@ import dev.tidemark.sim.spi.JobSketch;
 import dev.tidemark.sim.spi.JobSketch.Rows;
 import dev.tidemark.sim.spi.JobSketch.Trait;
 import dev.tidemark.spec.Cell;
+import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.DraftMark;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ final class StarterSpec {
   private final boolean compare;
   private final boolean resends;
 
+  /** The replaced outputs that were seen to get updates. */
+  private final Set<String> updated;
+
   /** The fields of each output that trials have shown to vary, or to be no copies. */
   private final Map<String, Map<String, String>> ignored;
 
@@ -58,7 +62,13 @@ final class StarterSpec {
   /**
    * @param resends whether a comparison sends records twice to a job that may deduplicate them
    */
-  StarterSpec(Survey survey, Form form, Map<String, Map<String, String>> ignored, boolean resends) {
+  StarterSpec(
+      Survey survey,
+      Form form,
+      Map<String, Map<String, String>> ignored,
+      boolean resends,
+      Set<String> updated) {
+    this.updated = updated;
     this.resends = resends && form == Form.COMPARE;
     this.ignored = ignored;
     job = survey.job();
@@ -272,7 +282,12 @@ final class StarterSpec {
           .anyMatch(type -> type.matches("(?i)double|float"))) {
         yaml.weaken(3, "tolerance: 1e-6", "a floating-point sum depends on the order");
       }
-      if (output.end().changelog() == null) {
+      if (updated.contains(topic.name())) {
+        yaml.confirm(
+            3,
+            "summed: " + quoted(Contract.Output.COPIES),
+            "a retraction takes its row back. If the rows have a key, say upsert and `key` instead");
+      } else if (output.end().changelog() == null) {
         yaml.line(3, "# key: [FIELD]", "for an upsert");
       }
     } else if (holdsResults) {

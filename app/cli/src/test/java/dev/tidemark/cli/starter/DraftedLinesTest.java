@@ -53,7 +53,7 @@ class DraftedLinesTest {
             List.of(),
             Map.of());
     Survey survey = new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())));
-    return new StarterSpec(survey, form, Map.of(), true).write("");
+    return new StarterSpec(survey, form, Map.of(), true, Set.of()).write("");
   }
 
   @ParameterizedTest

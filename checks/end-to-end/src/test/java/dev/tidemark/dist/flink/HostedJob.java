@@ -117,7 +117,7 @@ public final class HostedJob {
     return jar;
   }
 
-  private static Path origin(Class<?> type) throws Exception {
+  static Path origin(Class<?> type) throws Exception {
     return Path.of(type.getProtectionDomain().getCodeSource().getLocation().toURI());
   }
 

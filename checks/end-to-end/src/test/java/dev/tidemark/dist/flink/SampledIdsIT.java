@@ -47,7 +47,7 @@ class SampledIdsIT {
                         .formatted(
                             key.formatted(n % 40, 1 + 97 * 9_973 * (n % 40)),
                             1_767_600_000_000L + 700L * n,
-                            5_000_000_000L + 13 * n,
+                            5_000_000_000L + 13L * n,
                             n % 5))
             .toList());
   }

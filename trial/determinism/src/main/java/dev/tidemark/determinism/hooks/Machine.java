@@ -6,6 +6,7 @@ import dev.tidemark.determinism.runtime.Dice;
 import dev.tidemark.determinism.runtime.Gate;
 import dev.tidemark.determinism.runtime.SuppliedFiles;
 import dev.tidemark.determinism.runtime.World;
+import java.io.Console;
 import java.io.InputStream;
 import java.lang.management.RuntimeMXBean;
 import java.net.InetAddress;
@@ -15,6 +16,7 @@ import java.nio.file.FileSystems;
 import java.nio.file.Path;
 import java.util.random.RandomGenerator;
 import java.util.random.RandomGeneratorFactory;
+import org.jspecify.annotations.Nullable;
 
 /** The one machine on which every trial seems to run. Its ids change at each restart. */
 public final class Machine {
@@ -25,6 +27,11 @@ public final class Machine {
 
   public static int availableProcessors(Runtime runtime) {
     return Control.isControlled() ? PROCESSORS : runtime.availableProcessors();
+  }
+
+  /** A cluster's process has none. Scala's library asks as it starts. */
+  public static @Nullable Console console() {
+    return Control.isControlled() ? null : System.console();
   }
 
   public static long maxMemory(Runtime runtime) {

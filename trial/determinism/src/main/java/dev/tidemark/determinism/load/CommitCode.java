@@ -23,6 +23,7 @@ public final class CommitCode implements AutoCloseable {
   private final ClassLoader parent;
   private final String ownPrefix;
   private List<String> parentFirst = EVERY_NAME;
+  private boolean isOlder;
   private @Nullable CommitLayer layer;
   private @Nullable ClassEditor editor;
 
@@ -51,6 +52,11 @@ public final class CommitCode implements AutoCloseable {
   /** For any other name, a class in the jars goes before the parent's. */
   public void askParentFirstFor(List<String> prefixes) {
     parentFirst = prefixes;
+  }
+
+  /** Says whether the jars were built for an older release than the parent has. */
+  public void builtForAnOlderHost(boolean older) {
+    isOlder = older;
   }
 
   public void hide(Stamps stamps) {
@@ -102,12 +108,13 @@ public final class CommitCode implements AutoCloseable {
       if (kept != taken
           && kept.getParent() == parent
           && kept.parentFirst.equals(parentFirst)
+          && (kept.returnTypes != null) == isOlder
           && kept.ownPrefix.equals(LibraryLayer.amongLibraries(ownPrefix))
           && kept.suits(classPath)) {
         return kept;
       }
     }
-    return new LibraryLayer(parent, parentFirst, LibraryLayer.amongLibraries(ownPrefix));
+    return new LibraryLayer(parent, parentFirst, isOlder, LibraryLayer.amongLibraries(ownPrefix));
   }
 
   private void release() {

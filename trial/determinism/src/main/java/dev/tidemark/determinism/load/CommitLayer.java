@@ -32,6 +32,7 @@ final class CommitLayer extends Layer {
     super(
         libraries.getParent(),
         libraries.parentFirst,
+        libraries.returnTypes != null,
         name -> KnownLibraries.isJobsOwn(name, ownPrefix));
     this.classPath = classPath;
     this.libraries = libraries;

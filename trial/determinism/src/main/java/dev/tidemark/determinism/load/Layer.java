@@ -4,6 +4,7 @@ import dev.tidemark.determinism.hooks.Statics;
 import dev.tidemark.determinism.rewrite.EngineLibraries;
 import dev.tidemark.determinism.rewrite.Plans;
 import dev.tidemark.determinism.rewrite.PostgresDriverVisitor;
+import dev.tidemark.determinism.rewrite.ReturnTypes;
 import dev.tidemark.determinism.rewrite.Rewriter;
 import dev.tidemark.determinism.runtime.Control;
 import dev.tidemark.determinism.runtime.PipelineLoader;
@@ -40,13 +41,17 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
   /** The prefixes of the names for which the parent's class goes before the pipeline's own. */
   final List<String> parentFirst;
 
+  /** Null unless the code was built for an older release than the parent has. */
+  final @Nullable ReturnTypes returnTypes;
+
   private final Plans plans;
   private final Map<String, byte[]> companions = new HashMap<>();
   private final Guards guards;
   private byte @Nullable [] defining;
 
-  Layer(ClassLoader parent, List<String> parentFirst, Predicate<String> isOwn) {
+  Layer(ClassLoader parent, List<String> parentFirst, boolean isOlder, Predicate<String> isOwn) {
     super(parent);
+    returnTypes = isOlder ? new ReturnTypes(parent) : null;
     plans = new Plans(this::resettableClassFile, isOwn);
     guards = new Guards(this, plans);
     this.parentFirst = parentFirst;
@@ -135,7 +140,8 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
         Hooks.rewriting(
             name,
             () ->
-                Rewriter.pipeline(PostgresDriverVisitor.rewrite(name, codeOf(name, item)), plans));
+                Rewriter.pipeline(
+                    PostgresDriverVisitor.rewrite(name, linked(codeOf(name, item))), plans));
     if (result.companion().length > 0) {
       companions.put(name + Statics.COMPANION_SUFFIX, result.companion());
     }
@@ -144,6 +150,10 @@ abstract class Layer extends ClassLoader implements PipelineLoader {
     }
     beforeDefining(name, item);
     return define(name, LibraryCounters.unlessTheyCanWait(this, name, result.classFile()));
+  }
+
+  private byte[] linked(byte[] classFile) {
+    return returnTypes == null ? classFile : returnTypes.relinked(classFile);
   }
 
   private Class<?> define(String name, byte[] classFile) {

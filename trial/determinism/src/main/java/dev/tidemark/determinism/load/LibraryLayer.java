@@ -46,10 +46,12 @@ final class LibraryLayer extends Layer {
   private @Nullable CommitLayer commit;
   private boolean tied;
 
-  LibraryLayer(ClassLoader parent, List<String> parentFirst, Optional<String> ownPrefix) {
+  LibraryLayer(
+      ClassLoader parent, List<String> parentFirst, boolean isOlder, Optional<String> ownPrefix) {
     super(
         parent,
         parentFirst,
+        isOlder,
         name -> ownPrefix.filter(prefix -> KnownLibraries.isJobsOwn(name, prefix)).isPresent());
     this.ownPrefix = ownPrefix;
   }

@@ -203,7 +203,8 @@ final class Redirects {
     replace(JVM, "version", machine);
     replace("java/nio/file/Path", "toAbsolutePath toUri", machine);
     replace("java/lang/StackWalker", "walk forEach", HOOKS + "Stacks");
-    put(SYSTEM, "console inheritedChannel", new Ask(Action.READ_CONSOLE));
+    replace(SYSTEM, "console", HOOKS + "Machine");
+    put(SYSTEM, "inheritedChannel", new Ask(Action.READ_CONSOLE));
   }
 
   private void inspection() {

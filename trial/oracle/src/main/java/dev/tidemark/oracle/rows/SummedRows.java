@@ -1,6 +1,7 @@
 package dev.tidemark.oracle.rows;
 
 import dev.tidemark.oracle.ledger.Batch;
+import dev.tidemark.spec.Contract;
 import dev.tidemark.taps.Rows;
 import java.math.BigDecimal;
 import java.util.Collection;
@@ -67,7 +68,11 @@ final class SummedRows {
         : sum;
   }
 
+  /** A row that was taken back as often as it was written is gone. */
   Collection<Sum> all() {
-    return sums.values();
+    Long none = 0L;
+    return sums.values().stream()
+        .filter(sum -> !none.equals(sum.fields.get(Contract.Output.COPIES)))
+        .toList();
   }
 }

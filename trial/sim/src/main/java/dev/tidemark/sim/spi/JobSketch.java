@@ -2,6 +2,7 @@ package dev.tidemark.sim.spi;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +31,10 @@ public record JobSketch(
   public JobSketch withSchemas(Map<String, String> byTopic) {
     List<Input> known =
         inputs.stream()
-            .map(each -> each.withSchema(byTopic.get(String.valueOf(each.end.topic))))
+            .map(
+                each ->
+                    each.withSchema(
+                        byTopic.get(Objects.requireNonNullElse(each.end.topic, each.end.operator))))
             .toList();
     return new JobSketch(
         known,
@@ -72,9 +76,10 @@ public record JobSketch(
    * A record to try on the input with this place.
    *
    * @param schema what a registry would say that it was written with
+   * @param framed whether it begins with that schema's id, as in Confluent's frame
    */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Sample(int input, byte[] value, @Nullable String schema) {}
+  public record Sample(int input, byte[] value, @Nullable String schema, boolean framed) {}
 
   /**
    * What a job's deserializer and its functions without state make of one record.

@@ -11,5 +11,7 @@ public enum OutsideSystem {
   /** Where a sink of the job's own writes its files. */
   DISK,
   /** What asynchronous lookups ask. */
-  LOOKUPS
+  LOOKUPS,
+  /** A database, as far as the job only reads it. */
+  READ_TABLES
 }

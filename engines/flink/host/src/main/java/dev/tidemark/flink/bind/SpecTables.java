@@ -1,5 +1,6 @@
 package dev.tidemark.flink.bind;
 
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,7 +14,17 @@ public final class SpecTables {
   private SpecTables() {}
 
   public static Map<String, String> inDatabase(Spec spec) {
-    return where(spec, false);
+    Map<String, String> tables = where(spec, false);
+    tables.keySet().removeAll(onlyRead(spec).keySet());
+    return tables;
+  }
+
+  /** The tables of a database that stand for no output, and whose rows the spec gives. */
+  public static Map<String, String> onlyRead(Spec spec) {
+    Map<String, String> tables = where(spec, false);
+    tables.keySet().removeAll(spec.contract().outputs().keySet());
+    tables.values().removeIf(sql -> !PipelineSpec.fillsItsTable(sql));
+    return tables;
   }
 
   public static Map<String, String> inIceberg(Spec spec) {

@@ -1,8 +1,5 @@
 package dev.tidemark.flink.bind;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import dev.tidemark.sim.spi.EngineFailure;
 import org.apache.flink.api.common.serialization.DeserializationSchema;
 import org.apache.flink.api.common.serialization.DeserializationSchema.InitializationContext;
 import org.apache.flink.api.common.serialization.SerializationSchema;
@@ -24,9 +21,8 @@ public final class TableRowFormat implements SerializationSchema<Object> {
   private static final long serialVersionUID = 1;
 
   private final JsonRowDataSerializationSchema json;
-  private final boolean showsChanges;
 
-  private TableRowFormat(RowType row, boolean showsChanges) {
+  private TableRowFormat(RowType row) {
     json =
         new JsonRowDataSerializationSchema(
             row,
@@ -35,7 +31,6 @@ public final class TableRowFormat implements SerializationSchema<Object> {
             "null",
             true,
             false);
-    this.showsChanges = showsChanges;
   }
 
   @SuppressWarnings("unchecked")
@@ -50,11 +45,8 @@ public final class TableRowFormat implements SerializationSchema<Object> {
     return (DeserializationSchema<Object>) json;
   }
 
-  /**
-   * @param showsChanges whether an update or a delete may be written as a row that names its kind
-   */
-  public static SerializationSchema<Object> writer(TypeInformation<?> rows, boolean showsChanges) {
-    return new TableRowFormat(((InternalTypeInfo<?>) rows).toRowType(), showsChanges);
+  public static SerializationSchema<Object> writer(TypeInformation<?> rows) {
+    return new TableRowFormat(((InternalTypeInfo<?>) rows).toRowType());
   }
 
   @Override
@@ -64,16 +56,10 @@ public final class TableRowFormat implements SerializationSchema<Object> {
 
   @Override
   public byte[] serialize(Object element) {
-    RowData row = (RowData) element;
-    if (row.getRowKind() == RowKind.INSERT) {
-      return json.serialize(row);
-    }
-    if (!showsChanges) {
-      throw new EngineFailure(
-          "The job updates a table whose connector is replaced, so its changes can only be compared between runs. Use 'upsert-kafka', or run its SQL as pipeline.sql.");
-    }
-    return "{\"%s\":%s}"
-        .formatted(row.getRowKind(), new String(json.serialize(row), UTF_8))
-        .getBytes(UTF_8);
+    return json.serialize((RowData) element);
+  }
+
+  public static RowKind kindOf(Object element) {
+    return ((RowData) element).getRowKind();
   }
 }

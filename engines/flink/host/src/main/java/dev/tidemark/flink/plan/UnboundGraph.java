@@ -15,7 +15,8 @@ import org.apache.flink.api.dag.Transformation;
 import org.apache.flink.streaming.api.functions.sink.v2.DiscardingSink;
 import org.apache.flink.streaming.api.graph.StreamGraph;
 import org.apache.flink.streaming.api.graph.StreamNode;
-import org.apache.flink.streaming.api.operators.StreamSink;
+import org.apache.flink.streaming.api.operators.AbstractUdfStreamOperator;
+import org.apache.flink.streaming.api.transformations.LegacySinkTransformation;
 import org.apache.flink.streaming.runtime.operators.sink.SinkWriterOperatorFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +59,9 @@ public final class UnboundGraph {
     if (node.getOperatorFactory() instanceof SinkWriterOperatorFactory<?, ?> writer) {
       return sinks.get(writer.getSink());
     }
-    return Operators.operator(node) instanceof StreamSink<?> function
+    // The Table API has an operator of its own around a sink's function.
+    return steps.get(node.getId()) instanceof LegacySinkTransformation<?>
+            && Operators.operator(node) instanceof AbstractUdfStreamOperator<?, ?> function
         ? function.getUserFunction()
         : null;
   }

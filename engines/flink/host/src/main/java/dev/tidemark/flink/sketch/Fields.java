@@ -1,5 +1,6 @@
 package dev.tidemark.flink.sketch;
 
+import dev.tidemark.flink.bind.TypeParts;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -18,6 +19,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.apache.commons.lang3.reflect.TypeUtils;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
+import org.apache.flink.api.java.typeutils.MapTypeInfo;
 import org.apache.flink.api.java.typeutils.TupleTypeInfoBase;
 
 /** The fields that JSON would have for a type, named as a spec names them. */
@@ -49,6 +51,16 @@ final class Fields {
   private void add(String name, TypeInformation<?> type) {
     if (type.getClass().getSimpleName().equals("InternalTypeInfo")) {
       Columns.addTo(types, type);
+    } else if (TypeParts.optionalOf(type).isPresent()) {
+      add(name, TypeParts.optionalOf(type).get());
+    } else if (TypeParts.itemsOf(type).isPresent() && !name.isEmpty()) {
+      for (int index = 0; index < ITEMS; index++) {
+        add(name + "[" + index + "]", TypeParts.itemsOf(type).get());
+      }
+    } else if (type instanceof MapTypeInfo<?, ?> map) {
+      if (map.getKeyTypeInfo().getTypeClass() == String.class) {
+        add(inside(name, "a"), map.getValueTypeInfo());
+      }
     } else if (type instanceof TupleTypeInfoBase<?> tuple) {
       for (int field = 0; field < tuple.getArity(); field++) {
         add(inside(name, tuple.getFieldNames()[field]), tuple.getTypeAt(field));

@@ -1,15 +1,18 @@
 package dev.tidemark.flink.jdbc;
 
+import dev.tidemark.determinism.runtime.ClientFiles;
 import dev.tidemark.flink.bind.Binding;
 import dev.tidemark.flink.bind.BindingProvider;
 import dev.tidemark.flink.bind.BoundSource;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.SpecTables;
+import dev.tidemark.flink.jdbc.mysql.MainsConnection;
 import dev.tidemark.flink.jdbc.mysql.Mysql;
 import dev.tidemark.flink.jdbc.mysql.Session;
 import dev.tidemark.flink.jdbc.postgres.Postgres;
 import dev.tidemark.flink.jdbc.tables.DriverRules;
+import dev.tidemark.flink.jdbc.tables.MainsTables;
 import dev.tidemark.flink.jdbc.tables.TableStore;
 import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.Hazards;
@@ -19,6 +22,8 @@ import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Formulas;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.sql.Lookup;
+import dev.tidemark.verdict.GapKind;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -65,13 +70,14 @@ public final class JdbcBinding implements Binding, Postgres.Source {
     this.seed = seed;
     tables = SpecTables.inDatabase(spec);
     store = new TableStore(tables, spec.contract().outputs());
-    store.lookups =
-        Lookup.among(spec.pipeline().files()).stream()
-            .filter(Lookup::isInPostgres)
-            .map(Lookup::inPostgres)
-            .toList();
+    SpecTables.onlyRead(spec)
+        .forEach((name, sql) -> store.lookups.put("pipeline.tables." + name, sql));
+    Lookup.among(spec.pipeline().files()).stream()
+        .filter(Lookup::isInPostgres)
+        .forEach(each -> store.lookups.put("pipeline.lookups." + each.name(), each.inPostgres()));
     store.mayDeleteFrom = this::mayDeleteFrom;
     flushesEachRecord = FlushTimers.flushEachRecord(seed);
+    MainsTables.offer(store);
   }
 
   /** For MySQL's driver: a connection of the running task. */
@@ -79,6 +85,13 @@ public final class JdbcBinding implements Binding, Postgres.Source {
     RunningTask task = RunningTask.current();
     Mysql database = task.binding(JdbcBinding.class).mysql();
     return new Session(task, database, DriverRules.settingsOf(url, settings));
+  }
+
+  /** The same, or one of the main method. */
+  public static Connection connectPlainly(String url, Properties settings) throws SQLException {
+    return ClientFiles.mounted() == null
+        ? connect(url, settings).connection()
+        : MainsConnection.open(DriverRules.settingsOf(url, settings));
   }
 
   private Mysql mysql() {
@@ -104,7 +117,7 @@ public final class JdbcBinding implements Binding, Postgres.Source {
   private void requireOneDatabase(@Nullable Object other) {
     if (tables.isEmpty() && store.lookups.isEmpty()) {
       throw new EngineFailure(
-          "The job connects to a database. Give each output that it writes there a table under pipeline.tables.");
+          "The job connects to a database. Under pipeline.tables, give each output that it writes there its CREATE TABLE, and each table that it reads its CREATE TABLE and an INSERT with its rows.");
     }
     if (other != null) {
       throw new EngineFailure(
@@ -156,6 +169,15 @@ public final class JdbcBinding implements Binding, Postgres.Source {
   @Override
   public void report(Hazards hazards) {
     DriverRules.RULES.report("A connection to the database", store.settings, hazards);
+    for (String table : SpecTables.onlyRead(spec).keySet()) {
+      hazards.untested(
+          GapKind.FIXED_LOOKUP.of(
+              "changes of " + table + ", and stale lookups",
+              "its rows stay as the spec gives them"));
+    }
+    if (!store.lookups.isEmpty()) {
+      hazards.exercised(Assumption.RELIABLE_LOOKUPS, "The job reads tables of a database.");
+    }
     for (String sink : sinks) {
       hazards.exercised(
           Assumption.FENCED_STORE, "Sink \"%s\" writes to a database.".formatted(sink));

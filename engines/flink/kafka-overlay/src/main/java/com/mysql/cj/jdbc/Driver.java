@@ -22,7 +22,7 @@ public class Driver implements java.sql.Driver {
 
   @Override
   public @Nullable Connection connect(String url, Properties settings) throws SQLException {
-    return acceptsURL(url) ? JdbcBinding.connect(url, settings).connection() : null;
+    return acceptsURL(url) ? JdbcBinding.connectPlainly(url, settings) : null;
   }
 
   @Override

@@ -1,43 +1,25 @@
 package dev.tidemark.flink.jdbc.mysql;
 
 import java.sql.BatchUpdateException;
-import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** A prepared statement: its parameters, and the executions that wait to be sent. */
 final class Batch {
-  private static final Set<String> SETTERS =
-      Set.of(
-          "setBoolean",
-          "setByte",
-          "setShort",
-          "setInt",
-          "setLong",
-          "setFloat",
-          "setDouble",
-          "setBigDecimal",
-          "setString",
-          "setBytes",
-          "setDate",
-          "setTime",
-          "setTimestamp");
-
   private final Session session;
   private final String sql;
-  private final @Nullable Term[] parameters;
+  private final BoundParameters parameters;
   private final List<Mysql.Row> waiting = new ArrayList<>();
   private boolean closed;
 
   Batch(Session session, String sql) {
     this.session = session;
     this.sql = sql;
-    parameters = new Term[Parser.parametersIn(sql)];
+    parameters = new BoundParameters(sql, session.literals);
   }
 
   @Nullable Object answer(String method, @Nullable Object[] arguments) throws SQLException {
@@ -64,9 +46,9 @@ final class Batch {
         session.task.heldRows().made();
       }
       case "clearBatch", "close" -> take();
-      case "clearParameters" -> Arrays.fill(parameters, null);
+      case "clearParameters" -> parameters.clear();
       case "setQueryTimeout" -> {}
-      default -> set(method, arguments);
+      default -> parameters.set(method, arguments);
     }
     return null;
   }
@@ -93,14 +75,7 @@ final class Batch {
   }
 
   private Mysql.Row row() throws SQLException {
-    List<Term> row = new ArrayList<>();
-    for (Term parameter : parameters) {
-      if (parameter == null) {
-        throw new SQLException("No value specified for parameter " + (row.size() + 1), "07001");
-      }
-      row.add(parameter);
-    }
-    return new Mysql.Row(row, session.literals.onServer, session.task.lineageOfRow());
+    return new Mysql.Row(parameters.all(), session.literals.onServer, session.task.lineageOfRow());
   }
 
   /** A driver empties its batch whether or not it arrives. */
@@ -109,23 +84,5 @@ final class Batch {
     waiting.clear();
     rows.forEach(row -> session.task.heldRows().written());
     return rows;
-  }
-
-  private void set(String method, @Nullable Object[] arguments) throws SQLException {
-    boolean known =
-        method.equals("setNull")
-            || (method.equals("setObject") && arguments.length <= 3)
-            || (SETTERS.contains(method) && arguments.length == 2);
-    if (!known || !(arguments[0] instanceof Integer index)) {
-      throw Proxies.notSimulated(
-          PreparedStatement.class, method + " with " + arguments.length + " arguments");
-    }
-    if (index < 1 || index > parameters.length) {
-      throw new SQLException("Parameter index out of range (" + index + ").", "S1009");
-    }
-    parameters[index - 1] =
-        session.literals.of(
-            method.equals("setNull") ? null : arguments[1],
-            arguments.length > 2 ? arguments[2] : null);
   }
 }

@@ -40,6 +40,7 @@ final class Definition {
           "double");
 
   private static final int DECIMALS_DIGITS = 10;
+  private static final String NO_PLAIN_TABLE = "anything for a table but one plain CREATE TABLE: ";
 
   final String name;
   final List<Column> columns = new ArrayList<>();
@@ -56,14 +57,22 @@ final class Definition {
   private String characterSet = "utf8mb4";
 
   Definition(String sql) throws SQLException {
+    this(onlyStatementOf(sql));
+  }
+
+  private static Statement onlyStatementOf(String sql) {
     List<Statement> statements = Parser.statements(sql);
-    if (statements.size() != 1
-        || !(statements.get(0) instanceof CreateTable create)
+    Errors.require(statements.size() == 1, NO_PLAIN_TABLE + sql);
+    return statements.get(0);
+  }
+
+  Definition(Statement statement) throws SQLException {
+    if (!(statement instanceof CreateTable create)
         || create.getColumnDefinitions() == null
         || create.getSelect() != null
         || create.getPartitioning() != null
         || create.getCreateOptionsStrings() != null) {
-      throw Errors.refusal("anything for a table but one plain CREATE TABLE: " + sql);
+      throw Errors.refusal(NO_PLAIN_TABLE + statement);
     }
     name = Parser.name(create.getTable().getName());
     scope = new Scope(name, columns, new Scope.Parameters(List.of(), false));

@@ -40,16 +40,17 @@ final class Execution {
   final Term.Frame frame;
   final List<Effect> effects = new ArrayList<>();
 
-  private final Mysql database;
-  private final TaskHost host;
+  // Both are null for a table that no task writes, and that so has no locks.
+  private final @Nullable Mysql database;
+  private final @Nullable TaskHost host;
   private final @Nullable Transaction transaction;
 
   Execution(
-      Mysql database,
+      @Nullable Mysql database,
       StoredTable stored,
       Term.Frame frame,
       Ids ids,
-      TaskHost host,
+      @Nullable TaskHost host,
       @Nullable Transaction transaction) {
     this.database = database;
     this.stored = stored;
@@ -57,6 +58,11 @@ final class Execution {
     this.ids = ids;
     this.host = host;
     this.transaction = transaction;
+  }
+
+  /** On a table that the job only reads. */
+  static Execution alone(StoredTable stored, Term.Frame frame) {
+    return new Execution(null, stored, frame, new Ids(1), null, null);
   }
 
   Effect nextRow() {
@@ -81,6 +87,9 @@ final class Execution {
   }
 
   private void lock(StoredTable.Entry entry) throws SQLException {
+    if (database == null) {
+      return;
+    }
     Transaction holder = database.locks.get(entry);
     if (holder != null && holder != transaction) {
       throw waitFor(holder);
@@ -92,13 +101,18 @@ final class Execution {
 
   /** Only at the default isolation. Any other is the job's own setting, and has its own rule. */
   void lockGap(StoredTable.Entry sought) {
-    if (transaction != null && !database.store.settings.containsKey(DriverRules.ISOLATION)) {
+    if (database != null
+        && transaction != null
+        && !database.store.settings.containsKey(DriverRules.ISOLATION)) {
       database.gaps.add(new Gap(transaction, sought));
     }
   }
 
   /** Only a prepared transaction is sure to keep its gaps for longer than an insert will wait. */
   void awaitGaps(@Nullable Object[] row) throws SQLException {
+    if (database == null) {
+      return;
+    }
     for (Gap gap : database.gaps) {
       if (database.prepared.containsValue(gap.holder())
           && stored.entriesOf(row).stream().anyMatch(entry -> gap.holds(entry, stored))) {
@@ -109,7 +123,7 @@ final class Execution {
 
   /** A search waits for a row that it would find before or after another transaction's change. */
   void awaitChanges(Where where) throws SQLException {
-    for (Transaction other : database.unended) {
+    for (Transaction other : database == null ? List.<Transaction>of() : database.unended) {
       for (Change change : other == transaction ? List.<Change>of() : other.changes) {
         @Nullable Object[] before = change.before();
         if (change.table() == stored.table
@@ -122,7 +136,9 @@ final class Execution {
   }
 
   private SQLException waitFor(Transaction holder) {
-    database.store.waits(host, holder, stored.table.output);
+    Objects.requireNonNull(database)
+        .store
+        .waits(Objects.requireNonNull(host), holder, stored.table.output);
     return new SQLException("Lock wait timeout exceeded", "40001", Errors.LOCK_WAIT);
   }
 

@@ -38,7 +38,7 @@ final class Literals {
   /** Whether a value is sent as it is, with {@code useServerPrepStmts}. */
   final boolean onServer;
 
-  private final ZoneId zone;
+  final ZoneId zone;
 
   Literals(Map<String, String> settings) {
     onServer = Boolean.parseBoolean(settings.get(DriverRules.PREPARES_ON_SERVER));

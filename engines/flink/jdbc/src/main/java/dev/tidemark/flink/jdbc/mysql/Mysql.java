@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One trial's server. A statement changes the rows at once, and its transaction locks them until it
- * ends. Nothing may read, so nobody sees a row that is not committed.
+ * ends. Nothing may read an output's table, so nobody sees a row that is not committed.
  */
 public final class Mysql {
   /** One row of parameters, and the lineage of the record that it was bound from. */
@@ -44,11 +44,13 @@ public final class Mysql {
   final List<Gap> gaps = new ArrayList<>();
 
   final Map<String, StoredTable> tables = new HashMap<>();
+  final LookupTables lookups;
   private final Map<String, Statement> parsed = new HashMap<>();
   private final Map<Signature, Compiled> compiled = new HashMap<>();
 
   public Mysql(TableStore store) {
     this.store = store;
+    lookups = new LookupTables(store);
     store.definitions.forEach(
         (output, sql) -> {
           try {
@@ -145,10 +147,11 @@ public final class Mysql {
       String name = Parser.name(Write.tableOf(statement).getName());
       StoredTable stored = tables.get(name);
       if (stored == null) {
-        throw Errors.refusal("the table %s, which is not one of pipeline.tables".formatted(name));
+        throw Errors.refusal(
+            "a write to %s, which is not one of pipeline.tables, or stands for no output"
+                .formatted(name));
       }
-      Scope scope = new Scope(name, stored.definition.columns, parameters);
-      known = new Compiled(stored, Write.of(statement, scope));
+      known = new Compiled(stored, Write.of(statement, stored.scope(parameters)));
       compiled.put(signature, known);
     }
     return known;

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import net.sf.jsqlparser.expression.Expression;
 import net.sf.jsqlparser.parser.CCJSqlParser;
 import net.sf.jsqlparser.parser.CCJSqlParserConstants;
@@ -34,6 +35,9 @@ final class Parser {
           "utc_time",
           "utc_timestamp");
 
+  private static final Pattern TABLE =
+      Pattern.compile("(?i)\\b(?:TABLE|EXISTS|INTO|FROM)\\s+([a-z_]+)(?![\\w.$])");
+
   private Parser() {}
 
   private static Set<String> reservedWords() {
@@ -54,11 +58,23 @@ final class Parser {
           sql.startsWith("-- ", at) || isInString(sql, at), "-- without a space, in " + sql);
     }
     try {
-      return parser(sql).Statements();
+      return parser(withQuotedTables(sql)).Statements();
     } catch (ParseException | TokenMgrException e) {
       String where = String.valueOf(e.getMessage()).lines().findFirst().orElse("");
       throw Errors.refusal("what its parser cannot read (%s): %s".formatted(where, sql));
     }
+  }
+
+  /** The parser has keywords that MySQL lacks, such as {@code settings}. */
+  private static String withQuotedTables(String sql) {
+    return TABLE
+        .matcher(sql)
+        .replaceAll(
+            table ->
+                isInString(sql, table.start())
+                        || RESERVED.contains(table.group(1).toLowerCase(Locale.ROOT))
+                    ? "$0"
+                    : table.group().substring(0, table.start(1) - table.start()) + "`$1`");
   }
 
   /** A backslash would move a string's end. */

@@ -4,11 +4,12 @@ import dev.tidemark.api.StoreException;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.jdbc.tables.DriverRules;
 import dev.tidemark.flink.jdbc.tables.Transaction;
-import dev.tidemark.sim.spi.OutsideSystem;
+import dev.tidemark.sim.spi.EngineFailure;
 import dev.tidemark.sim.spi.StoreCall;
 import dev.tidemark.sim.spi.TaskHost;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLNonTransientConnectionException;
 import java.sql.Statement;
@@ -55,7 +56,7 @@ public final class Session {
     database.store.settings.putAll(settings);
     rewritesBatches = Boolean.parseBoolean(settings.get(DriverRules.REWRITES));
     literals = new Literals(settings);
-    if (!host.reaches(OutsideSystem.STORE, 0)) {
+    if (!host.reaches(database.store.connectedTo(), 0)) {
       throw Errors.broken("The connection attempt failed.");
     }
   }
@@ -93,14 +94,19 @@ public final class Session {
     Errors.require(!inBranch || !(ends || setsAutoCommit), method + " within an XA branch");
     switch (method + (ends && arguments.length > 0 ? " to a savepoint" : "")) {
       case "prepareStatement" -> {
-        return Proxies.of(
-            PreparedStatement.class, new Batch(this, String.valueOf(arguments[0]))::answer);
+        String sql = String.valueOf(arguments[0]);
+        return Query.isOne(sql)
+            ? Query.prepared(sql, literals, this::ask)
+            : Proxies.of(PreparedStatement.class, new Batch(this, sql)::answer);
+      }
+      case "createStatement" -> {
+        return Query.plain(this::ask);
       }
       case "getAutoCommit" -> {
         return autoCommit;
       }
       case "isValid" -> {
-        if (!closed && !host.reaches(OutsideSystem.STORE, 0)) {
+        if (!closed && !host.reaches(database.store.connectedTo(), 0)) {
           close();
         }
         return !closed;
@@ -139,6 +145,21 @@ public final class Session {
       default -> throw Proxies.notSimulated(Connection.class, method);
     }
     return null;
+  }
+
+  /** A query changes nothing, so of all faults only an outage bears on it. */
+  private ResultSet ask(String sql, List<Term> parameters) throws SQLException {
+    requireOpen();
+    if (!host.reaches(database.store.queried(), 0)) {
+      close();
+      throw Errors.broken("The connection has been reset.");
+    }
+    try {
+      return database.lookups.ask(sql, parameters, literals, host.epochNowMillis());
+    } catch (EngineFailure refusal) {
+      // A lookup often catches whatever is thrown, and goes on with a default.
+      throw task.notSimulated(String.valueOf(refusal.getMessage()));
+    }
   }
 
   /**

@@ -39,8 +39,16 @@ final class StoredTable {
     table = new Table(output, fields, definition.name, columns, definition.keys);
     table.showsFlagsAsNumbers =
         place -> Boolean.FALSE.equals(definition.columns.get(place).holdsFlags);
-    table.sendsFloat = held -> new BigDecimal(held.doubleValue(), SENT_DIGITS).floatValue();
+    table.sendsFloat = StoredTable::asSent;
     nextId = definition.firstId;
+  }
+
+  static float asSent(float held) {
+    return new BigDecimal((double) held, SENT_DIGITS).floatValue();
+  }
+
+  Scope scope(Scope.Parameters parameters) {
+    return new Scope(definition.name, definition.columns, parameters);
   }
 
   List<@Nullable Object[]> rows() {

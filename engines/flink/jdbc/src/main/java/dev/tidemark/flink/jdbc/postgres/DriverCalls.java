@@ -3,6 +3,7 @@ package dev.tidemark.flink.jdbc.postgres;
 import dev.tidemark.determinism.hooks.PostgresDriver;
 import dev.tidemark.determinism.runtime.ClientFiles;
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.flink.jdbc.tables.MainsTables;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -25,16 +26,22 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
     return task.binding(Postgres.Source.class).postgres(task.host());
   }
 
+  /** A pool's timer runs outside any task too, but there a real socket would end the trial. */
+  private static boolean isInMain() {
+    return ClientFiles.mounted() != null;
+  }
+
   @Override
   public Properties connects(Properties settings, Class<?> driver) {
-    // The main method has no database. It looks for the job's own address, and finds no server.
-    // A pool's timer runs outside any task too, but there a socket would end the trial.
-    if (ClientFiles.mounted() != null) {
+    // With no table in the spec, the main method looks for its own address, and finds no server.
+    if (isInMain() && MainsTables.offered().isEmpty()) {
       return settings;
     }
     Properties used = new Properties();
     for (String key : settings.stringPropertyNames()) {
-      if (!ADDRESS.contains(key) && !isDefault(key, settings.getProperty(key), driver)) {
+      if (!isInMain()
+          && !ADDRESS.contains(key)
+          && !isDefault(key, settings.getProperty(key), driver)) {
         database().store.settings.put(key, settings.getProperty(key));
       }
       if (PASSED_ON.contains(key)) {
@@ -65,30 +72,38 @@ public class DriverCalls extends SocketFactory implements PostgresDriver.Listene
 
   @Override
   public void addsToBatch(Object statement) {
-    database().batches.add(statement, RunningTask.current());
+    if (!isInMain()) {
+      database().batches.add(statement, RunningTask.current());
+    }
   }
 
   @Override
   public void clearsBatch(Object statement) {
-    if (RunningTask.currentOrNull() != null) {
+    if (!isInMain() && RunningTask.currentOrNull() != null) {
       database().batches.take(statement, RunningTask.current());
     }
   }
 
   @Override
   public void executesBatch(Object statement) {
-    Batches batches = database().batches;
-    batches.begin(batches.take(statement, RunningTask.current()));
+    if (!isInMain()) {
+      Batches batches = database().batches;
+      batches.begin(batches.take(statement, RunningTask.current()));
+    }
   }
 
   @Override
   public void executesOnce(Object statement) {
-    database().batches.begin(new ArrayDeque<>());
+    if (!isInMain()) {
+      database().batches.begin(new ArrayDeque<>());
+    }
   }
 
   @Override
   public Socket createSocket() throws IOException {
-    return new DriverSocket(database(), RunningTask.current());
+    return isInMain()
+        ? new DriverSocket(MainsTables.offered().orElseThrow())
+        : new DriverSocket(database(), RunningTask.current());
   }
 
   @Override

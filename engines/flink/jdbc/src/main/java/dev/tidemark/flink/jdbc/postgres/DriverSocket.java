@@ -1,8 +1,8 @@
 package dev.tidemark.flink.jdbc.postgres;
 
 import dev.tidemark.flink.bind.RunningTask;
+import dev.tidemark.flink.jdbc.tables.TableStore;
 import dev.tidemark.sim.spi.EngineFailure;
-import dev.tidemark.sim.spi.OutsideSystem;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +16,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What the driver takes for its socket. All that it has written is sent when it begins to read. */
@@ -23,21 +24,31 @@ import org.jspecify.annotations.Nullable;
 final class DriverSocket extends Socket {
   private static final int BUFFER_BYTES = 1 << 16;
 
-  private final Postgres database;
-  private final RunningTask task;
+  private final Function<Map<String, String>, Peer> server;
+
+  /** Null for the main method. */
+  private final @Nullable RunningTask task;
+
   private final ByteArrayOutputStream written = new ByteArrayOutputStream();
   private ByteBuffer unread = ByteBuffer.allocate(0);
-  private @Nullable Session session;
+  private @Nullable Peer session;
   private int timeoutMillis;
   private boolean closed;
 
   DriverSocket(Postgres database, RunningTask task) throws IOException {
     super((SocketImpl) null);
-    this.database = database;
+    server = settings -> database.open(task, settings);
     this.task = task;
-    if (!task.host().reaches(OutsideSystem.STORE, 0)) {
+    if (!task.host().reaches(database.store.connectedTo(), 0)) {
       throw new ConnectException("Connection refused");
     }
+  }
+
+  /** For the main method. */
+  DriverSocket(TableStore tables) throws IOException {
+    super((SocketImpl) null);
+    server = settings -> Postgres.openForMain(tables, settings);
+    task = null;
   }
 
   private ByteBuffer unread() throws IOException {
@@ -53,7 +64,7 @@ final class DriverSocket extends Socket {
       try {
         unread = Message.join(session == null ? open(request.get(0)) : session.answer(request));
       } catch (EngineFailure refusal) {
-        throw task.notSimulated(String.valueOf(refusal.getMessage()));
+        throw task == null ? refusal : task.notSimulated(String.valueOf(refusal.getMessage()));
       }
     }
     return unread;
@@ -64,9 +75,9 @@ final class DriverSocket extends Socket {
     for (ByteBuffer pairs = startup.body().position(Integer.BYTES); pairs.remaining() > 1; ) {
       settings.put(Message.text(pairs), Message.text(pairs));
     }
-    session = database.open(task, settings);
+    session = server.apply(settings);
     // The process's id and its secret differ from one execution to the next.
-    return session.backend.greeting.stream()
+    return session.greeting().stream()
         .map(each -> each.type == 'K' ? new Message('K', new byte[2 * Integer.BYTES]) : each)
         .toList();
   }

@@ -6,6 +6,7 @@ import dev.tidemark.flink.jdbc.tables.Table;
 import dev.tidemark.flink.jdbc.tables.TableStore;
 import dev.tidemark.flink.jdbc.tables.Transaction;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.EngineProvider;
 import dev.tidemark.sim.spi.TaskHost;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -26,6 +27,7 @@ public final class Postgres {
   }
 
   private static final String DATABASE = "trial";
+  private static final String OF_MAIN = "main";
 
   /** Has the same tables, to which nothing is written. */
   private static final String BLANK = "blank";
@@ -40,6 +42,8 @@ public final class Postgres {
 
   /** A server has one execution at a time. */
   private static @Nullable Postgres latest;
+
+  private static @Nullable Postgres latestOfMain;
 
   final TableStore store;
   final Server server;
@@ -61,13 +65,14 @@ public final class Postgres {
   private final Map<String, Sql> texts = new HashMap<>();
   private final Map<String, List<Statement>> statements = new HashMap<>();
   private final Map<Map<String, String>, Backend> blanks = new HashMap<>();
+  private final List<Backend> ofMain = new ArrayList<>();
 
-  private Postgres(TableStore store, long seed, long nowMillis) {
+  private Postgres(TableStore store, Server server, String database, long seed, long nowMillis) {
     this.store = store;
+    this.server = server;
     chance = new SplittableRandom(seed);
-    server = Server.acquire();
     try {
-      tables = createTables(DATABASE, nowMillis);
+      tables = createTables(database, nowMillis);
     } catch (EngineFailure refused) {
       server.close();
       throw refused;
@@ -84,8 +89,30 @@ public final class Postgres {
       latest.close();
       latest = null;
     }
-    latest = new Postgres(store, seed, nowMillis);
+    latest = new Postgres(store, Server.acquire(), DATABASE, seed, nowMillis);
     return latest;
+  }
+
+  /** A connection to the main method's own database, which is the same in every trial. */
+  static MainsSession openForMain(TableStore store, Map<String, String> settings) {
+    long nowMillis = EngineProvider.SUBMITTED_AT_EPOCH_MILLIS;
+    if (latestOfMain == null || latestOfMain.store != store) {
+      if (latestOfMain != null) {
+        latestOfMain.close();
+        latestOfMain = null;
+      }
+      latestOfMain = new Postgres(store, Server.acquireForMain(), OF_MAIN, 0, nowMillis);
+    }
+    Backend backend = latestOfMain.connect(OF_MAIN, withPublicSchema(settings), nowMillis);
+    latestOfMain.ofMain.add(backend);
+    return new MainsSession(latestOfMain, backend);
+  }
+
+  /** The job's own schema need not be in pipeline.tables. */
+  private static Map<String, String> withPublicSchema(Map<String, String> settings) {
+    Map<String, String> own = new TreeMap<>(settings);
+    own.computeIfPresent("search_path", (key, schemas) -> schemas + ", public");
+    return own;
   }
 
   private List<WatchedTable> createTables(String database, long nowMillis) {
@@ -100,9 +127,11 @@ public final class Postgres {
         String shape = backend.query("SELECT tidemark.watch(" + created.size() + ")").get(0);
         created.add(WatchedTable.of(each.getKey(), store.fieldsOf(each.getKey()), shape));
       }
-      for (String lookup : store.lookups) {
-        place = "pipeline.lookups";
-        backend.query(lookup);
+      for (Map.Entry<String, String> lookup : store.lookups.entrySet()) {
+        place = lookup.getKey();
+        String sql = lookup.getValue();
+        // A script's rows come from a CSV file, where 'today' is only a word.
+        backend.query(place.startsWith("pipeline.tables") ? sqlOf(sql).sent : sql);
       }
       backend.query("SELECT tidemark.seal()");
       return created;
@@ -136,9 +165,7 @@ public final class Postgres {
     if (sessions.size() >= MOST_CONNECTIONS) {
       throw tooMany(MOST_CONNECTIONS + " connections open");
     }
-    Map<String, String> own = new TreeMap<>(settings);
-    // The job's own schema need not be in pipeline.tables.
-    own.computeIfPresent("search_path", (key, schemas) -> schemas + ", public");
+    Map<String, String> own = withPublicSchema(settings);
     Session session =
         new Session(this, task, own, connect(DATABASE, own, task.host().epochNowMillis()));
     sessions.add(session);
@@ -219,6 +246,7 @@ public final class Postgres {
   private void close() {
     sessions.forEach(session -> session.backend.close());
     blanks.values().forEach(Backend::close);
+    ofMain.forEach(Backend::close);
     server.close();
   }
 }

@@ -21,6 +21,7 @@ import java.util.concurrent.TimeUnit;
 final class Server {
   private static final String ADMIN = "tidemark";
   private static final String JOB = "job";
+  private static final String MAIN = "job_main";
   private static final int START_SECONDS = 50;
   private static final int POLL_MILLIS = 10;
 
@@ -33,6 +34,7 @@ final class Server {
 
   private final Path socket;
   private final Backend admin;
+  private String role = JOB;
 
   private Server(Path socket) throws IOException {
     this.socket = socket;
@@ -40,10 +42,20 @@ final class Server {
   }
 
   static Server acquire() {
+    return acquire(JOB);
+  }
+
+  /** It has a role of its own, since a main method may run while an execution's tasks do. */
+  static Server acquireForMain() {
+    return acquire(MAIN);
+  }
+
+  private static Server acquire(String role) {
     return Backend.onMachine(
         () -> {
           Server server = running().orElse(null);
           server = server == null ? start() : server;
+          server.role = role;
           server.clear();
           return server;
         });
@@ -120,16 +132,17 @@ final class Server {
   }
 
   private void clear() throws IOException {
-    for (String database : admin.command("SELECT DISTINCT database FROM pg_prepared_xacts")) {
-      String rollbacks =
+    String owned = "SELECT datname FROM pg_database WHERE datdba::regrole::text = '%s'";
+    for (String database : admin.command(owned.formatted(role))) {
+      String prepared =
           "SELECT format('ROLLBACK PREPARED %%L', gid) FROM pg_prepared_xacts WHERE database = '%s'";
-      inDatabase(database, admin.command(rollbacks.formatted(database)));
-    }
-    for (String database :
-        admin.command("SELECT datname FROM pg_database WHERE datdba::regrole::text = 'job'")) {
+      List<String> rollbacks = admin.command(prepared.formatted(database));
+      if (!rollbacks.isEmpty()) {
+        inDatabase(database, rollbacks);
+      }
       admin.command("DROP DATABASE " + database + " (FORCE)");
     }
-    admin.command("DROP ROLE IF EXISTS job; CREATE ROLE job LOGIN");
+    admin.command("DROP ROLE IF EXISTS %1$s; CREATE ROLE %1$s LOGIN".formatted(role));
   }
 
   private void inDatabase(String database, List<String> commands) throws IOException {
@@ -142,13 +155,13 @@ final class Server {
   }
 
   void createDatabase(String name) {
-    admin.command("CREATE DATABASE %s OWNER job STRATEGY file_copy".formatted(name));
+    admin.command("CREATE DATABASE %s OWNER %s STRATEGY file_copy".formatted(name, role));
   }
 
   /** As the job, which owns its databases and may do nothing else. */
   Backend connect(String database, Map<String, String> settings) {
     Map<String, String> all = new TreeMap<>(settings);
-    all.put("user", JOB);
+    all.put("user", role);
     all.put("database", database);
     return Backend.onMachine(() -> Backend.connect(socket, all));
   }

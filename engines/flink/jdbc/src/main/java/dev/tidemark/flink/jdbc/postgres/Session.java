@@ -4,7 +4,6 @@ import dev.tidemark.api.StoreException;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.jdbc.tables.Transaction;
 import dev.tidemark.sim.spi.Killed;
-import dev.tidemark.sim.spi.OutsideSystem;
 import dev.tidemark.sim.spi.StoreCall;
 import dev.tidemark.sim.spi.TaskHost;
 import java.io.IOException;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * it reaches the server now, later or never. If it is refused or unanswered, the connection is
  * broken for good, and the server rolls its transaction back.
  */
-final class Session {
+final class Session implements Peer {
   private record Call(StoreCall kind, String subject) {}
 
   /** What a server that is stopped in order says before it hangs up. Half of the breaks have it. */
@@ -59,7 +58,13 @@ final class Session {
     reader = new Request.Reader(database);
   }
 
-  List<Message> answer(List<Message> written) throws IOException {
+  @Override
+  public List<Message> greeting() {
+    return backend.greeting;
+  }
+
+  @Override
+  public List<Message> answer(List<Message> written) throws IOException {
     if (killed != null) {
       throw killed;
     }
@@ -72,7 +77,7 @@ final class Session {
     try {
       if (call != null) {
         host.remoteCall(call.kind, call.subject, () -> replies.addAll(arrive(request)));
-      } else if (!has(request, Sql.Verb.READ) || host.reaches(OutsideSystem.STORE, 0)) {
+      } else if (!has(request, Sql.Verb.READ) || host.reaches(database.store.queried(), 0)) {
         replies.addAll(arrive(request));
       }
     } catch (StoreException e) {
@@ -163,12 +168,13 @@ final class Session {
     return shown;
   }
 
-  boolean isClosed() {
+  @Override
+  public boolean isClosed() {
     return closed;
   }
 
-  /** As the driver closes it. */
-  void close() {
+  @Override
+  public void close() {
     if (killed == null) {
       end();
     }

@@ -56,7 +56,8 @@ record Statement(
       throw sql.refusal("a procedure that pipeline.tables does not create");
     }
     if (verb == Sql.Verb.WRITE && table == null) {
-      throw sql.refusal("a table that is not one of pipeline.tables");
+      throw sql.refusal(
+          "a write to a table that is not one of pipeline.tables, or stands for no output");
     }
     if (verb == Sql.Verb.WRITE && sql.relations().stream().anyMatch(CATALOG::contains)) {
       throw sql.refusal("the catalog in a write, since its ids cannot be replayed");

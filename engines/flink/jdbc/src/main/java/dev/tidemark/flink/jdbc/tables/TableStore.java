@@ -3,12 +3,14 @@ package dev.tidemark.flink.jdbc.tables;
 import dev.tidemark.flink.bind.JsonRows;
 import dev.tidemark.sim.spi.BackingStore;
 import dev.tidemark.sim.spi.EngineFailure;
+import dev.tidemark.sim.spi.OutsideSystem;
 import dev.tidemark.sim.spi.TaskHost;
 import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.expression.Type;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -29,8 +31,8 @@ public final class TableStore {
   /** The statement that creates each output's table. */
   public final Map<String, String> definitions;
 
-  /** The statements that create and fill the tables which the job only reads. */
-  public List<String> lookups = List.of();
+  /** By their place in the spec, the statements that make the tables which the job only reads. */
+  public final Map<String, String> lookups = new LinkedHashMap<>();
 
   /** All that any connection has been given. */
   public final Map<String, String> settings = new TreeMap<>();
@@ -58,6 +60,16 @@ public final class TableStore {
     this.definitions = definitions;
     this.outputs = outputs;
     rows = new TableRows(outputs);
+  }
+
+  /** Whose outage keeps a connection from being opened or checked. */
+  public OutsideSystem connectedTo() {
+    return definitions.isEmpty() ? OutsideSystem.READ_TABLES : OutsideSystem.STORE;
+  }
+
+  /** Whose outage fails a query. */
+  public OutsideSystem queried() {
+    return lookups.isEmpty() ? OutsideSystem.STORE : OutsideSystem.READ_TABLES;
   }
 
   public Set<String> fieldsOf(String output) {

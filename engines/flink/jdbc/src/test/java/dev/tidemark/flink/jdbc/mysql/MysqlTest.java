@@ -120,7 +120,7 @@ class MysqlTest {
         "DELETE FROM t ORDER BY n; ORDER BY",
         "DELETE FROM t WHERE n = 'a'; mix of whole and text",
         "DELETE FROM other; not one of pipeline.tables",
-        "SELECT 1; anything but an INSERT"
+        "SHOW TABLES; anything but an INSERT"
       })
   void theRestIsRefusedByName(String sql, String name) throws SQLException {
     Connection mysql = connect("n int");

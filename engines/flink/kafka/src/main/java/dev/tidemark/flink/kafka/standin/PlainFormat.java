@@ -3,19 +3,22 @@ package dev.tidemark.flink.kafka.standin;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.tidemark.sim.spi.EngineFailure;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 import org.apache.flink.api.common.serialization.DeserializationSchema;
 import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
-import org.apache.flink.api.java.typeutils.TupleTypeInfo;
+import org.apache.flink.api.java.typeutils.RowTypeInfo;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.annotation.PropertyAccessor;
-import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.JavaType;
+import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.core.JsonGenerator;
+import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.core.JsonParser;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectMapper;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.ObjectReader;
 import org.apache.flink.shaded.jackson2.com.fasterxml.jackson.databind.SerializationFeature;
+import org.apache.flink.types.Row;
 import org.apache.flink.util.jackson.JacksonMapperFactory;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +31,13 @@ final class PlainFormat implements DeserializationSchema<Object>, SerializationS
   private static final long serialVersionUID = 1;
 
   private final TypeInformation<?> elements;
+  private final boolean isMadeByType;
   private transient @Nullable ObjectMapper mapper;
   private transient @Nullable ObjectReader reader;
 
   PlainFormat(TypeInformation<?> elements) {
     this.elements = elements;
+    isMadeByType = ElementMaker.isNeededFor(elements);
   }
 
   boolean isRaw() {
@@ -43,14 +48,18 @@ final class PlainFormat implements DeserializationSchema<Object>, SerializationS
    * @param objects whether each record is a JSON object
    */
   Optional<String> whyUnreadable(boolean objects) {
+    if (elements.getTypeClass() == Row.class && !(elements instanceof RowTypeInfo)) {
+      return Optional.of(
+          "its rows have no declared fields, so a stand-in cannot make them. Give the source its type, as in .returns(Types.ROW_NAMED(...)).");
+    }
     try {
       if (!isRaw() && objects) {
-        reader().readValue("{}");
+        read("{}".getBytes(UTF_8));
       }
       return Optional.empty();
     } catch (IOException e) {
       return Optional.of(
-          "its elements, of %s, cannot be made from a JSON object. They must be strings, bytes, tuples, or of a class that is not abstract. For a number or an enum, give the input a 'template'."
+          "its elements, of %s, cannot be made from a JSON object. They must be strings, bytes, tuples, rows, Avro's records with 'format: avro', or of a class that is not abstract. For a number, a list or an enum, give the input a 'template'."
               .formatted(elements.getTypeClass()));
     }
   }
@@ -61,7 +70,7 @@ final class PlainFormat implements DeserializationSchema<Object>, SerializationS
       return elements.getTypeClass() == String.class ? new String(record, UTF_8) : record;
     }
     try {
-      return reader().readValue(record);
+      return read(record);
     } catch (IOException e) {
       throw new EngineFailure(
           "An input's record does not fit the fields of " + elements.getTypeClass(), e);
@@ -74,7 +83,9 @@ final class PlainFormat implements DeserializationSchema<Object>, SerializationS
       return element instanceof String text ? text.getBytes(UTF_8) : (byte[]) element;
     }
     try {
-      return mapper().writeValueAsBytes(element);
+      return element instanceof Row row && elements instanceof RowTypeInfo type
+          ? written(row, type)
+          : mapper().writeValueAsBytes(element);
     } catch (IOException e) {
       throw new EngineFailure("A row of " + element.getClass() + " cannot be written as JSON", e);
     }
@@ -89,28 +100,39 @@ final class PlainFormat implements DeserializationSchema<Object>, SerializationS
               .setVisibility(PropertyAccessor.GETTER, Visibility.NONE)
               .setVisibility(PropertyAccessor.IS_GETTER, Visibility.NONE)
               .setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
+      mapper.setSerializerFactory(
+          mapper.getSerializerFactory().withAdditionalSerializers(new ElementWriters()));
     }
     return mapper;
   }
 
-  private ObjectReader reader() {
-    if (reader == null) {
-      reader = mapper().readerFor(javaType(elements));
+  private Object read(byte[] record) throws IOException {
+    if (!isMadeByType) {
+      if (reader == null) {
+        reader = mapper().readerFor(elements.getTypeClass());
+      }
+      return reader.readValue(record);
     }
-    return reader;
+    try (JsonParser json = mapper().createParser(record)) {
+      json.nextToken();
+      Object element = new ElementMaker(mapper()).make(elements, json);
+      if (element == null) {
+        throw new IOException("the record is empty");
+      }
+      return element;
+    } catch (ReflectiveOperationException e) {
+      throw new IOException(e);
+    }
   }
 
-  /** A tuple's class does not say what its fields hold. */
-  private JavaType javaType(TypeInformation<?> type) {
-    if (type instanceof TupleTypeInfo<?> tuple
-        && tuple.getTypeClass().getTypeParameters().length == tuple.getArity()) {
-      JavaType[] fields =
-          IntStream.range(0, tuple.getArity())
-              .mapToObj(field -> javaType(tuple.getTypeAt(field)))
-              .toArray(JavaType[]::new);
-      return mapper().getTypeFactory().constructParametricType(tuple.getTypeClass(), fields);
+  /** Most rows do not have the names that their type has. */
+  private byte[] written(Row row, RowTypeInfo type) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (JsonGenerator json = mapper().createGenerator(bytes)) {
+      ElementWriters.write(
+          row, List.of(type.getFieldNames()), json, mapper().getSerializerProviderInstance());
     }
-    return mapper().constructType(type.getTypeClass());
+    return bytes.toByteArray();
   }
 
   @Override

@@ -6,15 +6,16 @@ import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.bind.TableRowFormat;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
-import dev.tidemark.spec.Cell;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
+import dev.tidemark.spec.Wire;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.flink.api.common.serialization.SerializationSchema;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.types.Row;
 
 /**
  * The sinks whose code never runs. Nothing about a sink's class shows what it does in a crash, so
@@ -33,7 +34,6 @@ final class ReplacedSinks {
     this.descriptions = descriptions;
   }
 
-  @SuppressWarnings("unchecked")
   OneInputStreamOperator<Object, Object> replace(Object sink, String name, Site site) {
     Contract.Output output = output(name);
     ReplacedTable<?> table = sink instanceof ReplacedTable<?> known ? known : null;
@@ -48,23 +48,8 @@ final class ReplacedSinks {
       descriptions.accept(untested + " Its rows are discarded.");
       return new Discarding();
     }
-    SerializationSchema<Object> schema =
-        table != null
-            ? table.rows
-            : Parts.only(Parts.unadapted(sink), SerializationSchema.class).orElse(null);
-    if (table == null && site.hasTableRows()) {
-      schema =
-          TableRowFormat.writer(
-              site.elements(),
-              output.query() == null
-                  && output.key() == null
-                  && Cell.requiresNone(output.fields())
-                  && spec.contract().basis() != Contract.Basis.MODEL);
-    } else if (schema == null) {
-      PlainFormat format = new PlainFormat(site.elements());
-      StandIns.requireFit(format, output.wire(), site);
-      schema = format;
-    }
+    Records records =
+        table == null ? recordsOf(sink, name, site) : TableKey.of(table, output, site);
     boolean transactional = output.guarantee() == Contract.Guarantee.EXACTLY_ONCE;
     replaced.put(name, untested);
     descriptions.accept(
@@ -75,8 +60,28 @@ final class ReplacedSinks {
                 transactional
                     ? "in a transaction for each checkpoint"
                     : "at once, so a restart repeats them"));
-    return new RowWriter(
-        name, schema, transactional, table == null ? null : TableKey.of(table, output, site));
+    return new RowWriter(name, records, transactional);
+  }
+
+  @SuppressWarnings("unchecked")
+  private Records recordsOf(Object sink, String name, Site site) {
+    Contract.Output output = output(name);
+    if (site.hasTableRows()) {
+      return RowKinds.of(TableRowFormat.writer(site.elements()), name, output);
+    }
+    SerializationSchema<Object> own =
+        Parts.only(Parts.unadapted(sink), SerializationSchema.class).orElse(null);
+    if (own != null) {
+      return new Records.Plain(own);
+    }
+    if (AvroElements.areRecords(site.elements()) && output.wire().format() == Wire.Format.AVRO) {
+      return new Records.Plain(new AvroElements(site.elements(), output.wire()));
+    }
+    PlainFormat json = new PlainFormat(site.elements());
+    StandIns.requireFit(json, output.wire(), site);
+    return site.elements().getTypeClass() == Row.class
+        ? RowKinds.of(json, name, output)
+        : new Records.Plain(json);
   }
 
   void report(Hazards hazards) {

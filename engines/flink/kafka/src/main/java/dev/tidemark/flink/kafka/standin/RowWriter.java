@@ -3,7 +3,6 @@ package dev.tidemark.flink.kafka.standin;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.sim.spi.BackingStore;
 import dev.tidemark.sim.spi.TaskHost;
-import dev.tidemark.workload.Envelope;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
@@ -32,9 +31,8 @@ final class RowWriter extends AbstractStreamOperator<Object>
   private static final long serialVersionUID = 1;
 
   private final String target;
-  private final SerializationSchema<Object> schema;
+  private final Records records;
   private final boolean transactional;
-  private final @Nullable TableKey key;
 
   private transient RunningTask task;
   private transient BackingStore store;
@@ -43,14 +41,9 @@ final class RowWriter extends AbstractStreamOperator<Object>
   private transient BackingStore.@Nullable RecordWriter writer;
   private transient int transactions;
 
-  RowWriter(
-      String target,
-      SerializationSchema<Object> schema,
-      boolean transactional,
-      @Nullable TableKey key) {
-    this.key = key;
+  RowWriter(String target, Records records, boolean transactional) {
     this.target = target;
-    this.schema = schema;
+    this.records = records;
     this.transactional = transactional;
   }
 
@@ -68,29 +61,33 @@ final class RowWriter extends AbstractStreamOperator<Object>
 
   @Override
   public void open() throws Exception {
-    schema.open(
-        new SerializationSchema.InitializationContext() {
-          @Override
-          public MetricGroup getMetricGroup() {
-            return getRuntimeContext().getMetricGroup();
-          }
+    records
+        .schema()
+        .open(
+            new SerializationSchema.InitializationContext() {
+              @Override
+              public MetricGroup getMetricGroup() {
+                return getRuntimeContext().getMetricGroup();
+              }
 
-          @Override
-          public UserCodeClassLoader getUserCodeClassLoader() {
-            return getContainingTask().getEnvironment().getUserCodeClassLoader();
-          }
-        });
+              @Override
+              public UserCodeClassLoader getUserCodeClassLoader() {
+                return getContainingTask().getEnvironment().getUserCodeClassLoader();
+              }
+            });
   }
 
   @Override
   public void processElement(StreamRecord<Object> row) {
+    Records.Written record = records.of(row.getValue());
+    if (record == null) {
+      return;
+    }
     if (writer == null) {
       writer = transactional ? store.begin(transaction()) : store.unguarded();
     }
-    Envelope record = key == null ? null : key.of(row.getValue());
-    byte[] bytes =
-        record != null && record.tombstone() ? new byte[0] : schema.serialize(row.getValue());
-    writer.write(target, bytes, bytes.length, task.lineageOfRow(), record);
+    byte[] bytes = record.value();
+    writer.write(target, bytes, bytes.length, task.lineageOfRow(), record.envelope());
   }
 
   private String transaction() {

@@ -75,8 +75,11 @@ public final class StandIns implements Binding {
 
   @Override
   public Optional<SourceFormat> formatOf(Object source, Site site) {
-    DeserializationSchema<Object> schema =
-        ownSchema(source, site).orElseGet(() -> new PlainFormat(site.elements()));
+    Optional<DeserializationSchema<Object>> own = ownSchema(source, site);
+    if (own.isEmpty() && AvroElements.areRecords(site.elements())) {
+      return Optional.of(new SampledAvro(site.elements()));
+    }
+    DeserializationSchema<Object> schema = own.orElseGet(() -> new PlainFormat(site.elements()));
     return Optional.of(
         new SampledFormat(new SchemaDecoder<>(schema, false), WatermarkStrategy.noWatermarks()));
   }
@@ -132,7 +135,14 @@ public final class StandIns implements Binding {
         && numbers.getTo() >= Long.MAX_VALUE - 1;
   }
 
-  private static PlainFormat plainReader(Contract.Input input, Site site) {
+  private static DeserializationSchema<Object> plainReader(Contract.Input input, Site site) {
+    Wire first = input.versions().get(0).wire();
+    if (AvroElements.areRecords(site.elements()) && first.avro()) {
+      if (input.versions().size() > 1) {
+        site.refuse("its stand-in reads one schema, so give its input only one version.");
+      }
+      return new AvroElements(site.elements(), first);
+    }
     PlainFormat format = new PlainFormat(site.elements());
     input.versions().forEach(version -> requireFit(format, version.wire(), site));
     format.whyUnreadable(!input.versions().get(0).wire().freeForm()).ifPresent(site::refuse);
@@ -142,7 +152,7 @@ public final class StandIns implements Binding {
   static void requireFit(PlainFormat format, Wire wire, Site site) {
     if (!format.isRaw() && wire.described()) {
       site.refuse(
-          "it has no schema of its own, so its stand-in speaks JSON. Use json, or a codec that does.");
+          "it has no schema of its own, so its stand-in speaks JSON, or plain Avro for Avro's own records. Use one of those, or a codec that does.");
     }
   }
 

@@ -6,16 +6,14 @@ import dev.tidemark.flink.bind.ReplacedTable;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.workload.Envelope;
-import java.io.Serializable;
 import java.util.List;
 import java.util.Objects;
 import java.util.StringJoiner;
-import org.jspecify.annotations.Nullable;
 
 /** The columns by which a replaced table's rows overwrite and delete each other. */
-record TableKey(ReplacedTable.Rows rows, List<Integer> columns) implements Serializable {
-  /** The table's own key, as the real sink goes by that, or else the contract's. Null for none. */
-  static @Nullable TableKey of(ReplacedTable<?> table, Contract.Output output, Site site) {
+record TableKey(ReplacedTable.Rows schema, List<Integer> columns) implements Records {
+  /** The table's own key, as the real sink goes by that, or else the contract's. */
+  static Records of(ReplacedTable<?> table, Contract.Output output, Site site) {
     List<String> key =
         table.primaryKey.isEmpty()
             ? Objects.requireNonNullElse(output.key(), List.of())
@@ -30,15 +28,19 @@ record TableKey(ReplacedTable.Rows rows, List<Integer> columns) implements Seria
           "the query updates its rows. Give the output 'guarantee: upsert', and a 'key' from %s."
               .formatted(table.columns));
     }
-    return null;
+    return new Records.Plain(table.rows);
   }
 
-  Envelope of(Object row) {
+  @Override
+  public Written of(Object row) {
     StringJoiner key = new StringJoiner(",");
     for (int column : columns) {
-      String text = rows.text(row, column);
+      String text = schema.text(row, column);
       key.add(text == null ? "NULL" : "'" + text.replace("'", "''") + "'");
     }
-    return new Envelope(0, key.toString().getBytes(UTF_8), List.of(), rows.retracts(row));
+    boolean retracts = schema.retracts(row);
+    return new Written(
+        retracts ? new byte[0] : schema.serialize(row),
+        new Envelope(0, key.toString().getBytes(UTF_8), List.of(), retracts));
   }
 }
