@@ -70,7 +70,7 @@ jobs:
   window/no-assigner.2: {seeds: [0, 1], set: [pipeline.options.no-assigner=true]}
   window/plain: {seeds: [0, 1], set: [workload.too-late=5%]}
   window/union: {seeds: [0, 1], set: [pipeline.options.union=true, contract.inputs.events.watermarks.per-partition=true]}
-  window/unaligned: {seeds: [0, 4], set: [pipeline.options.unaligned=true, faults.crashes=6]}
+  window/unaligned: {seeds: [0, 6], set: [pipeline.options.unaligned=true, faults.crashes=6]}
   window/unordered-shuffled: {seeds: [0, 1], set: [pipeline.options.before=unordered, pipeline.options.shuffled=true, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
   window/unordered-shuffled-on-2.4: {seeds: [0, 1], set: [pipeline.flink-version=2.4, pipeline.options.before=unordered, pipeline.options.shuffled=true, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
   window/unordered: {seeds: [0, 1], set: [pipeline.options.before=unordered, 'pipeline.stubs.lookup=dev.tidemark.dist.flink.jobs.Lookups$Copying', assume.faithful-stubs=true]}
