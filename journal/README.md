@@ -198,6 +198,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A runner's JVM flags](runner-flags.md)
 - [A limit on recursion that costs libraries nothing](stack-depth-without-counters.md)
 - [What a new runner costs, and what was taken off it](new-runners.md)
+- [What an engineer waits for: `check` and a local run](small-runs.md)
 - [How much memory a runner gets](runner-memory.md)
 - [One slow worker set the pace of every fetch](slow-peers.md)
 - [Workers start without the jar](sparse-jars.md)

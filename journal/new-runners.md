@@ -100,3 +100,5 @@ Wall seconds on an idle machine, in three alternating rounds. The five commands 
 
 **The aim of 0.5 is missed.** This release also does more in each: it searches and plays the scenes of the contract's mutants. On four cores a local run is bound by CPU. On the busy machine, three runners took 17 s each to start, the trials about 30 s, and the command with its coordinator 13 s.
 Halving that needs a runner that outlives the command, as a build daemon does. That was not built.
+
+[Later work](small-runs.md) brought `check` under half, and the local run to about 0.8.
