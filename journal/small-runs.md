@@ -37,6 +37,7 @@ The guess had been class loading. It is 14 to 15% of a runner's first trials. Th
 | A capturing lambda is made by `new`, and not by a native call. JDK 17's quick compiler cannot inline that call, and a tick makes several | `exposure`'s seed without shortcuts, 7.5 to 6.6; other seeds 2 to 3% |
 | A SQL window's buffer empties its 131,072 buckets by the page | It was 3% of a warm small `desk-pnl`. With the row above, the seed without shortcuts went from 7.5 to 6.3 |
 | The history of a local run is named by the jars' chunks, and not by their unpacked content | 1.2 of the command's 12 |
+| A worker's idle runner starts with three times the optimiser's thresholds, since it now serves one commit. Warmed and awaited ones keep ten times. A soak keeps the defaults, which are [9% faster after 240 trials](cold-runners.md) | Small trials 33 to 48 of `exposure`, 1.37 to 1.29; 9 to 24 of `desk-pnl`, 2.67 to 2.37. From the start, 7% and 10% |
 | Idle runners' warm-ups play no scenes | Not timed |
 
 Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had another outcome or digest. A scene that fails can have another trace than before.
@@ -53,7 +54,6 @@ Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had 
 | More inlining by the quick compiler; less | 26.2; 24.4 |
 | Two runners or four, in the place of three | By the timeline, both are slower on four cores. Not run |
 | A local run that uploads no jar | Not built. The default label and seeds need the content's digest anyway, so it would save about 3 of 92 |
-| Three times the optimiser's thresholds for a lasting runner | Small trials 33 to 48 cost 1.29, against 1.37. It is [9% slower after 240](cold-runners.md), and a worker's warmed or awaited runners have ten times already |
 
 ## The result
 
@@ -67,6 +67,8 @@ One round on four cores, in wall seconds, with CPU-seconds in brackets. `checks/
 | 16 small trials, `desk-pnl` | 74.6 (210) | 74.0 (180), while other work shared the cores | In CPU 0.85 |
 
 The first `check` of a contract on a machine also searches for scenes, and has no list of classes to preload. It took 11.1 and 32.2.
+
+A warm small trial is 1.15 times as fast as on 0.8.0 for `exposure` (1.29 CPU-s against 1.48), and 1.41 times for `desk-pnl` (2.37 against 3.34). The aim of 1.5 is missed.
 
 **The local run misses its aim, and cannot reach it by starting sooner.** Of `exposure`'s 92 CPU-s, the command takes 12, three runners' starts and rehearsals 33, and the trials themselves 47, which is 12 s on four cores and twice their cost when fully compiled.
 Half of 0.8.0's time would leave about 20 CPU-s for all the rest. It needs runners that outlive the command, and a local run promises to leave no process.

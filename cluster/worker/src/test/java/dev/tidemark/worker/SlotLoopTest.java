@@ -52,7 +52,7 @@ class SlotLoopTest {
       thread.interrupt();
       thread.join();
 
-      assertThat(commandLineOf(slot.prestart())).contains("-XX:Tier4InvocationThreshold");
+      assertThat(commandLineOf(slot.prestart())).contains("-XX:Tier4InvocationThreshold=50000");
     }
   }
 

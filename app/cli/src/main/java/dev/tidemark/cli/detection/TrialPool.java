@@ -55,7 +55,7 @@ final class TrialPool {
               ? options.fittingRunners()
               : Bounds.require("--runners", runners, 1, 1024);
       Launcher launcher =
-          options.launcher(scratch.resolve("runners"), 1, count).withLifespan(Lifespan.LASTING);
+          options.launcher(scratch.resolve("runners"), 1, count).withLifespan(Lifespan.SOAK);
       Queue<Stretch> stretches = cut(all, count * STRETCHES_PER_RUNNER);
       List<Slot> slots = Stream.generate(() -> new Slot(launcher)).limit(count).toList();
       ExecutorService threads = Executors.newFixedThreadPool(count);

@@ -36,7 +36,7 @@ public record RunnerPlan(int runners, Lifespan lifespan) {
     if (trialsEach * eventsPerTrial <= EVENTS_WORTH_OPTIMISING) {
       lifespan = Lifespan.BRIEF;
     } else {
-      lifespan = trialsEach < TRIALS_WORTH_OPTIMISING_ALL ? Lifespan.ONE_RUN : Lifespan.LASTING;
+      lifespan = trialsEach < TRIALS_WORTH_OPTIMISING_ALL ? Lifespan.ONE_RUN : Lifespan.SOAK;
     }
     return new RunnerPlan(runners, lifespan);
   }

@@ -16,7 +16,7 @@ class RunnerPlanTest {
     "32, 1, 2000000, 2, ONE_RUN",
     "32, 8, 2000000, 9, ONE_RUN",
     "8, 48, 2000000, 8, ONE_RUN",
-    "8, 20000, 2000000, 8, LASTING"
+    "8, 20000, 2000000, 8, SOAK"
   })
   void aRunGetsAsManyRunnersAndAsMuchCompilingAsItIsWorth(
       int cores, int trials, long events, int runners, Lifespan lifespan) {

@@ -207,7 +207,7 @@ public record Launcher(
     }
     command.add("-D" + ProgrammeCache.PROPERTY + "=" + cache.toAbsolutePath().resolve("scenes"));
     // A worker's cores are all busy, and its runners warm up instead.
-    if (lifespan != Lifespan.LASTING && lifespan != Lifespan.AWAITED) {
+    if (lifespan == Lifespan.BRIEF || lifespan == Lifespan.ONE_RUN) {
       Path lists = cache.toAbsolutePath().resolve("classes-" + Harness.version());
       command.add("-D" + RunnerMain.PRELOADS + "=" + lists);
     }

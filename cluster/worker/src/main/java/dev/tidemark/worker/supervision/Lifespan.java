@@ -4,7 +4,7 @@ import java.util.List;
 
 /**
  * How much work a runner is expected to do, and so what it is worth spending on compiling and on
- * touching memory. The figures are in journal/runner-flags.md.
+ * touching memory. The figures are in journal/runner-flags.md and small-runs.md.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Its lists are List.of's.
 public enum Lifespan {
@@ -29,11 +29,23 @@ public enum Lifespan {
           "-XX:Tier4CompileThreshold=150000",
           "-XX:Tier4BackEdgeThreshold=400000")),
 
-  /** Hundreds of trials or more, as on a worker. A larger young generation would gain about 1%. */
-  LASTING(1600, List.of()),
+  /**
+   * A commit's share of one core, which is dozens of trials, at three times the default thresholds.
+   * A larger young generation would gain about 1%.
+   */
+  LASTING(
+      1600,
+      List.of(
+          "-XX:Tier4InvocationThreshold=15000",
+          "-XX:Tier4MinInvocationThreshold=1800",
+          "-XX:Tier4CompileThreshold=45000",
+          "-XX:Tier4BackEdgeThreshold=120000")),
 
   /** The same, but a trial is waiting for it, so there is no idle time to compile in. */
-  AWAITED(LASTING.mostYoungMebibytes, ONE_RUN.compilerFlags);
+  AWAITED(LASTING.mostYoungMebibytes, ONE_RUN.compilerFlags),
+
+  /** Hundreds of trials or more, which repay optimising even what only sets a trial up. */
+  SOAK(LASTING.mostYoungMebibytes, List.of());
 
   private final int mostYoungMebibytes;
   private final List<String> compilerFlags;
