@@ -35,9 +35,6 @@ public final class Rows {
   private boolean afterRestart;
   private boolean unordered;
 
-  /** What {@link #fetchEnvelopes} has read, so that the compiler cannot drop the reads. */
-  int fetched;
-
   public Rows(int output, String transaction, Stretch stretch) {
     this(output, transaction, stretch, 0, 0);
   }
@@ -102,32 +99,13 @@ public final class Rows {
 
   /** Makes the row that was added last a Kafka record. */
   public void wrapLast(Envelope envelope) {
-    columns().wrap(size - 1, envelope);
+    RowColumns into = columns();
+    into.envelopes.set(size - 1, into.ends.length, envelope);
   }
 
   /** Null for a row that is no Kafka record. */
   public @Nullable Envelope envelope(int row) {
-    @Nullable Envelope[] envelopes = columns().envelopes;
-    return row < envelopes.length ? envelopes[row] : null;
-  }
-
-  /**
-   * Brings some rows' envelopes and keys into the processor's cache. They were made long ago, and
-   * in these short loops all wait for memory at once.
-   */
-  public void fetchEnvelopes(int from, int to) {
-    @Nullable Envelope[] envelopes = columns().envelopes;
-    int end = Math.min(to, envelopes.length);
-    int sum = 0;
-    for (int row = from; row < end; row++) {
-      Envelope record = envelopes[row];
-      sum += record == null ? 0 : record.partition();
-    }
-    for (int row = from; row < end; row++) {
-      Envelope record = envelopes[row];
-      sum += record == null || record.key() == null ? 0 : record.key().length;
-    }
-    fetched += sum;
+    return columns().envelopes.get(row);
   }
 
   /** As {@link RowShape#read}. */

@@ -64,9 +64,6 @@ public final class Commits {
     }
 
     for (int row = 0; account.ordersKeys() && row < rows.size(); row++) {
-      if (row % Lookups.MOST == 0) {
-        rows.fetchEnvelopes(row, row + Lookups.MOST);
-      }
       account.committed(account.write(rows, row));
     }
     for (int from = 0; from < rows.size(); from += Lookups.MOST) {
@@ -75,7 +72,6 @@ public final class Commits {
   }
 
   private void judge(RowCheck check, Rows rows, int from, int to) {
-    rows.fetchEnvelopes(from, to);
     long all = -1L >>> (Long.SIZE - (to - from));
     for (long left = all & ~check.prepare(rows, from, to); left != 0; left &= left - 1) {
       int row = from + Long.numberOfTrailingZeros(left);

@@ -7,7 +7,6 @@ import dev.tidemark.oracle.findings.Findings;
 import dev.tidemark.oracle.ledger.Batch;
 import dev.tidemark.oracle.ledger.Ledger;
 import dev.tidemark.oracle.ledger.WriteLog;
-import dev.tidemark.oracle.model.Lookups;
 import dev.tidemark.spec.Contract;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.taps.Rows;
@@ -79,9 +78,6 @@ public final class CommittedRows {
     SummedRows parts = log == null ? null : sums.get(rows.output());
     Batch origin = Batch.of(rows, table::fields);
     for (int row = 0; row < rows.size(); row++) {
-      if (row % Lookups.MOST == 0) {
-        rows.fetchEnvelopes(row, row + Lookups.MOST);
-      }
       Envelope record = rows.envelope(row);
       boolean tombstone = record != null && record.tombstone();
       if (!tombstone && !rows.read(row, shape) && rows.isCommitted()) {
