@@ -4,10 +4,8 @@ import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -23,21 +21,10 @@ final class JacksonTypes {
     for (MethodNode method : factory.methods) {
       if (method.name.equals("constructType")
           && method.desc.startsWith("(Ljava/lang/reflect/Type;)L")
-          && hasOneWayOut(method)) {
+          && RepeatedLookUps.isStraight(method)) {
         remember(factory, method);
       }
     }
-  }
-
-  private static boolean hasOneWayOut(MethodNode method) {
-    int returns = 0;
-    for (AbstractInsnNode each : method.instructions) {
-      if (each instanceof JumpInsnNode || each.getOpcode() == Opcodes.ASTORE) {
-        return false;
-      }
-      returns += each.getOpcode() == Opcodes.ARETURN ? 1 : 0;
-    }
-    return returns == 1;
   }
 
   /** Threads may share a factory, so the answer is read once, and holds its own question. */
@@ -52,19 +39,15 @@ final class JacksonTypes {
     after.visitVarInsn(Opcodes.ALOAD, 0);
     after.visitInsn(Opcodes.SWAP);
     after.visitFieldInsn(Opcodes.PUTFIELD, factory.name, last.name, last.desc);
-    landWith(after, javaType, notPlain);
-    for (AbstractInsnNode each : method.instructions.toArray()) {
-      if (each.getOpcode() == Opcodes.ARETURN) {
-        method.instructions.insertBefore(each, after.instructions);
-      }
-    }
+    RepeatedLookUps.landWith(after, javaType, notPlain);
+    RepeatedLookUps.beforeTheReturn(method, after);
 
     MethodNode before = new MethodNode();
     Label other = new Label();
     RepeatedLookUps.load(before, 0, factory, last);
     jumpUnlessItIsOfTheArgument(before, javaType, other);
     before.visitInsn(Opcodes.ARETURN);
-    landWith(before, javaType, other);
+    RepeatedLookUps.landWith(before, javaType, other);
     before.visitInsn(Opcodes.POP);
     method.instructions.insert(before.instructions);
   }
@@ -82,10 +65,5 @@ final class JacksonTypes {
         false);
     code.visitVarInsn(Opcodes.ALOAD, 1);
     code.visitJumpInsn(Opcodes.IF_ACMPNE, label);
-  }
-
-  private static void landWith(MethodVisitor code, Type onTheStack, Label label) {
-    code.visitLabel(label);
-    code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {onTheStack.getInternalName()});
   }
 }

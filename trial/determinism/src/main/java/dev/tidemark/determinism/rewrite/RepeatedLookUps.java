@@ -7,8 +7,11 @@ import org.objectweb.asm.Label;
 import org.objectweb.asm.MethodVisitor;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /**
  * The common formats look the same schema or type up for each record, in caches that cost as much
@@ -28,6 +31,8 @@ final class RepeatedLookUps {
       return changed(reader, RegistryAnswers::remember);
     } else if (name.endsWith(AvroResolvers.CLASS)) {
       return changed(reader, AvroResolvers::keep);
+    } else if (name.endsWith(AvroStrings.CLASS)) {
+      return changed(reader, AvroStrings::remember);
     } else if (name.endsWith(JacksonTypes.CLASS)) {
       return changed(reader, JacksonTypes::remember);
     }
@@ -64,5 +69,33 @@ final class RepeatedLookUps {
     code.visitFrame(Opcodes.F_SAME, 0, null, 0, null);
     // The method's own first instruction may have a frame too.
     code.visitInsn(Opcodes.NOP);
+  }
+
+  /** The same, with one value on the stack. */
+  static void landWith(MethodVisitor code, Type onTheStack, Label label) {
+    code.visitLabel(label);
+    code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {onTheStack.getInternalName()});
+  }
+
+  /** Whether it has no branch and sets no variable, and so ends in its only return. */
+  static boolean isStraight(MethodNode method) {
+    int returns = 0;
+    for (AbstractInsnNode each : method.instructions) {
+      if (each instanceof FrameNode
+          || (each.getOpcode() >= Opcodes.ISTORE && each.getOpcode() <= Opcodes.ASTORE)) {
+        return false;
+      }
+      returns += each.getOpcode() == Opcodes.ARETURN ? 1 : 0;
+    }
+    return returns == 1;
+  }
+
+  /** Of a method that {@link #isStraight}. */
+  static void beforeTheReturn(MethodNode method, MethodNode code) {
+    for (AbstractInsnNode each : method.instructions.toArray()) {
+      if (each.getOpcode() == Opcodes.ARETURN) {
+        method.instructions.insertBefore(each, code.instructions);
+      }
+    }
   }
 }

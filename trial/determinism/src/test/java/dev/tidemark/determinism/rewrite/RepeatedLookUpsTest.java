@@ -37,6 +37,11 @@ class RepeatedLookUpsTest {
   }
 
   @Test
+  void avroGivesEachStringTheClassThatItDid() throws Exception {
+    assertThat(changed(AvroTexts.class).apply(false)).isEqualTo(new AvroTexts().apply(false));
+  }
+
+  @Test
   void jacksonMakesTheTypesThatItDid() throws Exception {
     assertThat(changed(JacksonReads.class).apply(true)).isEqualTo(new JacksonReads().apply(true));
   }
@@ -72,6 +77,36 @@ class RepeatedLookUpsTest {
         fields = fields.name(name).type().intType().intDefault(0);
       }
       return fields.endRecord();
+    }
+  }
+
+  public static final class AvroTexts implements Function<Boolean, List<String>> {
+    private static final int FIELDS = 40;
+
+    @Override
+    public List<String> apply(Boolean fast) {
+      var fields = SchemaBuilder.record("texts").fields();
+      for (int field = 0; field < FIELDS; field++) {
+        Schema text = Schema.create(Schema.Type.STRING);
+        GenericData.setStringType(text, GenericData.StringType.values()[field % 3]);
+        fields = fields.name("f" + field).type(text).noDefault();
+      }
+      Schema schema = fields.endRecord();
+      var reader =
+          new GenericDatumReader<GenericData.Record>(
+              schema, schema, new GenericData().setFastReaderEnabled(fast));
+      List<String> classes = new ArrayList<>();
+      try {
+        for (int record = 0; record < 2; record++) {
+          var read = reader.read(null, DecoderFactory.get().binaryDecoder(new byte[FIELDS], null));
+          for (int field = 0; field < FIELDS; field++) {
+            classes.add(read.get(field).getClass().getName());
+          }
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return classes;
     }
   }
 
