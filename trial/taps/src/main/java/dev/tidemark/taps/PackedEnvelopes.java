@@ -150,7 +150,7 @@ final class PackedEnvelopes {
   void pack(ByteBuffer out) {
     out.putInt(starts.length);
     Arrays.stream(starts).forEach(out::putInt);
-    out.put(bytes.array(), 0, size);
+    out.put(bytes.slice(0, size));
   }
 
   /** Takes all that is left in the buffer. */
