@@ -121,6 +121,24 @@ class LibraryRecursionTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {15_000, 30_000})
+  void theJobsMethodsNoticeADeepStackOfTheJdks(int frames, @TempDir Path folder) throws Exception {
+    String steps =
+        """
+        public static Object run(int frames) {
+          java.util.function.IntUnaryOperator all = n -> n;
+          for (int i = 0; i < frames; i++) all = all.andThen(n -> n + 1);
+          return all.applyAsInt(0); }
+        """;
+    String chain = "public static Object steps() { return com.example.Steps.run(" + frames + "); }";
+    Path jar = Compiled.jar(folder, "com.google.Chain", chain, "com.example.Steps", steps);
+
+    try (Sandbox sandbox = Sandbox.open(List.of(jar), Probes.jdkOnly())) {
+      assertThat(overflows(sandbox, "steps", () -> {})).isEqualTo(frames > 20_000);
+    }
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"-XX:TieredStopAtLevel=1", "-XX:-TieredCompilation"})
   void inOneThatAddsItsCountersLater(String compiler, @TempDir Path folder) throws Exception {
     // The first case meets code that has no counters at all, and so the smallest frames.

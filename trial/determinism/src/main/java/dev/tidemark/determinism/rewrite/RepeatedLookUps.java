@@ -12,6 +12,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * The common formats look the same schema or type up for each record, in caches that cost as much
@@ -77,12 +78,14 @@ final class RepeatedLookUps {
     code.visitFrame(Opcodes.F_SAME1, 0, null, 1, new Object[] {onTheStack.getInternalName()});
   }
 
-  /** Whether it has no branch and sets no variable, and so ends in its only return. */
+  /** Whether a method of one argument has no branch, and still has the argument at its return. */
   static boolean isStraight(MethodNode method) {
     int returns = 0;
     for (AbstractInsnNode each : method.instructions) {
       if (each instanceof FrameNode
-          || (each.getOpcode() >= Opcodes.ISTORE && each.getOpcode() <= Opcodes.ASTORE)) {
+          || (each instanceof VarInsnNode use
+              && use.getOpcode() == Opcodes.ASTORE
+              && use.var <= 1)) {
         return false;
       }
       returns += each.getOpcode() == Opcodes.ARETURN ? 1 : 0;

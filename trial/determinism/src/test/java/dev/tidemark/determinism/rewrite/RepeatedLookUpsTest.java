@@ -41,6 +41,19 @@ class RepeatedLookUpsTest {
     assertThat(changed(AvroTexts.class).apply(false)).isEqualTo(new AvroTexts().apply(false));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "org.apache.avro.generic.GenericDatumReader$ReaderCache",
+        "com.fasterxml.jackson.databind.type.TypeFactory"
+      })
+  void aLibrarysClassLooksAsExpected(String name) throws Exception {
+    ClassLoader changing = changed(JacksonReads.class).getClass().getClassLoader();
+
+    assertThat(changing.loadClass(name).getDeclaredFields())
+        .anyMatch(field -> field.getName().startsWith("tidemark$last"));
+  }
+
   @Test
   void jacksonMakesTheTypesThatItDid() throws Exception {
     assertThat(changed(JacksonReads.class).apply(true)).isEqualTo(new JacksonReads().apply(true));
