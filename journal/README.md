@@ -185,6 +185,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [What a trial spends before and around the job](around-the-job.md)
 - [Records in flight stay objects](records-in-flight.md)
 - [What a record pays for in the oracle](the-oracles-path.md)
+- [What the ten jobs' trials share](profiles-of-the-ten.md)
 - [The speed of SQL trials](sql-speed.md)
 - [A SQL seed is executed once](a-sql-seed-is-executed-once.md)
 
