@@ -36,3 +36,5 @@ My first version assumed 16 methods in a frame, and placed the mark from the sta
 - **The second try starts the whole trial again.** Repeating one execution would show its rows twice to the next job of a chain. An error passes up through the harness, so nothing keeps a result of the first try.
 - **The first second try is uncounted too.** Warm executions of six jobs stayed 52 to 71 KiB short of the mark, but the cold rehearsal of `flink-jdbc` only 12. A runner should not count for good because it once loaded classes.
 - **Proxies get no counters.** At first they did, since their packages look like the JDK's, and their modules may not call the counters. A job with a proxy then failed after its first deep stack. `RunawayIT` showed it.
+
+The job's own counters now also [rest while few of its methods are on the stack](profiles-of-the-ten.md#what-was-kept).
