@@ -10,11 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** How a job is submitted: what the command line says, and then what a cluster would supply. */
 final class Deployment {
   static final String CHECKPOINT_INTERVAL = "execution.checkpointing.interval";
+
+  private static final Pattern LITERAL =
+      Pattern.compile("'((?:[^']++|'')*+)'|(?<![\\w.])-?\\d+(?![\\w.])");
 
   final List<Path> jars = new ArrayList<>();
   final List<String> arguments = new ArrayList<>();
@@ -108,6 +113,15 @@ final class Deployment {
     // It comes last, so that the tables of outputs can follow.
     yaml.map(1, "tables", tables);
     return yaml.toString();
+  }
+
+  /** The strings and whole numbers that the statements of {@link #tables} insert. */
+  Set<String> valuesInTables() {
+    return tables.values().stream()
+        .map(sql -> sql.replaceFirst("(?is).*?\\bINSERT\\b", ""))
+        .flatMap(rows -> LITERAL.matcher(rows).results())
+        .map(each -> each.group(1) == null ? each.group() : each.group(1).replace("''", "'"))
+        .collect(Collectors.toSet());
   }
 
   String relative(Path file) {

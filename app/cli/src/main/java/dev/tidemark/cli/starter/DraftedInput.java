@@ -163,8 +163,9 @@ final class DraftedInput {
   /**
    * @param all the first of them has the keys that all share
    * @param eventTime whether the job goes by event time
+   * @param inTables the values in the tables that the job reads
    */
-  void write(Yaml yaml, List<DraftedInput> all, boolean eventTime) {
+  void write(Yaml yaml, List<DraftedInput> all, boolean eventTime, Set<String> inTables) {
     yaml.line(2, quoted(topic.name()) + ":");
     DraftedInput first = all.get(0);
     boolean keyed = sharesKeysWith(first);
@@ -204,7 +205,7 @@ final class DraftedInput {
       topic.writeFormat(yaml);
       Set<String> renamed = new HashSet<>();
       all.forEach(each -> renamed.addAll(each.renamedTexts(first)));
-      given.write(keyed ? key.get(0) : null, ids(first, renamed), yaml);
+      given.write(keyed ? key.get(0) : null, ids(first, renamed), inTables, yaml);
     }
     if (!hasUnknownTime() && eventTime) {
       watermarks(yaml);

@@ -157,8 +157,9 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
 
   /**
    * @param key null if the draft gives the input none
+   * @param inTables the values in the tables that the job reads, which a copy's new ones would miss
    */
-  void write(@Nullable Field key, List<Field> ids, Yaml yaml) {
+  void write(@Nullable Field key, List<Field> ids, Set<String> inTables, Yaml yaml) {
     recordKey()
         .filter(field -> key == null || !field.name().equals(key.name()))
         .ifPresent(
@@ -179,10 +180,28 @@ record GivenSample(String path, Contract.Input input, List<Dumps.Glance> glances
         "a trial plays many copies of these " + rows().size() + " records");
     yaml.confirm(
         4,
-        "ids: " + Yaml.list(ids.stream().map(Field::name).toList()),
+        "ids: "
+            + Yaml.list(
+                ids.stream().filter(id -> !isLookedUp(id, inTables)).map(Field::name).toList()),
         "the fields that need new values in each copy");
-    if (key != null) {
+    if (key != null && isAmong(inTables, key)) {
+      yaml.confirm(4, "keep-keys: true", "a table that the job reads has some of these keys");
+    } else if (key != null) {
       yaml.confirm(4, "keep-keys: false", "true if the job knows some keys by name");
     }
+  }
+
+  /**
+   * A few small integers are in almost any table, and a kept id would make repeats of all copies.
+   */
+  private boolean isLookedUp(Field id, Set<String> inTables) {
+    Set<String> values = valuesOf(id);
+    return isText(id)
+        ? isAmong(inTables, id)
+        : values.stream().filter(inTables::contains).count() * 2 > values.size();
+  }
+
+  private boolean isAmong(Set<String> inTables, Field field) {
+    return !Collections.disjoint(valuesOf(field), inTables);
   }
 }

@@ -40,6 +40,7 @@ final class StarterSpec {
   private final List<String> leftOut = new ArrayList<>();
   private final JobSketch job;
   private final List<DraftedInput> inputs;
+  private final Set<String> inTables;
   private final boolean compare;
   private final boolean resends;
 
@@ -72,6 +73,7 @@ final class StarterSpec {
     this.resends = resends && form == Form.COMPARE;
     this.ignored = ignored;
     job = survey.job();
+    inTables = survey.inTables();
     inputs = survey.inputs();
     stages = form == Form.STAGES ? new StarterStages(job, yaml) : null;
     compare = form == Form.COMPARE;
@@ -187,7 +189,7 @@ final class StarterSpec {
     boolean eventTime =
         inputs.stream().anyMatch(input -> input.source.has(Trait.WATERMARKED))
             || job.stages().stream().anyMatch(stage -> stage.millis().containsKey("lateness"));
-    inputs.forEach(input -> input.write(yaml, inputs, eventTime));
+    inputs.forEach(input -> input.write(yaml, inputs, eventTime, inTables));
     if (stages != null) {
       stages.write();
     } else if (!compare) {

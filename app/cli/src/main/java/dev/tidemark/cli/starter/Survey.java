@@ -24,8 +24,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Learns in a runner what a job is: first its graph, and then how it reads each input. */
-record Survey(JobSketch job, List<DraftedInput> inputs) {
+/**
+ * Learns in a runner what a job is: first its graph, and then how it reads each input.
+ *
+ * @param inTables the values in the tables that the job reads
+ */
+record Survey(JobSketch job, List<DraftedInput> inputs, Set<String> inTables) {
   /** Adds to the deployment what the job turns out to need. */
   static Survey of(Deployment deployment, JobJars jars, Slot slot)
       throws IOException, InterruptedException {
@@ -71,7 +75,8 @@ record Survey(JobSketch job, List<DraftedInput> inputs) {
             .thenComparing(each -> !each.hasKey()));
     return new Survey(
         inputs.stream().anyMatch(DraftedInput::hasUnknownTime) ? job.withUnknownWindows() : job,
-        inputs);
+        inputs,
+        deployment.valuesInTables());
   }
 
   static List<Topic> topics(JobSketch job) {

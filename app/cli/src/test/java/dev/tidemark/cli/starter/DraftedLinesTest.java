@@ -52,7 +52,8 @@ class DraftedLinesTest {
             List.of(),
             List.of(),
             Map.of());
-    Survey survey = new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())));
+    Survey survey =
+        new Survey(job, List.of(new DraftedInput(input, Samples.none(""), Set.of())), Set.of());
     return new StarterSpec(survey, form, Map.of(), true, Set.of()).write("");
   }
 

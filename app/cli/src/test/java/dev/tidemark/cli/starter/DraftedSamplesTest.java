@@ -46,8 +46,13 @@ class DraftedSamplesTest {
 
   /** It fails unless the lines make a spec that loads. */
   private String draft(DraftedInput... inputs) {
+    return draft(new Deployment(folder), inputs);
+  }
+
+  private String draft(Deployment job, DraftedInput... inputs) {
     Yaml yaml = new Yaml();
-    List.of(inputs).forEach(input -> input.write(yaml, List.of(inputs), true));
+    List.of(inputs)
+        .forEach(input -> input.write(yaml, List.of(inputs), true, job.valuesInTables()));
     String head =
         "pipeline: {name: a, entry-point: B}\ncontract:\n  compare: fault-free\n  outputs: {out: {}}\n  inputs:\n";
     assertThat(SpecFile.parse(head + yaml, folder, List.of()).contract().inputs().values())
@@ -93,6 +98,18 @@ class DraftedSamplesTest {
             yaml);
 
     assertThat(yaml.toString()).contains("time-unit: seconds", remark);
+  }
+
+  @Test
+  void keysAndIdsThatATableHasAreKept_sinceNewOnesWouldFindNoRow() throws IOException {
+    Deployment job = new Deployment(folder);
+    job.tables.put(
+        "t", "CREATE TABLE t (a text, b int); INSERT INTO t VALUES ('A1', 107), ('S2', 1)");
+    String members =
+        "\"desk\": \"A%1$d\", \"shop\": \"S%1$d\", \"deal\": \"D%1$d\", \"ts\": 1718000000";
+
+    assertThat(draft(job, input("trades", row -> "A" + row, members::formatted)))
+        .contains("key: desk", "keep-keys: true", "ids: [deal]");
   }
 
   @Test
