@@ -38,6 +38,7 @@ The guess had been class loading. It is 14 to 15% of a runner's first trials. Th
 | A SQL window's buffer empties its 131,072 buckets by the page | It was 3% of a warm small `desk-pnl`. With the row above, the seed without shortcuts went from 7.5 to 6.3 |
 | The history of a local run is named by the jars' chunks, and not by their unpacked content | 1.2 of the command's 12 |
 | A worker's idle runner starts with three times the optimiser's thresholds, since it now serves one commit. Warmed and awaited ones keep ten times. A soak keeps the defaults, which are [9% faster after 240 trials](cold-runners.md) | Small trials 33 to 48 of `exposure`, 1.37 to 1.29; 9 to 24 of `desk-pnl`, 2.67 to 2.37. From the start, 7% and 10% |
+| `replay` chooses its compiler by the trial's size, as a local run does | A small trial of `exposure` and its second execution, 43.6 to 31.7 |
 | Idle runners' warm-ups play no scenes | Not timed |
 
 Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had another outcome or digest. A scene that fails can have another trace than before.
@@ -51,6 +52,7 @@ Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had 
 | JDK 25 for runners | Not tried again: [it had gained nothing](new-runners.md) |
 | Both compilers, with profiles that only count, and forty times the thresholds | 30.4 against 25.5, for opening and six trials |
 | A young generation of 320 MiB; tenuring at once; biased locking; no compressed pointers | 23.4; 24.0; 23.7; 23.9, against 23.3 and 23.8 |
+| For one small trial of `desk-pnl` in two JVMs: no preloading; no full collection for class metadata | 77.2; 80.0, against 79.7 |
 | More inlining by the quick compiler; less | 26.2; 24.4 |
 | Two runners or four, in the place of three | By the timeline, both are slower on four cores. Not run |
 | A local run that uploads no jar | Not built. The default label and seeds need the content's digest anyway, so it would save about 3 of 92 |

@@ -1,13 +1,16 @@
 package dev.tidemark.cli.trial;
 
+import dev.tidemark.cli.local.RunnerPlan;
 import dev.tidemark.cli.support.Bounds;
 import dev.tidemark.cli.support.Console;
 import dev.tidemark.cli.support.RunnerOptions;
 import dev.tidemark.cli.support.Scratch;
 import dev.tidemark.protocol.http.Threads;
+import dev.tidemark.spec.SpecJson;
 import dev.tidemark.verdict.Json;
 import dev.tidemark.verdict.Verdict;
 import dev.tidemark.worker.supervision.Launcher;
+import dev.tidemark.worker.supervision.Lifespan;
 import dev.tidemark.worker.supervision.Slot;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -67,9 +70,13 @@ public final class ReplayCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     try (Scratch scratch = Scratch.create()) {
       Launcher plain = runners.launcher(scratch.resolve("runners"));
-      Slot spare = scratch.own(new Slot(plain));
-      Replay replay = trial.load(scratch, spare);
-      Slot slot = scratch.own(new Slot(watched(plain, scratch)));
+      Replay replay;
+      try (Slot loading = scratch.own(new Slot(plain))) {
+        replay = trial.load(scratch, loading);
+      }
+      Launcher tuned = plain.withLifespan(lifespanFor(replay));
+      Slot spare = scratch.own(new Slot(tuned));
+      Slot slot = scratch.own(new Slot(watched(tuned, scratch)));
       FutureTask<Verdict> second = new FutureTask<>(() -> replay.execute(spare, null));
       if (!replay.hasDigests()) {
         Threads.named("second-execution").newThread(second).start();
@@ -96,6 +103,12 @@ public final class ReplayCommand implements Callable<Integer> {
       }
       return result.exitCode();
     }
+  }
+
+  /** One small trial never repays the optimising compiler. */
+  private static Lifespan lifespanFor(Replay replay) {
+    long events = SpecJson.read(replay.subject().specJson()).workload().events();
+    return RunnerPlan.exactly(1, 1, events).lifespan();
   }
 
   /** The launcher of the execution that the user looks at, with its log and its debugger. */
