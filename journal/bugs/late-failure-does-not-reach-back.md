@@ -38,3 +38,7 @@ A model that recorded the cluster from outside then found four passes that the m
 | The machine that confirmed the failure was distrusted later | The failure was dropped, though a trusted machine had found it | The new run takes the seed up |
 
 A failure that waits for a witness at another size still casts no doubt, since nothing stores what its trial read. It spreads once it is confirmed.
+
+The same model then found two verdicts for one commit and seed: one run echoed a lender, and another run of the commit executed the seed. They differ only if the job does not replay, and then no alarm was raised.
+A run now echoes only if the commit has no verdict for its seeds from elsewhere, and any other run first copies what the commit has echoed.
+Two cases are left, in which a seed is executed beside its echo and the two are not compared: `--no-reuse`, and a run that joins a commit which is already at work on other seeds.

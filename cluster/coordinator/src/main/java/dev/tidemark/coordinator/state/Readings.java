@@ -81,7 +81,14 @@ public final class Readings {
     return true;
   }
 
-  static void add(Change change, long commitNumber, Reads reads) {
+  static void addThoseOf(Change change, long lenderNumber, long commitNumber) {
+    of(change, lenderNumber)
+        .ifPresentOrElse(
+            reads -> add(change, commitNumber, reads),
+            () -> change.putJson(Key.readsOf(commitNumber), new Row(null, true)));
+  }
+
+  private static void add(Change change, long commitNumber, Reads reads) {
     Row row = change.get(Key.readsOf(commitNumber), Row.class);
     Reads had =
         row == null || NONE_YET.equals(row.reads)

@@ -122,6 +122,16 @@ final class ReuseRule {
       WaitingRuns.add(change, run, ahead, nowMillis);
       return true;
     }
+    // What an echo of this commit has shown stays its verdict, whatever that lender has read since.
+    others(run.plan)
+        .filter(other -> other.echoOf != null)
+        .map(echo -> requireNonNull(Run.load(change, echo.source().number())))
+        .toList()
+        .forEach(
+            shown ->
+                new VerdictCopy(change, effects, book, shown, distrusted)
+                    .onlyItsSeeds()
+                    .to(run, nowMillis));
     runs()
         .filter(each -> each.saved() > 0 && overlap(each.plan.seeds(), run.plan.seeds()))
         .findFirst()
@@ -131,8 +141,18 @@ final class ReuseRule {
     return false;
   }
 
+  /** The commit's other runs that have, or are getting, a verdict for one of these seeds. */
+  private Stream<Run> others(Plan plan) {
+    return book.runs().stream()
+        .filter(number -> number != plan.number())
+        .map(number -> requireNonNull(Run.load(change, number)))
+        .filter(other -> !other.isWaiting() && (other.running() || other.saved() > 0))
+        .filter(other -> overlap(other.plan.seeds(), plan.seeds()));
+  }
+
   private boolean canBeEchoed(Run origin, Plan plan) {
     return origin.state == RunStatus.State.COMPLETE
+        && others(plan).allMatch(other -> other.source().commit().equals(origin.plan.commit()))
         && origin.unverified.isEmpty()
         && origin.plan.seeds().includes(plan.seeds())
         && origin.plan.seeds().size() == plan.seeds().size()
@@ -166,7 +186,12 @@ final class ReuseRule {
   }
 
   private static boolean overlap(Seeds one, Seeds other) {
-    return one.indexOf(other.first()) >= 0 || other.indexOf(one.first()) >= 0;
+    return hasAStartOf(one, other) || hasAStartOf(other, one);
+  }
+
+  private static boolean hasAStartOf(Seeds seeds, Seeds other) {
+    return Stream.concat(Stream.of(other.first()), other.extras().stream())
+        .anyMatch(seed -> seeds.indexOf(seed) >= 0);
   }
 
   /** Keeps the lenders that the commit needs. Its book must list its runs by now. */

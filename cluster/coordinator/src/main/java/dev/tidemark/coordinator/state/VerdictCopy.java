@@ -35,6 +35,8 @@ final class VerdictCopy {
   /** For each of the lender's cells, 1 + its index in the book, or 0 if that is not yet known. */
   private final int[] cellInBook;
 
+  private boolean onlyItsSeeds;
+
   /**
    * @param distrusted the hashes of the machines whose verdicts are left out
    */
@@ -47,6 +49,12 @@ final class VerdictCopy {
     lendersBook = Book.of(change, lender.plan.commit());
     settings = Settings.load(change);
     cellInBook = new int[lendersBook.cells().size()];
+  }
+
+  /** For a lender whose other trials may have read something that differs. */
+  VerdictCopy onlyItsSeeds() {
+    onlyItsSeeds = true;
+    return this;
   }
 
   /** The run counts the copies in later commands, since no scan sees this command's rows. */
@@ -88,6 +96,7 @@ final class VerdictCopy {
     return Stream.concat(
             lender.failedSeeds().filter(seed -> seeds.indexOf(seed) >= 0),
             IntStream.range(0, Math.min(seeds.size(), MOST_SEEDS)).mapToObj(seeds::at))
+        .filter(seed -> !onlyItsSeeds || lender.plan.seeds().indexOf(seed) >= 0)
         .iterator();
   }
 
@@ -126,7 +135,7 @@ final class VerdictCopy {
       book.notes().addAll(lendersBook.notes());
     }
     change.putJson(Key.book(commit), book);
-    Readings.add(change, book.number(), Readings.of(change, lendersBook.number()).orElseThrow());
+    Readings.addThoseOf(change, lendersBook.number(), book.number());
     others.forEach(other -> other.store(change, nowMillis));
     effects.runs().addAll(others);
   }

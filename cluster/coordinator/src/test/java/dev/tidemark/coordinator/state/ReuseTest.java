@@ -357,6 +357,24 @@ class ReuseTest {
   }
 
   @Test
+  void aCommitThatHasItsOwnVerdictsEchoesNoOthers() {
+    gated("aaa", THREE);
+    cluster.submit("aab", "aab", TEN, null);
+    cluster.work();
+
+    assertThat(gated("aab", THREE).sharedWith()).isNull();
+  }
+
+  @Test
+  void whatACommitHasEchoedIsNotExecutedAgain_thoughItsLenderHasReadMoreSince() {
+    gated("aaa", THREE);
+    gated("aba", THREE);
+    gated("aaa", TEN);
+
+    assertThat(trialsFor("aba", TEN)).isEqualTo(7);
+  }
+
+  @Test
   void aTrueFailureThatADistrustedMachineSavedIsRunAgain() {
     gated("aXa", THREE);
     gated("aXb", RunOptions.of(1, 4L, 0));
