@@ -26,6 +26,8 @@ With a key, a row's kind is applied as an upsert sink would. Most changelogs tha
 | Have `init` find the key from the rows | It would be a guess, and a retracting stream may have equal rows |
 | **Count 1 or -1 for each row, in an exactly-once output, and add those up** | `summed` already did all but drop a sum of zero |
 
+The pairs of `toRetractStream` are taken as rows with those kinds.
+
 A stream that has `+U` without `-U` keeps all its versions that way. Its trials are inconclusive until the output has its key.
 
 ## What trying real jobs showed

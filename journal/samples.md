@@ -64,6 +64,11 @@ Each job was drafted by `init` from its jar and a made-up dump of 300 records a 
 | `breach-alerts` | 3 of 3 pass | 8 of 8 fail | 7 of 8 fail, and one is inconclusive |
 | `exposure` | 3 of 3 pass | 8 of 8 fail | Its limits: 4 of 4 fail. Its seen ids: 4 of 8 fail |
 
+All three were drafted again once drafts had resends, on new dumps. Each passed one trial of 2 million events, and failed 3 of 3 trials with an at-least-once sink.
+With its state in a field, `breach-alerts` failed 3 of 3. `flink-json`, and `exposure` with its seen ids there, each failed 2 of 3, and the third was inconclusive.
+
+84 variants of two samples, as editors and other tools would save them, showed no misreading. Those that changed a value gave that value, and the malformed ones were refused by their line.
+
 ## Not done
 
 - The guesses of `Layouts` and `FieldFlow` stay, since a draft without a sample still needs them.

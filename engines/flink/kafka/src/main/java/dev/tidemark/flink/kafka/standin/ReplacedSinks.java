@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.apache.flink.api.common.serialization.SerializationSchema;
+import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
 import org.apache.flink.types.Row;
 
@@ -79,6 +80,10 @@ final class ReplacedSinks {
     }
     PlainFormat json = new PlainFormat(site.elements());
     StandIns.requireFit(json, output.wire(), site);
+    TypeInformation<?> retracted = RetractStream.rowsIn(site.elements()).orElse(null);
+    if (retracted != null) {
+      return new RetractStream(RowKinds.of(new PlainFormat(retracted), name, output));
+    }
     return site.elements().getTypeClass() == Row.class
         ? RowKinds.of(json, name, output)
         : new Records.Plain(json);

@@ -41,7 +41,10 @@ record RowKinds(SerializationSchema<Object> schema, String output, List<String> 
 
   @Override
   public @Nullable Written of(Object row) {
-    RowKind kind = row instanceof Row plain ? plain.getKind() : TableRowFormat.kindOf(row);
+    return of(row, row instanceof Row plain ? plain.getKind() : TableRowFormat.kindOf(row));
+  }
+
+  @Nullable Written of(Object row, RowKind kind) {
     byte[] json = schema.serialize(row);
     if (counts) {
       boolean adds = kind == RowKind.INSERT || kind == RowKind.UPDATE_AFTER;
