@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.flink.api.common.JobID;
@@ -49,8 +50,8 @@ final class RealCourse {
   }
 
   /** When each input's last partition is added, in order. It is empty if all are there at once. */
-  static TreeMap<Long, List<Integer>> growthOf(Workload workload, int inputs) {
-    TreeMap<Long, List<Integer>> growth = new TreeMap<>();
+  static SortedMap<Long, List<Integer>> growthOf(Workload workload, int inputs) {
+    SortedMap<Long, List<Integer>> growth = new TreeMap<>();
     for (int input = 0; input < inputs; input++) {
       long millis = workload.addedAtMillis(input, workload.partitions(input) - 1);
       if (millis > 0) {
@@ -62,7 +63,7 @@ final class RealCourse {
 
   /** Returns what has happened to the job, in words. */
   String run(Course course) throws Exception {
-    TreeMap<Long, List<Integer>> growth =
+    SortedMap<Long, List<Integer>> growth =
         course == Course.GROWTH ? growthOf(workload, topics.size()) : new TreeMap<>();
     for (int input = 0; input < topics.size(); input++) {
       int own = input;

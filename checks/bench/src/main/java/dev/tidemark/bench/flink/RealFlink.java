@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.apache.flink.api.common.JobID;
 import org.apache.flink.client.program.PackagedProgram;
 import org.apache.flink.client.program.PackagedProgramUtils;
@@ -19,6 +20,7 @@ import org.apache.flink.runtime.minicluster.MiniCluster;
 import org.apache.flink.runtime.minicluster.MiniClusterConfiguration;
 import org.apache.flink.runtime.state.CheckpointStorageFactory;
 import org.apache.flink.runtime.state.storage.JobManagerCheckpointStorage;
+import org.apache.flink.runtime.taskmanager.Task;
 import org.apache.flink.streaming.api.environment.StreamExecutionEnvironment;
 
 /** A MiniCluster on loopback, tuned for short jobs and reused for many. */
@@ -115,9 +117,12 @@ public final class RealFlink {
 
   /** Fails one task whose name has this part, by interrupting its thread. False if none runs. */
   boolean crash(String namePart) {
-    for (Thread thread : Thread.getAllStackTraces().keySet()) {
-      ThreadGroup group = thread.getThreadGroup();
-      boolean isTask = group != null && group.getName().equals("Flink Task Threads");
+    for (Map.Entry<Thread, StackTraceElement[]> each : Thread.getAllStackTraces().entrySet()) {
+      Thread thread = each.getKey();
+      // A task's flusher and timers have threads with its name too, and may ignore an interrupt.
+      boolean isTask =
+          Stream.of(each.getValue())
+              .anyMatch(frame -> frame.getClassName().equals(Task.class.getName()));
       if (isTask && thread.getName().matches(".*" + namePart + ".* \\(\\d+/\\d+\\)#\\d+")) {
         thread.interrupt();
         return true;

@@ -96,7 +96,7 @@ public final class SameRows implements Recording {
                 feed.versions(),
                 feed.byKey(),
                 feed.preloaded(),
-                feed.partitions() > 1 && !feed.preloaded() && !feed.byKey(),
+                feed.partitions() > 1 && !feed.preloaded(),
                 feed.resends()));
     return fixed.withWorkload(fixed.workload().withInputs(feeds));
   }
