@@ -9,7 +9,7 @@ that never ends after a restore. For a while, an interim rule made both inconclu
 |---|---|---|
 | Flink's `SourceCoordinator`, also for watermark alignment | All | Flink's provider makes it. Its two pools are then replaced by one queue, which is drained at once |
 | The enumerator, its subscriber and both serializers | All | Over an admin client that answers from the log |
-| `KafkaSourceReader`, its fetcher and its split reader | Multiples of 16 | The task calls the fetcher's `runOnce` whenever that would not wait, over a consumer that never does |
+| `KafkaSourceReader`, its fetcher and its split reader | Multiples of 16, and all of a backfill | The task calls the fetcher's `runOnce` whenever that would not wait, over a consumer that never does |
 | Delays between a coordinator and its tasks, of up to 50 ms | Odd multiples of 16 | In the others an event arrives at once |
 
 A coordinator outlives its tasks' failures, and takes back the splits that it assigned since the checkpoint. It is made anew from the checkpoint after a JobManager's loss,
@@ -41,12 +41,38 @@ So the overlay is compiled against a short `Admin` of its own, which its jar lea
 **Each poll goes on with the partition that the last one was reading.** At first it always began with the first. The imitation's order is as true to Kafka, and with it the real reader gives the imitation's trace byte for byte.
 That turned the frozen corpus into a differential test, and kept the seeds that other tests name.
 
+## What it costs
+
+`exposure` at full size, with 2 million events and 50,000 keys, in CPU-seconds after one warm-up. The three builds ran side by side, once, on a machine that was busy, so like runs differ by about 3%.
+The third is an experiment that runs the real reader in every seed. Seeds 2 and 3 have the same digests in all three, and seed 4 in the last two.
+
+| Seed | Imitation | Real coordinator, enumerator and serializers | And the real reader |
+|---|---|---|---|
+| 2 | 39.6 | 39.6 | 40.6 |
+| 3 | 47.9 | 47.5 | 54.8 |
+| 4 | 39.0 | 38.8 | 42.6 |
+| Mean | 42.1 | 42.0 | 46.0 |
+
+The enumerator costs nothing that shows. The reader costs 10%, which includes the second cursor making each event again. The limit was 5%, so `DirectReader` stays as a shortcut.
+The first seed alone said 3%, and would have deleted it. No SQL job was timed.
+
+A run begins at a seed with no shortcuts unless its first is chosen, and a pass without one says so. The reader's known bugs are all at stopping offsets, and FLINK-34470 needs a transactional producer too, which half the seeds have.
+One seed in 16 would often have missed it, so a backfill pays the 10% in every seed.
+
+## A team's own source
+
+A `Source` that is bound to `itself` runs under the same coordinator. It is not the default for an unbound source, because most of those need a socket, and the refusal tells their team more than a failed trial would.
+Polling takes no simulated time, so a generator would be done before the first fault. Its reader therefore rests after each 100 polls. `OwnSourceIT` has an enumerator that starts again after a restore, and one that takes no splits back. Both fail.
+
+In half the seeds a restart resets the job's static fields, and an enumerator that outlived that would hold stale enum constants. So there a team's own is restored with its readers, as after a global failover.
+Kafka's is kept, since a job on `latest()` must not skip events at a task's crash. Sources on `SourceReaderBase` are left out: nothing says when their `fetch` would wait.
+
 ## The connector's old bugs
 
 | Bug | Fails on | Passes on | Seeds |
 |---|---|---|---|
-| FLINK-34470: a bounded read hangs on a transaction's marker | 3.2.0 | 3.4.0 | With the real reader, and a transactional producer |
-| FLINK-39728: alignment pauses a partition that the consumer has let go | 5.0.0 | 5.1.0 | With the real reader |
+| FLINK-34470: a bounded read hangs on a transaction's marker | 3.2.0 | 3.4.0 | With a transactional producer |
+| FLINK-39728: alignment pauses a partition that the consumer has let go | 5.0.0 | 5.1.0 | Some of an aligned backfill with no idleness |
 | FLINK-31006: a restored backfill never ends | 5.0.0 | 5.1.0 | All that restore the enumerator |
 | A rollback to a connector that cannot read the state | 5.0.0 to 4.0.1 | 3.4.0 to 3.2.0, and the upgrade alone | All that roll back |
 
@@ -57,6 +83,21 @@ FLINK-39728 cannot show while a fetch and its hand-over are one step. A real fet
 its fetcher stalls for 5 s with each batch that ends a split. It does not if the input may go idle, since the oracle would not excuse idleness that the stall has caused.
 
 FLINK-38453 does not show. It needs a checkpoint between discovery and a reader's registration, and here both take no time. FLINK-41797 needs a poll that fails, and none does.
+
+## Against a real broker
+
+`checks/generator/minicluster` ran 56 generated jobs, 21 of them in SQL, on Flink 2.3 with connector 5.0.0. Each ran in a trial with its faults and the real reader, and on a MiniCluster with a Kafka 4.2 broker.
+All 56 committed the same rows, 20,573 in all.
+
+| Jobs | On the real cluster |
+|---|---|
+| 14 | A backfill |
+| 14 | A backfill with aligned watermarks, in which a task crashed and was restored |
+| 14 | A stream that went to another parallelism by a savepoint, and then got a partition |
+| 14 | A stream in which a task crashed and was restored |
+
+The backfills' trials assume `bounded-sources-end`, since that connector has FLINK-31006. On Flink 1.20, only the nine upgrades of `OffsetsFidelityIT` are compared with a real cluster.
+The test's own crash was at fault once: it interrupted any thread with the task's name, and a flusher ignores that.
 
 ## Against the imitation
 

@@ -75,6 +75,21 @@ public final class RelayJob {
       }
       default -> toKafka(how.equals("swallows") ? rows.flatMap(new Swallow()) : rows, options);
     }
+    if (options.has("vouchers")) {
+      flink
+          .fromSource(
+              new Vouchers(options.get("vouchers")), WatermarkStrategy.noWatermarks(), "books")
+          .uid("books")
+          .sinkTo(
+              KafkaSink.<String>builder()
+                  .setBootstrapServers(BROKERS)
+                  .setDeliveryGuarantee(DeliveryGuarantee.EXACTLY_ONCE)
+                  .setProperty("transaction.timeout.ms", "900000")
+                  .setTransactionalIdPrefix("vouchers")
+                  .setRecordSerializer(to("vouchers"))
+                  .build())
+          .uid("vouchers");
+    }
     flink.execute("relay");
   }
 

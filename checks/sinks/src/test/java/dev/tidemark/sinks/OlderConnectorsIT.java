@@ -22,8 +22,8 @@ class OlderConnectorsIT {
   private static final String THERE_AND_BACK =
       PINNED.formatted(UPGRADE + ", {kind: rollback, point: any-time, at: 90m}");
 
-  private static final List<Long> WITH_EACH_READER = List.of(1L, 16L);
-  private static final List<Long> WITH_THE_OWN_READER = List.of(0L, 16L, 32L, 48L);
+  private static final List<Long> TWO_SEEDS = List.of(1L, 16L);
+  private static final List<Long> FOUR_SEEDS = List.of(0L, 16L, 32L, 48L);
 
   /** Seeds that have an outage. */
   private static final List<Long> OUTAGES = List.of(3L, 7L, 11L, 15L);
@@ -66,10 +66,10 @@ class OlderConnectorsIT {
   void aBackfillThatNeverEndsAfterARestoreFails() {
     String lost = PINNED.formatted("{kind: coordinator-loss, point: any-time, at: 1h}");
     try (Job job = backfill("bounded", Job.FLINK_2, Job.jars(2), NO_FAULTS, lost)) {
-      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(each -> hangs(each, "FLINK-31006"));
+      assertThat(TWO_SEEDS).map(job::run).allSatisfy(each -> hangs(each, "FLINK-31006"));
     }
     try (Job job = backfill("bounded", Job.FLINK_2, NEWEST, NO_FAULTS, lost)) {
-      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(Job::assertPass);
+      assertThat(TWO_SEEDS).map(job::run).allSatisfy(Job::assertPass);
     }
   }
 
@@ -77,14 +77,14 @@ class OlderConnectorsIT {
   void aCrashOfATaskAloneLeavesTheEnumeratorAsItWas() {
     String crash = PINNED.formatted("{kind: kill, point: any-time, at: 1h}");
     try (Job job = backfill("bounded", Job.FLINK_2, Job.jars(2), NO_FAULTS, crash)) {
-      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(Job::assertPass);
+      assertThat(TWO_SEEDS).map(job::run).allSatisfy(Job::assertPass);
     }
   }
 
   @Test
   void aSourceThatStopsButCallsItselfUnboundedNeverEndsOnAnyConnector() {
     try (Job job = backfill("unbounded", Job.FLINK_2, NEWEST, NO_FAULTS)) {
-      assertThat(WITH_EACH_READER).map(job::run).allSatisfy(each -> hangs(each, "setUnbounded"));
+      assertThat(TWO_SEEDS).map(job::run).allSatisfy(each -> hangs(each, "setUnbounded"));
     }
   }
 
@@ -100,10 +100,10 @@ class OlderConnectorsIT {
   void aBackfillThatHangsOnATransactionsMarkerFails() {
     try (Job job =
         backfill("bounded", "pipeline.jars=" + OLDER.formatted("3.2.0-1.19", 1), NO_FAULTS)) {
-      assertThat(WITH_THE_OWN_READER).map(job::run).anySatisfy(each -> hangs(each, "FLINK-34470"));
+      assertThat(FOUR_SEEDS).map(job::run).anySatisfy(each -> hangs(each, "FLINK-34470"));
     }
     try (Job job = backfill("bounded", Job.jars(1), NO_FAULTS)) {
-      assertThat(WITH_THE_OWN_READER).map(job::run).allSatisfy(Job::assertPass);
+      assertThat(FOUR_SEEDS).map(job::run).allSatisfy(Job::assertPass);
     }
   }
 
@@ -119,12 +119,12 @@ class OlderConnectorsIT {
       "pipeline.configuration.restart-strategy.type=none"
     };
     try (Job job = backfill("bounded", Job.jars(2), aligned)) {
-      assertThat(WITH_THE_OWN_READER)
+      assertThat(FOUR_SEEDS)
           .map(job::run)
           .anyMatch(each -> each.toString().contains("No current assignment for partition"));
     }
     try (Job job = backfill("bounded", NEWEST, aligned)) {
-      assertThat(WITH_THE_OWN_READER).map(job::run).allSatisfy(Job::assertPass);
+      assertThat(FOUR_SEEDS).map(job::run).allSatisfy(Job::assertPass);
     }
   }
 

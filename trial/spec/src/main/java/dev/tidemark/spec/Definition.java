@@ -104,7 +104,7 @@ final class Definition {
           optional(
               "bindings",
               TEXTS,
-              "The input or output that a Flink source or sink stands for, by its name, uid or class."),
+              "The input or output that a Flink source or sink stands for, by its name, uid or class. A source that makes its own records runs as `itself`."),
           optional(
               "lookups",
               TEXTS,

@@ -152,7 +152,7 @@ final class PipelineReader {
             });
     topics.addAll(outputs);
     for (Node binding : node.at("bindings").entries().values()) {
-      if (!topics.contains(binding.text())) {
+      if (!topics.contains(binding.text()) && !binding.text().equals(PipelineSpec.ITSELF)) {
         throw binding.error(Nearest.unknown("input or output", binding.text(), topics));
       }
     }

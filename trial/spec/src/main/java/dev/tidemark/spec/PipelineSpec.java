@@ -57,6 +57,9 @@ public record PipelineSpec(
     @Nullable List<String> keep,
     @Nullable Integer flinkJars) {
 
+  /** What a source is bound to that stands for no input, and runs as it is. */
+  public static final String ITSELF = "itself";
+
   /** The name of the consumer that runs the previous release. */
   public static final String PREVIOUS = "previous";
 

@@ -301,7 +301,7 @@ final class FlinkEngine implements Engine {
     Sandbox.enterRelease(job.userCode());
     TableInternals.compileFor(job.userCode());
     bindings().forEach(binding -> binding.tasksStart(hosts.get(0)));
-    trial.coordinators().tasksStart(hosts.get(0));
+    trial.coordinators().tasksStart(hosts, losesStaticsOnRestart());
     List<SimTask> tasks = new ArrayList<>();
     for (TaskHost host : hosts) {
       // The simulator remembers every task, and must not keep a checkpoint alive through one.

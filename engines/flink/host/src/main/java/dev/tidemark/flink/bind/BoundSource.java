@@ -41,11 +41,16 @@ public interface BoundSource<T, S extends SourceSplit> extends Source<T, S, Obje
   /** Whether its enumerator is the connector's own, and so has state in each checkpoint. */
   boolean isEnumerated();
 
+  /** Whether it runs as it is, and stands for no input. */
+  default boolean isTheJobsOwn() {
+    return false;
+  }
+
   /**
    * When its enumerator's periodic look can next find something new, by the trial's clock, or the
    * highest number if never. The looks in between are left out.
    */
-  long nextLookMillis(TaskHost host, long firstLookMillis);
+  long nextLookMillis(TaskHost host, long firstLookMillis, long periodMillis);
 
   /** Called as the task, after its reader has started, unless it is enumerated. */
   List<S> initialSplits();

@@ -3,6 +3,7 @@ package dev.tidemark.flink.coordinator;
 import dev.tidemark.flink.bind.RunningTask;
 import dev.tidemark.flink.plan.JobPlan;
 import dev.tidemark.sim.spi.TaskHost;
+import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -52,14 +53,36 @@ public final class Coordinators {
     this.failures = failures;
   }
 
-  /** Call it before the tasks of a start are made. */
-  public void tasksStart(TaskHost any) {
-    if (any.coordinatorRestarts() != jobManager) {
-      jobManager = any.coordinatorRestarts();
+  /**
+   * Call it before the tasks of a start are made.
+   *
+   * @param mayLoseStatics whether the job's static fields may be reset before they start
+   */
+  public void tasksStart(List<TaskHost> fresh, boolean mayLoseStatics) {
+    int now = fresh.get(0).coordinatorRestarts();
+    if (now != jobManager) {
+      jobManager = now;
       store = new CoordinatorStoreImpl();
       closeAll();
     } else if (byStage.values().stream().anyMatch(HostedCoordinator::hasFailed)) {
       closeAll();
+    } else if (mayLoseStatics) {
+      fresh.forEach(task -> closeIfOwn(task, fresh));
+    }
+  }
+
+  /**
+   * No object of the job's own may outlive its static fields, such as its enums' constants. So its
+   * enumerator is restored along with all its readers, as after Flink's global failover.
+   */
+  private void closeIfOwn(TaskHost task, List<TaskHost> fresh) {
+    HostedCoordinator coordinator = byStage.get(task.stage());
+    if (coordinator != null
+        && coordinator.runsTheJobsOwnCode()
+        && fresh.stream().filter(each -> each.stage() == task.stage()).count()
+            == task.parallelism()) {
+      coordinator.close();
+      byStage.remove(task.stage());
     }
   }
 

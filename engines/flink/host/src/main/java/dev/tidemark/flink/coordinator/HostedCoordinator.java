@@ -127,15 +127,15 @@ final class HostedCoordinator {
   /** The enumerator's own periodic work, such as looking for partitions. */
   private void look(Periodic look) {
     long firstMillis = all.startedAtMillis(host) + look.delayMillis();
-    lookAt(firstMillis, look.work(), firstMillis);
+    lookAt(firstMillis, look, firstMillis);
   }
 
-  private void lookAt(long atMillis, Runnable look, long firstMillis) {
+  private void lookAt(long atMillis, Periodic look, long firstMillis) {
     Runnable lookAndPlan =
         () -> {
           looksAhead--;
-          look.run();
-          long nextMillis = source().nextLookMillis(host, firstMillis);
+          look.work().run();
+          long nextMillis = source().nextLookMillis(host, firstMillis, look.periodMillis());
           if (nextMillis != Long.MAX_VALUE) {
             lookAt(nextMillis, look, firstMillis);
           }
@@ -213,6 +213,10 @@ final class HostedCoordinator {
 
   boolean mayFindMore() {
     return looksAhead > 0 || failed;
+  }
+
+  boolean runsTheJobsOwnCode() {
+    return coordinator != null && source().isTheJobsOwn();
   }
 
   boolean hasFailed() {

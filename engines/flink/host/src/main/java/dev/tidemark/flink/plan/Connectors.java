@@ -8,6 +8,7 @@ import dev.tidemark.flink.bind.JobNames;
 import dev.tidemark.flink.bind.Site;
 import dev.tidemark.flink.differences.Features;
 import dev.tidemark.flink.internals.Internals;
+import dev.tidemark.spec.PipelineSpec;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -231,8 +232,8 @@ final class Connectors {
         each -> sources.put(step.getId(), each),
         () ->
             site.refuse(
-                "its source, a %s, stands for no input. Bind its name, uid or class to one under pipeline.bindings."
-                    .formatted(source.getClass().getName())));
+                "its source, a %s, stands for no input. Bind its name, uid or class to one under pipeline.bindings, or to '%s' if it makes its records with no thread or socket."
+                    .formatted(source.getClass().getName(), PipelineSpec.ITSELF)));
     return bound;
   }
 

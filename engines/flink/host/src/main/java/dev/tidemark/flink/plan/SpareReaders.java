@@ -50,7 +50,7 @@ final class SpareReaders {
         source.topics().stream().mapToInt(this::partitionsOf).summaryStatistics();
     return new Dataflow.Readers(
         (int) partitions.getSum(),
-        partitions.getMax(),
+        Math.max(0, partitions.getMax()),
         spareOf(chain, source, timeIsUsed && partitions.getSum() > 0),
         source.startMoves());
   }

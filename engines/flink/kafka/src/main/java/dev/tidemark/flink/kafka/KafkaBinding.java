@@ -93,7 +93,7 @@ public final class KafkaBinding
                 source.getClass().getSimpleName(),
                 site.name(),
                 bound.isEnumerated()
-                    ? "So are the connector's enumerator and state, and its reader in one trial of %d. The broker is replaced:"
+                    ? "So are the connector's enumerator and state, and its reader in a backfill and in one trial of %d. The broker is replaced:"
                         .formatted(Shortcuts.PERIOD)
                     : "Fetching is replaced:",
                 String.join(" and ", bound.topics()),

@@ -21,7 +21,6 @@ import org.apache.flink.connector.base.source.reader.RecordEmitter;
 import org.apache.flink.connector.base.source.reader.SourceReaderBase;
 import org.apache.flink.core.io.InputStatus;
 import org.apache.flink.util.function.ThrowingRunnable;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a KafkaSource's own reader, with its fetcher and split reader, over a consumer that never
@@ -31,10 +30,17 @@ import org.jspecify.annotations.Nullable;
 final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
   private static final String WRAPPING = "Failed to deserialize consumer record";
 
+  private static final String NO_MORE_SPLITS =
+      "its enumerator to say that no more splits come, so the job never ends. No enumerator says that under setUnbounded, and before Kafka connector 5.1.0 a restored one does not (FLINK-31006)";
+  private static final String A_LAST_RECORD =
+      "a record at its stopping offset, so the job never ends. Before Kafka connector 3.3.0, a reader does not see that a transaction's marker has taken that place (FLINK-34470)";
+
   /** Longer than Flink takes to pause a partition that has run ahead, by default. */
   private static final long STALL_MILLIS = 5_000;
 
   private final ConnectorParts parts;
+  private final boolean backfill;
+  private final boolean endIsAssumed;
   private final boolean mayStall;
   private final boolean committedOnly;
   private final SourceReaderBase<?, T, SourceSplit, ?> own;
@@ -47,10 +53,12 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
   private boolean ownHasEnded;
 
   @SuppressWarnings("unchecked")
-  ConnectorReader(Setting setting, ConnectorParts parts, SourceReaderContext context)
+  ConnectorReader(Setting setting, Enumeration enumeration, SourceReaderContext context)
       throws Exception {
     super(setting);
-    this.parts = parts;
+    parts = enumeration.parts();
+    backfill = setting.lifetime() == Lifetime.BOUNDED;
+    endIsAssumed = enumeration.endIsAssumed();
     committedOnly = setting.fetching().committedOnly();
     // The oracle would not excuse a partition that went idle because of a stall.
     mayStall = setting.inputs().stream().noneMatch(task.host().offsets()::mayGoIdle);
@@ -204,11 +212,6 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
   }
 
   @Override
-  boolean isBusy() {
-    return fetchers.anyIsStalled();
-  }
-
-  @Override
   public void handleSourceEvents(SourceEvent event) {
     own.handleSourceEvents(event);
   }
@@ -219,17 +222,22 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
     own.notifyNoMoreSplits();
   }
 
+  /** A backfill ends only if its connector ends it. */
   @Override
-  @Nullable String awaitedByTheConnector() throws Exception {
+  boolean mayEnd() throws Exception {
+    if (!backfill || task.host().rolledBack()) {
+      return true;
+    }
+    if (endIsAssumed || task.enumerator().hadFinished()) {
+      notifyNoMoreSplits();
+    }
     while (pollOwn()) {
       // All has been read, so this only lets the connector find that out.
     }
-    if (ownHasEnded) {
-      return null;
+    if (!ownHasEnded && !fetchers.anyIsStalled()) {
+      task.host().neverEnds(noMoreSplits ? A_LAST_RECORD : NO_MORE_SPLITS);
     }
-    return noMoreSplits
-        ? "a record at its stopping offset, so the job never ends. Before Kafka connector 3.3.0, a reader does not see that a transaction's marker has taken that place (FLINK-34470)"
-        : DirectReader.NO_MORE_SPLITS;
+    return ownHasEnded;
   }
 
   @Override

@@ -13,13 +13,9 @@ import org.jspecify.annotations.Nullable;
  * For a KafkaSource it is a shortcut; journal/the-real-source.md has what that saves.
  */
 final class DirectReader<T> extends LogReader<T> {
-  static final String NO_MORE_SPLITS =
-      "its enumerator to say that no more splits come, so the job never ends. No enumerator says that under setUnbounded, and before Kafka connector 5.1.0 a restored one does not (FLINK-31006)";
-
   private final RecordDecoder<T> decoder;
   private final @Nullable Enumeration enumeration;
   private int turn;
-  private boolean noMoreSplits;
 
   DirectReader(Setting setting, RecordDecoder<T> decoder) {
     super(setting);
@@ -83,14 +79,7 @@ final class DirectReader<T> extends LogReader<T> {
   }
 
   @Override
-  public void notifyNoMoreSplits() {
-    noMoreSplits = true;
-  }
-
-  @Override
-  @Nullable String awaitedByTheConnector() {
-    return noMoreSplits ? null : NO_MORE_SPLITS;
-  }
+  public void notifyNoMoreSplits() {}
 
   @Override
   public void close() {}

@@ -14,7 +14,6 @@ import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceReader;
 import org.apache.flink.api.connector.source.SourceSplit;
 import org.apache.flink.core.io.InputStatus;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What every reader of a trial does, whoever moves its records: it opens its partitions for the
@@ -69,12 +68,9 @@ abstract sealed class LogReader<T> implements SourceReader<T, SourceSplit>
   /** One for each of {@link #assigned}. */
   abstract List<LogSplit> positions(long checkpoint);
 
-  /** What the connector's reader would still wait for, with all read; null if it would end. */
-  abstract @Nullable String awaitedByTheConnector() throws Exception;
-
-  /** Whether the connector has work left that it does without being asked. */
-  boolean isBusy() {
-    return false;
+  /** Asked once all is read, and nothing else is left to happen. */
+  boolean mayEnd() throws Exception {
+    return true;
   }
 
   @Override
@@ -128,22 +124,6 @@ abstract sealed class LogReader<T> implements SourceReader<T, SourceSplit>
             : host.offsets().openUncommitted(split.input(), split.partition(), offset);
     return new OpenPartition<>(
         task, split, offset, records, output.createOutputForSplit(split.splitId()));
-  }
-
-  /** A backfill ends only if its connector ends it, and nothing else is left to happen. */
-  private boolean mayEnd() throws Exception {
-    Enumeration enumeration = setting.fetching().enumeration();
-    if (setting.lifetime() != Lifetime.BOUNDED || enumeration == null || task.host().rolledBack()) {
-      return true;
-    }
-    if (enumeration.endIsAssumed() || task.enumerator().hadFinished()) {
-      notifyNoMoreSplits();
-    }
-    String awaited = awaitedByTheConnector();
-    if (awaited != null && !isBusy()) {
-      task.host().neverEnds(awaited);
-    }
-    return awaited == null;
   }
 
   /** Lets go of a partition that has given no record, if it never will again. */

@@ -107,7 +107,7 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
   }
 
   @Override
-  public long nextLookMillis(TaskHost host, long firstLookMillis) {
+  public long nextLookMillis(TaskHost host, long firstLookMillis, long periodMillis) {
     Discovery discovery = Objects.requireNonNull(fetching.discovery());
     return inputsByTopic.values().stream()
         .mapToLong(input -> host.offsets().addedAtMillis(input, host.log().partitions(input) - 1))
@@ -155,9 +155,10 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
   @Override
   public SourceReader<T, SourceSplit> createReader(SourceReaderContext context) throws Exception {
     RunningTask task = RunningTask.current();
-    ConnectorParts parts = parts();
-    if (parts != null && !task.takesShortcuts()) {
-      return new ConnectorReader<>(setting(task), parts, context);
+    Enumeration enumeration = fetching.enumeration();
+    // The reader's known bugs are all at stopping offsets, so a backfill never goes without it.
+    if (enumeration != null && (!task.takesShortcuts() || lifetime == Lifetime.BOUNDED)) {
+      return new ConnectorReader<>(setting(task), enumeration, context);
     }
     decoder.open(
         new InitializationContext() {

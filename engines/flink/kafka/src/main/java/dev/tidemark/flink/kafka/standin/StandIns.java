@@ -10,10 +10,12 @@ import dev.tidemark.flink.bind.TableRowFormat;
 import dev.tidemark.flink.kafka.source.Fetching;
 import dev.tidemark.flink.kafka.source.Lifetime;
 import dev.tidemark.flink.kafka.source.LogSource;
+import dev.tidemark.flink.kafka.source.OwnSource;
 import dev.tidemark.flink.kafka.source.RecordDecoder;
 import dev.tidemark.sim.spi.Hazards;
 import dev.tidemark.spec.Assumption;
 import dev.tidemark.spec.Contract;
+import dev.tidemark.spec.PipelineSpec;
 import dev.tidemark.spec.Spec;
 import dev.tidemark.spec.Wire;
 import dev.tidemark.spec.sql.Lookup;
@@ -70,7 +72,26 @@ public final class StandIns implements Binding {
   @Override
   public Optional<BoundSource<?, ?>> bindSource(Object source, Site site) {
     return site.boundTo(source, spec, spec.contract().inputs().keySet())
-        .map(input -> source(source, input, site));
+        .<BoundSource<?, ?>>map(input -> source(source, input, site))
+        .or(
+            () ->
+                site.boundBySpec(source, spec)
+                    .filter(PipelineSpec.ITSELF::equals)
+                    .findFirst()
+                    .map(itself -> asItIs(source, site)));
+  }
+
+  private BoundSource<?, ?> asItIs(Object source, Site site) {
+    if (!(source instanceof Source<?, ?, ?> own)) {
+      site.refuse(
+          "only a Source can run as itself, and a SourceFunction needs a thread. Bind it to an input.");
+      // A job that is refused never runs its source.
+      return new OwnSource<>(new NumberSequenceSource(0, 0));
+    }
+    descriptions.add(
+        "Source \"%s\": %s runs as it is, with its enumerator. Its records are no events of the contract."
+            .formatted(site.name(), source.getClass().getName()));
+    return new OwnSource<>(own);
   }
 
   @Override
