@@ -123,6 +123,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Pages that stay up, and a timeline that fits](live-pages.md)
 - [Shrinking a trial of two million events](shrinking.md)
 - [Naming the operator at fault](the-operator-at-fault.md)
+- [Finding the line at fault](the-line-at-fault.md)
 
 ## The replicated log
 

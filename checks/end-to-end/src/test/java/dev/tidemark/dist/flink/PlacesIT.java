@@ -41,11 +41,14 @@ class PlacesIT {
         explained(
             "flink-json",
             "tidemark.yaml",
-            "contract.outputs.averages.fields.average=sum(price + quantity) / sum(quantity)");
+            "contract.outputs.averages.fields.average=sum(price / quantity) / sum(quantity)");
 
     assertThat(found.culprit().name()).isEqualTo("TumblingEventTimeWindows");
     assertThat(found.place().suspects().get(0).inWords())
-        .matches("Turnover.java:\\d+, in Turnover.add: the job passes with \\+ in place of \\*");
+        .matches("Turnover.java:\\d+, in Turnover.add: the job passes with / in place of \\*");
+    assertThat(found.evidence())
+        .contains(
+            "It acts as if price * quantity stood for price / quantity in average of averages.");
     List<Section> story = found.story(found::history, found.shrunk().finding());
     assertThat(story).hasSize(1);
     assertThat(String.join("\n", story.get(0).lines()))

@@ -21,6 +21,9 @@ public final class Trail {
     /** The team's code puts some values into its state, or takes them out. */
     void wrote(int write, List<@Nullable Object> values);
 
+    /** Asked first, since a loop would otherwise box each of its numbers. */
+    boolean wantsValuesOf(int line);
+
     /** A line has read or computed a value, of any type. */
     void held(int line, Object value);
 
@@ -31,10 +34,11 @@ public final class Trail {
     @Nullable String constantAt(int site);
   }
 
-  private static volatile @Nullable Follower follower;
+  private static @Nullable Follower follower;
 
   private Trail() {}
 
+  /** Call it before a trial's thread starts, and with null once that has ended. */
   public static void follow(@Nullable Follower next) {
     follower = next;
   }
@@ -48,21 +52,27 @@ public final class Trail {
   }
 
   public static void held(@Nullable Object value, int line) {
-    if (value != null) {
+    if (value != null && follower().wantsValuesOf(line)) {
       follower().held(line, value);
     }
   }
 
   public static void held(int value, int line) {
-    follower().held(line, value);
+    if (follower().wantsValuesOf(line)) {
+      follower().held(line, value);
+    }
   }
 
   public static void held(long value, int line) {
-    follower().held(line, value);
+    if (follower().wantsValuesOf(line)) {
+      follower().held(line, value);
+    }
   }
 
   public static void held(double value, int line) {
-    follower().held(line, value);
+    if (follower().wantsValuesOf(line)) {
+      follower().held(line, value);
+    }
   }
 
   public static void wrote(int write) {

@@ -99,6 +99,7 @@ public final class Inspector {
               harness.sandbox(),
               tweak,
               events,
+              recorder != null && tweak.equals(Tweak.NONE),
               ObjectText::of,
               () ->
                   ran.add(

@@ -163,12 +163,18 @@ public final class Locator {
         .anyMatch(own -> suspected.stream().anyMatch(node -> node.id() == own.id()));
   }
 
-  /** Of the lines that hold the wrong value, the first may have made it. The rest pass it on. */
+  /**
+   * Of the lines that hold the wrong value, the first may have made it, and the rest pass it on.
+   * Lines that set a job up run in every case, and so yield to others that do. If the case needs
+   * several events, one acts on another through state.
+   */
   private double suspicionOf(Trace.Line line) {
     int place = withWrongValue.indexOf(line);
     return spectrum.suspicionOf(line)
         + (isSuspected(line) ? 0.5 : 0)
         + (isLost(line) ? 0.5 : 0)
+        + (line.writesState() && history.eventCount() > 1 ? 0.1 : 0)
+        - (line.method().matches("<(cl)?init>|open|main") ? 0.2 : 0)
         + (place < 0 ? 0 : 0.2 + 0.4 / (1 + place));
   }
 

@@ -4,13 +4,13 @@ import dev.tidemark.determinism.Sandbox;
 import dev.tidemark.determinism.hooks.Trail;
 import dev.tidemark.trial.Progress;
 import dev.tidemark.workload.SpecCalls;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
@@ -46,7 +46,9 @@ final class Footprints implements Trail.Follower {
   private final Function<@Nullable Object, String> spelling;
   private final Tracer tracer;
   private final Tweak tweak;
-  private final Map<Integer, Seen> seen = new LinkedHashMap<>();
+  private final boolean observes;
+  private final Int2ObjectMap<Seen> seen = new Int2ObjectLinkedOpenHashMap<>();
+  private final BitSet changedSites = new BitSet();
   private final BitSet ranSites = new BitSet();
   private final long mostLines;
   long linesRun;
@@ -56,6 +58,7 @@ final class Footprints implements Trail.Follower {
     this.spelling = spelling;
     this.tracer = tracer;
     this.tweak = tweak;
+    observes = tweak.equals(Tweak.NONE);
     this.mostLines = mostLines;
   }
 
@@ -66,7 +69,7 @@ final class Footprints implements Trail.Follower {
     } else if (++linesRun > mostLines) {
       throw new Progress.Cancelled();
     }
-    if (tweak.equals(Tweak.NONE)) {
+    if (observes) {
       Seen own = seen.computeIfAbsent(line, any -> new Seen());
       // A line that the contract alone has run so far may still be the job's too.
       boolean isDue =
@@ -91,10 +94,15 @@ final class Footprints implements Trail.Follower {
   }
 
   @Override
+  public boolean wantsValuesOf(int line) {
+    Seen own = seen.get(line);
+    return own != null && own.looks <= LOOKS_AT_A_LINE && own.values.size() < MOST_VALUES;
+  }
+
+  @Override
   public void held(int line, Object value) {
     Seen own = seen.get(line);
     if (own != null
-        && own.values.size() < MOST_VALUES
         && value.getClass().getClassLoader() == null
         && (value instanceof Number
             || (value instanceof String word && word.length() < MOST_VALUES))) {
@@ -104,7 +112,7 @@ final class Footprints implements Trail.Follower {
 
   @Override
   public void wrote(int write, List<@Nullable Object> values) {
-    if (tweak.equals(Tweak.NONE) && writes.size() < MOST_WRITES) {
+    if (observes && writes.size() < MOST_WRITES) {
       String text =
           Sandbox.exempt(() -> values.stream().map(spelling).collect(Collectors.joining(", ")));
       writes.add(new Trace.Write(entry(), tracer.writes.get(write) + "(" + text + ")"));
@@ -122,8 +130,12 @@ final class Footprints implements Trail.Follower {
   }
 
   private boolean isChanged(int site) {
-    ranSites.set(site);
-    return tracer.sites.get(site).site().key().equals(tweak.site())
+    if (!ranSites.get(site)) {
+      ranSites.set(site);
+      changedSites.set(site, tracer.sites.get(site).site().key().equals(tweak.site()));
+    }
+    return changedSites.get(site)
+        && !SpecCalls.ofThisThread().isInside()
         && !entry().equals(NOT_THE_JOBS);
   }
 
@@ -138,7 +150,9 @@ final class Footprints implements Trail.Follower {
       StackWalker.StackFrame frame = frames.next();
       String type = frame.getClassName();
       if (tracer.types.contains(type)) {
-        outermost = frame;
+        // A class is initialised for all its users, by whichever comes first.
+        outermost =
+            outermost != null && outermost.getMethodName().equals("<clinit>") ? outermost : frame;
       } else if (outermost != null
           && !JDK.matcher(type).matches()
           && !type.startsWith("dev.tidemark.determinism.")) {
@@ -166,6 +180,7 @@ final class Footprints implements Trail.Follower {
                     own.outcomes,
                     List.copyOf(spot.fields),
                     List.copyOf(own.values),
+                    spot.writesState,
                     ranSites.stream()
                         .mapToObj(tracer.sites::get)
                         .filter(each -> each.spot().id == id)

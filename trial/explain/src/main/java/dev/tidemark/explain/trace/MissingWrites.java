@@ -107,7 +107,7 @@ final class MissingWrites {
 
   private void add(FieldNode field, String name, List<Argument> arguments) {
     String words =
-        "with %s.%s(%s) before it"
+        "with %s.%s(%s) before this line"
             .formatted(
                 field.name,
                 name,

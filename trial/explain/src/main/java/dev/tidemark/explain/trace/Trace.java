@@ -35,6 +35,7 @@ public record Trace(List<Line> lines, List<String> statements, List<Write> write
       long outcomes,
       List<String> fields,
       List<String> values,
+      boolean writesState,
       List<Site> sites) {
     public String key() {
       return type + "#" + method + ":" + number;

@@ -118,7 +118,7 @@ final class TracedMethod {
       }
       call("compared", tracer.comparisonAt(line), "(III)V");
     }
-    noteWrite(at);
+    noteWrite(at, line);
     String key = keyOf(at);
     Trace.Constant constant = withSlips ? constantOf(at) : null;
     if (constant != null) {
@@ -153,9 +153,10 @@ final class TracedMethod {
     }
   }
 
-  private void noteWrite(AbstractInsnNode at) {
+  private void noteWrite(AbstractInsnNode at, Tracer.Spot line) {
     if (at instanceof MethodInsnNode call
         && STATE_WRITE.matcher(call.owner + "." + call.name).matches()) {
+      line.writesState = true;
       int arguments = Type.getArgumentTypes(call.desc).length;
       code.visitInsn(List.of(Opcodes.NOP, Opcodes.DUP, Opcodes.DUP2).get(arguments));
       String descriptor = "(" + "Ljava/lang/Object;".repeat(arguments) + "I)V";
@@ -163,6 +164,7 @@ final class TracedMethod {
     } else if (at.getOpcode() == Opcodes.ARETURN
         && type.interfaces.stream()
             .anyMatch(each -> ACCUMULATES.matcher(each + "." + method.name).matches())) {
+      line.writesState = true;
       code.visitInsn(Opcodes.DUP);
       call("wrote", tracer.writeOf("accumulator"), "(Ljava/lang/Object;I)V");
     }

@@ -30,7 +30,10 @@ public final class Tracer implements ClassEditor {
 
   private static final Pattern SDK = Pattern.compile("dev/tidemark/(guard|toolkit|api|store)/.*");
 
-  /** A change may make a loop endless, so its trial is cancelled at so many times the lines. */
+  /**
+   * A change or an odd input may make a loop endless, so a trial is cancelled at so many times the
+   * lines that its events should need.
+   */
   private static final long SLOWDOWN = 10;
 
   private static final long SPARE_LINES = 50_000;
@@ -43,6 +46,7 @@ public final class Tracer implements ClassEditor {
     final String file;
     final int number;
     final Set<String> fields = new TreeSet<>();
+    boolean writesState;
     private int comparisons;
 
     private Spot(int id, ClassNode owner, String method, int number) {
@@ -65,7 +69,7 @@ public final class Tracer implements ClassEditor {
   final List<Placed> sites = new ArrayList<>();
   final List<Comparison> comparisons = new ArrayList<>();
   final List<String> writes = new ArrayList<>();
-  private long linesOfAnEvent = 100;
+  private long linesOfAnEvent = 300;
   final Set<String> types = new HashSet<>();
   private final Map<String, Spot> spotsByKey = new HashMap<>();
   private final Map<String, byte[]> copies = new HashMap<>();
@@ -82,16 +86,23 @@ public final class Tracer implements ClassEditor {
       Sandbox sandbox,
       Tweak tweak,
       long events,
+      boolean isKnownToEnd,
       Function<@Nullable Object, String> spelling,
       Runnable work) {
     return sandbox.edited(
-        Tracer.class, Tracer::new, own -> own.trace(tweak, Math.max(1, events), spelling, work));
+        Tracer.class,
+        Tracer::new,
+        own -> own.trace(tweak, Math.max(1, events), isKnownToEnd, spelling, work));
   }
 
   private Trace trace(
-      Tweak tweak, long events, Function<@Nullable Object, String> spelling, Runnable work) {
-    boolean isChanged = !tweak.equals(Tweak.NONE);
-    long mostLines = isChanged ? SPARE_LINES + SLOWDOWN * events * linesOfAnEvent : Long.MAX_VALUE;
+      Tweak tweak,
+      long events,
+      boolean isKnownToEnd,
+      Function<@Nullable Object, String> spelling,
+      Runnable work) {
+    long mostLines =
+        isKnownToEnd ? Long.MAX_VALUE : SPARE_LINES + SLOWDOWN * events * linesOfAnEvent;
     Footprints footprints = new Footprints(this, tweak, mostLines, spelling);
     Trail.follow(footprints);
     if (tweak.statement() != null) {
@@ -99,7 +110,7 @@ public final class Tracer implements ClassEditor {
     }
     try {
       statements.addAll(ParsedSql.during(work));
-      if (!isChanged) {
+      if (tweak.equals(Tweak.NONE)) {
         linesOfAnEvent = Math.max(linesOfAnEvent, footprints.linesRun / events);
       }
       return new Trace(footprints.lines(), List.copyOf(statements), footprints.writes);
