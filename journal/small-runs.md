@@ -39,7 +39,7 @@ The guess had been class loading. It is 14 to 15% of a runner's first trials. Th
 | The history of a local run is named by the jars' chunks, and not by their unpacked content | 1.2 of the command's 12 |
 | A worker's idle runner starts with three times the optimiser's thresholds, since it now serves one commit. Warmed and awaited ones keep ten times. A soak keeps the defaults, which are [9% faster after 240 trials](cold-runners.md) | Small trials 33 to 48 of `exposure`, 1.37 to 1.29; 9 to 24 of `desk-pnl`, 2.67 to 2.37. From the start, 7% and 10% |
 | `replay` chooses its compiler by the trial's size, as a local run does | A small trial of `exposure` and its second execution, 43.6 to 31.7 |
-| Idle runners' warm-ups play no scenes | Not timed |
+| Idle runners' warm-ups play no scenes | With the rows above, and this release's other gains, a warm-up went from 86 to 63 |
 
 Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had another outcome or digest. A scene that fails can have another trace than before.
 
@@ -78,4 +78,5 @@ Half of 0.8.0's time would leave about 20 CPU-s for all the rest. It needs runne
 ## Warm-ups beside trials
 
 A commit stopped only the warm-up of the slot that got one of its trials. So two trials on a worker of 16 cores ran beside 14 warm-ups, which took the cores that a new runner's compilers would have used.
-Now all of a worker's warm-ups pause when any slot gets work, and go on where they were once it is idle again. A worker cannot see another worker's trials on its machine, except by the load before it begins.
+Now all of a worker's warm-ups pause when any slot gets work, and go on where they were once it is idle again. A paused runner used no CPU in six seconds, and its whole warm-up cost 62.6 against 63.4.
+A worker cannot see another worker's trials on its machine, except by the load before it begins.
