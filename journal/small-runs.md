@@ -55,6 +55,7 @@ Of 130 verdicts of the corpus that rest on the rehearsal or on scenes, none had 
 | For one small trial of `desk-pnl` in two JVMs: no preloading; no full collection for class metadata | 77.2; 80.0, against 79.7 |
 | More inlining by the quick compiler; less | 26.2; 24.4 |
 | Two runners or four, in the place of three | By the timeline, both are slower on four cores. Not run |
+| The command's own JVM with a coordinator's later quick compiler; with only the quick one | 12.9 and 11.7; 20.8 and 20.0, against 12.5 and 11.2. Its hashing and TLS need the processor's instructions |
 | A local run that uploads no jar | Not built. The default label and seeds need the content's digest anyway, so it would save about 3 of 92 |
 
 ## The result
