@@ -159,6 +159,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Charging for a change of commit](charging-for-a-change-of-commit.md)
 - [Workers that leave](leaving-workers.md)
 - [One stream for each worker](one-stream.md)
+- [Busy cores and large fleets](busy-cores-and-large-fleets.md)
 - [State as teams use it](state-as-teams-use-it.md)
 
 ## The speed of a trial
@@ -229,6 +230,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [A `GROUP BY` into PostgreSQL that ends with a rolled-back row](group-by-ends-rolled-back.md)
 - [A guard that is refuted restarts the job, and does not stop it](guard-gives-its-watermark-up.md)
 - [The last check of 0.8.0](last-check-of-0.8.0.md)
+- [The fault runs of 0.9.0](fault-runs-of-0.9.0.md)
 - [What is left over, and has no test yet](left-over-in-0.8.0.md)
 - [What a standard trial needs in 0.8.0](memory-of-0.8.0.md)
 - [A query's conditions are drawn for, and then observed](met-conditions.md)

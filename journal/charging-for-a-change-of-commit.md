@@ -60,7 +60,7 @@ I tried a narrower width for a run with others of its team behind it, so that ea
 
 On a fleet of three slots, with real trials and more work than it could do, a begun run once had no core for about four minutes while five later runs of other teams ended. That fits turns of ten starts, but was not traced. Long turns are the price of few starts on a small fleet.
 
-Not measured: 9,000 stubs on cores of their own, and why saving once stopped for 46 s on busy cores.
+The silent workers, 9,000 stubs and the stop of 46 s [were traced later](busy-cores-and-large-fleets.md).
 
 ## What failed
 
