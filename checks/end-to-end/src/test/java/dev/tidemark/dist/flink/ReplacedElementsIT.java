@@ -3,7 +3,7 @@ package dev.tidemark.dist.flink;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.tidemark.dist.Tidemark;
-import dev.tidemark.dist.flink.jobs.ElementsJob;
+import dev.tidemark.dist.flink.jobs.typed.ElementsJob;
 import dev.tidemark.verdict.Outcome;
 import dev.tidemark.verdict.Verdict;
 import java.nio.file.Files;

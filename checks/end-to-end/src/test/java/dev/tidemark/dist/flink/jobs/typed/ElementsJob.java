@@ -1,4 +1,4 @@
-package dev.tidemark.dist.flink.jobs;
+package dev.tidemark.dist.flink.jobs.typed;
 
 import java.io.Serializable;
 import java.time.Duration;
@@ -25,6 +25,8 @@ import org.apache.flink.util.Collector;
 /**
  * Reads Flink's rows or Avro's records from a source that has no schema, and prints each shop's
  * running total as a changelog. The source's own code never runs, so any will do.
+ *
+ * <p>It has a package of its own, since the corpus compiles the other jobs without flink-avro.
  */
 public final class ElementsJob {
   private static final TypeInformation<Row> SALE =
@@ -38,10 +40,10 @@ public final class ElementsJob {
   private ElementsJob() {}
 
   public static void main(String[] arguments) throws Exception {
-    Options options = Options.of(arguments);
+    List<String> options = List.of(arguments);
     StreamExecutionEnvironment flink = StreamExecutionEnvironment.getExecutionEnvironment();
     flink.enableCheckpointing(60_000);
-    if (options.has("avro")) {
+    if (options.contains("--avro")) {
       Schema schema =
           SchemaBuilder.record("Sale")
               .fields()
@@ -54,7 +56,7 @@ public final class ElementsJob {
     } else {
       read(flink, SALE, sale -> sale.<Long>getFieldAs(1))
           .keyBy(sale -> sale.<String>getFieldAs("shop"), Types.STRING)
-          .flatMap(new Totals(options.has("forgets")))
+          .flatMap(new Totals(options.contains("--forgets")))
           .returns(Types.ROW_NAMED(new String[] {"shop", "cents"}, Types.STRING, Types.LONG))
           .print()
           .name("totals");
