@@ -124,6 +124,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Shrinking a trial of two million events](shrinking.md)
 - [Naming the operator at fault](the-operator-at-fault.md)
 - [Finding the line at fault](the-line-at-fault.md)
+- [Twenty planted mistakes](twenty-planted-mistakes.md)
 
 ## The replicated log
 
