@@ -27,6 +27,9 @@ So the consumer has a second cursor that the oracle does not see, and the reader
 **The job's offsets are still translated.** They are those of production's topics, and a trial's log begins empty. So the enumerator's two initializers are replaced by ones that ask the job's own, and translate.
 A stopping offset is the end of the whole log. Under a transactional producer that lies behind a last marker, as on a real broker. `PartitionOffsetsRetrieverImpl` therefore does not run.
 
+**An input keeps the topic's name that the earlier release reads,** if the later one's subscription covers it. A pattern may match both the contract's name and a bound one.
+The first version took whichever came first, so the restored enumerator found the same partitions again, and a right upgrade from a list to a pattern failed with `duplicate`. `SourceMovesIT` had a case for that, but its previous release inherited the pattern.
+
 **Periodic work that would find nothing is left out.** A discovery every 10 s is 260,000 steps in a span of 30 days. The coordinator makes the first look, and then only the first one after a partition was added.
 It announces watermarks only after some reader has reported one. This hides a race between two overlapping looks, which connector 5.1 has mended.
 
@@ -104,3 +107,24 @@ The test's own crash was at fault once: it interrupted any thread with the task'
 The corpus has 1,169 frozen verdicts of 628 jobs. With the real source, 1,168 are judged the same, and 1,109 have the same digests, about 490 of them with the real reader.
 The traces that were compared part where a spare reader learns of the end, or where a discovery comes a few milliseconds later. The one other verdict is a seed of a job with unaligned barriers,
 which failed 8 of 32 seeds before, and fails 7 now. Four planted bugs of `flink-risk` whose digests changed keep every verdict in 32 seeds.
+
+## Right jobs
+
+Every one of these trials passed. They are far too few to show a rate of one in 200,000.
+
+| Trials | Of |
+|---|---|
+| 1,377 | The 15 Flink jobs of `right-jobs` |
+| 4,135 | Twelve of them with 2,000 events, on an experimental build with the real reader in every seed, and delayed events in two of three |
+| 1,100 | Backfills: 600 on connector 5.1.0, 200 of the same with aligned watermarks, and 300 on 3.4.0 with `bounded-sources-end` |
+| 214 | Sources that run as themselves: one of a team's own, `fromData` and a generator |
+
+Twenty verdicts of the corpus's Kafka, SQL and alignment jobs were the same byte for byte on shared JVMs and alone.
+
+## Left over
+
+- Only a source's coordinator is hosted. An operator with one of its own is still refused.
+- A run whose first seed is chosen may have no seed with the real reader. Its pass says so, but is a pass.
+- A `FlinkKafkaConsumer`'s state is still the trial's own, and nothing now asks about a change of its connector in an upgrade.
+- No trial checks that a source of preloaded records ends, and no poll or admin call fails.
+- The fallback for a `KafkaSource` of Flink 1.14 or older has no test.

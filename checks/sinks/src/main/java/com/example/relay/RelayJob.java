@@ -121,7 +121,7 @@ public final class RelayJob {
       source.setStartingOffsets(OffsetsInitializer.committedOffsets(OffsetResetStrategy.EARLIEST));
     }
     return flink.fromSource(
-        (options.has("pattern")
+        (!options.get("pattern", "none").equals("none")
                 ? source.setTopicPattern(Pattern.compile(options.get("pattern")))
                 : source.setTopics(topic))
             .build(),

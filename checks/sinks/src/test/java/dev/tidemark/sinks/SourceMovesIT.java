@@ -24,6 +24,8 @@ class SourceMovesIT {
     "consumer=yes uid=old commits=false, committed=yes, false",
     "topic=payments, topic=renamed pipeline.bindings.renamed=payments, false",
     "topic=renamed, pattern=ren.* pipeline.bindings.source=payments, true",
+    "topic=renamed pattern=none, pattern=ren.* pipeline.bindings.source=payments, true",
+    "topic=renamed pattern=none, pattern=(payments|renamed) pipeline.bindings.renamed=payments, true",
     "uid=old, committed=yes, true",
     "uid=old commits=false, committed=yes, false"
   })

@@ -20,6 +20,7 @@ import dev.tidemark.verdict.Shortcuts;
 import dev.tidemark.workload.RecordEncoder;
 import dev.tidemark.workload.Scenarios;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,7 @@ public final class KafkaBinding
   private final Seeker.Memory offsets = new Seeker.Memory();
   private final Set<String> descriptions = new LinkedHashSet<>();
   private final List<SourceHazards> sources = new ArrayList<>();
+  private final Map<String, String> topicsInUse = new HashMap<>();
   private final CallsOfMain callsOfMain;
   private @Nullable RegistryApi registry;
 
@@ -70,7 +72,7 @@ public final class KafkaBinding
     Internals.requireClient(site, userCode);
     boolean fromSavepoint = spec.pipeline().startsFromSavepoint();
     enumeratorsRun &= KafkaSources.isConsumer(source) || KafkaSources.canEnumerate(source);
-    KafkaSources kafka = new KafkaSources(source, spec, site, enumeratorsRun);
+    KafkaSources kafka = new KafkaSources(source, spec, site, enumeratorsRun, topicsInUse);
     LogSource<?> bound =
         Topics.boundTo(site, spec)
             .filter(topics.inputs()::containsValue)

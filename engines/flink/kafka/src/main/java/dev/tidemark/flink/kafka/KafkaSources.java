@@ -48,7 +48,16 @@ final class KafkaSources {
   private final Site site;
   private final boolean enumerated;
 
-  KafkaSources(Object source, Spec spec, Site site, boolean enumeratorsRun) {
+  /** By input, the topic from which a source that was bound earlier reads it. */
+  private final Map<String, String> topicsInUse;
+
+  KafkaSources(
+      Object source,
+      Spec spec,
+      Site site,
+      boolean enumeratorsRun,
+      Map<String, String> topicsInUse) {
+    this.topicsInUse = topicsInUse;
     this.source = source;
     this.spec = spec;
     this.site = site;
@@ -114,7 +123,7 @@ final class KafkaSources {
                     + " topic, or bind the topic to one under pipeline.bindings.")
                 .formatted(topic, known.keySet()));
       } else if (!inputs.containsValue(input)) {
-        inputs.put(topic, input);
+        inputs.put(nameFor(input, topic), input);
       }
     }
     return reading(inputs, false);
@@ -124,7 +133,16 @@ final class KafkaSources {
   LogSource<?> bindTo(String input) {
     Object topics = namedTopics(subscriber(source));
     String topic = topics instanceof List<?> list ? String.valueOf(list.get(0)) : input;
-    return reading(Map.of(topic, input), true);
+    return reading(Map.of(nameFor(input, topic), input), true);
+  }
+
+  /**
+   * A subscription may cover several names of one input. It keeps the one that an earlier release
+   * reads, or its enumerator would find the same partitions again under another.
+   */
+  private String nameFor(String input, String topic) {
+    String inUse = topicsInUse.computeIfAbsent(input, first -> topic);
+    return subscription(source).matcher(inUse).matches() ? inUse : topic;
   }
 
   private LogSource<?> reading(Map<String, String> inputs, boolean boundByName) {
