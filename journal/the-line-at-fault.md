@@ -27,7 +27,15 @@ For SQL the parser's hook swaps one statement, which works for a script and for 
 - **A branch of `main` can mend a job.** Negating an option's test chose the job's other implementation, which lacked the mistake. Those branches are no longer changed.
 - **The first diff of two right texts is all noise.** Aliases, `window_end` and the time attribute took the first eight places, and the real difference was often not among nine. Without those tokens it was first or second for all ten mistakes that I looked at.
 - **No change of an instruction mends a missing statement.** The commonest such statement is a write to state, so each line can now be preceded by one. That mended a lost `clear()` and a lost `update(true)`.
+- **Following the wrong value is no safe fallback.** I kept it for searches that find no mend. A model then planted mistakes in jobs of its own, and it named a wrong operator for three: a number that was right where it was made, or was only carried. It is deleted. What is left only clears operators: a source that makes no number, a guard, a filter that passes the one event, and a sink that writes what it gets.
 - **With faults, any change that moves a checkpoint would mend the case.** I did not try it: such a case gets only the ranking, within the operator that the faults change.
+
+## How often it is right
+
+A model that wrote none of this planted 20 mistakes in three jobs of its own, on the first version, with 15 s for the search on an overloaded machine.
+It got the right operator for 12, a wrong one for 3, several for 2 and none for 3. The line was among the first three for 13, and the clause for all 6 in SQL.
+The changes that followed were made with its misses in view, so they have no unbiased figure. They added `+=`, another variable's field and extreme constants to what is tried,
+and a passing case now counts only if it got as far as the failing one.
 
 ## Where the time went
 
@@ -60,4 +68,5 @@ Changed lines are found by the client, from both commits' jars. A worker would h
 
 - Changed lines are marked after the search, and do not steer it.
 - A wrong key in a method reference, a wrong statement for a JDBC sink, and any mistake in two places have no mend.
+- SQL in a jar is planned anew for each trial. `desk-pnl`, with its database, did not shrink within five minutes on the loaded machine, and so got no clause.
 - The search is bounded by time, so on a slow machine it may rank a line that it would have proved.

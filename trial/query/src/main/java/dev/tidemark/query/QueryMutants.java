@@ -97,8 +97,7 @@ public final class QueryMutants implements Mutants {
     Mutant own = mutants.get(mutant);
     Map<String, Contract.Output> outputs = new LinkedHashMap<>(spec.contract().outputs());
     outputs.computeIfPresent(
-        own.output,
-        (name, output) -> output.withQuery(own.sql, Objects.requireNonNull(output.spelling())));
+        own.output, (name, output) -> output.withQuery(own.sql, output.spelling()));
     return spec.contract().withOutputs(outputs);
   }
 

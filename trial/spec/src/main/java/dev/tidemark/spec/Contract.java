@@ -644,7 +644,7 @@ public record Contract(
           writes);
     }
 
-    public Output withQuery(String sql, RowSpelling written) {
+    public Output withQuery(String sql, @Nullable RowSpelling written) {
       return new Output(
           holds,
           guarantee,

@@ -56,6 +56,20 @@ class PlacesIT {
   }
 
   @Test
+  void aQueryThatNoTableSpellsHasMutantsToo() {
+    LoadedSpec loaded =
+        SpecFile.load(
+            Examples.file("flink-json", "tidemark.yaml"),
+            List.of(
+                "contract={compare: fault-free, inputs: {trades: {key: symbol, time: time, fields: {price: double 1..500, quantity: int 1..100}, watermarks: {disorder: 5s, idleness: 1m}}},"
+                    + " outputs: {averages: {query: 'SELECT symbol, SUM(quantity) AS volume FROM trades GROUP BY symbol', guarantee: upsert, key: symbol}}}"));
+    try (Harness harness = Harness.open(loaded.spec(), loaded.jars())) {
+      assertThat(harness.mutants(new Progress()))
+          .containsKey("SUM(quantity) -> MAX(quantity) in the query of averages");
+    }
+  }
+
+  @Test
   void aClauseIsNamedByTheChangeThatMendsIt() {
     Explanation found =
         explained(

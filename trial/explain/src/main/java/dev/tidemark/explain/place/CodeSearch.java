@@ -29,7 +29,7 @@ final class CodeSearch {
   private static final int IDLE_TRIES = 3;
 
   /** So many steps of rarity weigh as much as the whole range of suspicion. */
-  private static final int WEIGHT_OF_SUSPICION = 3;
+  private static final int WEIGHT_OF_SUSPICION = 2;
 
   private CodeSearch() {}
 

@@ -38,6 +38,7 @@ final class Hints {
   private final List<String> expected;
   private final List<String> actual;
   private final Set<String> wrong;
+  private final boolean hasBothRows;
 
   Hints(Contract contract, List<Finding> findings) {
     List<String> texts = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Hints {
             .toList();
     Set<String> right = valuesOn(Finding::expected, findings);
     wrong = right.isEmpty() ? right : valuesOn(Finding::actual, findings);
+    hasBothRows = !wrong.isEmpty();
     wrong.removeAll(right);
     words = texts.stream().flatMap(text -> all(WORD, text)).distinct().toList();
     expected = findings.stream().flatMap(each -> all(WORD, "" + each.expected())).toList();
@@ -64,6 +66,10 @@ final class Hints {
   boolean isWrong(String value) {
     return value.length() > 1
         && (wrong.contains(plain(value)) || wrong.contains("-" + plain(value)));
+  }
+
+  boolean hasBothRows() {
+    return hasBothRows;
   }
 
   private static Set<String> valuesOn(Function<Finding, ?> side, List<Finding> findings) {
@@ -112,6 +118,12 @@ final class Hints {
       if (fits(new BigDecimal(each.text), constant.type())) {
         values.add(each);
       }
+    }
+    if (number.signum() == 0 && constant.type() != 'L') {
+      // A maximum or a minimum that starts at zero is wrong for numbers on the other side of it.
+      boolean isInt = constant.type() == 'I';
+      values.add(new Value("" + (isInt ? Integer.MIN_VALUE : Long.MIN_VALUE), 1));
+      values.add(new Value("" + (isInt ? Integer.MAX_VALUE : Long.MAX_VALUE), 2));
     }
     return values;
   }
@@ -182,7 +194,7 @@ final class Hints {
       words.stream()
           .filter(word -> differLittle(word, written))
           .limit(NEAREST)
-          .forEach(word -> all.add(new Value(word, 1)));
+          .forEach(word -> all.add(new Value(word, word.equalsIgnoreCase(written) ? 0 : 1)));
     }
     for (int step = 1; place >= 0 && step <= NEAREST / 2; step++) {
       for (int other : List.of(place - step, place + step)) {

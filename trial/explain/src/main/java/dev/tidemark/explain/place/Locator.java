@@ -66,8 +66,8 @@ public final class Locator {
     history = Objects.requireNonNull(bench.failing.history());
     trace = Objects.requireNonNull(bench.failing.trace());
     owners = new Owners(history);
-    spectrum = new Spectrum(trace);
     hints = new Hints(spec.contract(), history.verdict().findings());
+    spectrum = new Spectrum(trace, hints.hasBothRows());
     withWrongValue =
         trace.lines().stream()
             .filter(line -> line.values().stream().anyMatch(hints::isWrong))

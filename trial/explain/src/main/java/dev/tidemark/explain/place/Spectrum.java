@@ -23,7 +23,19 @@ final class Spectrum {
   private final List<Map<String, Long>> failing = new ArrayList<>();
   private final List<Map<String, Long>> passing = new ArrayList<>();
 
-  Spectrum(Trace ofTheCase) {
+  /** The method that the failing case came to last, if a passing one must reach it to count. */
+  private final String goal;
+
+  /**
+   * @param ofValues whether a row is there and is wrong. A case that passes because it is too small
+   *     to make a row then says nothing for any line, and would speak against all later ones
+   */
+  Spectrum(Trace ofTheCase, boolean ofValues) {
+    goal =
+        ofTheCase.lines().stream()
+            .filter(line -> ofValues && !line.method().equals("close"))
+            .map(line -> line.type() + "#" + line.method() + ":")
+            .reduce("", (earlier, later) -> later);
     failing.add(marksOf(ofTheCase));
   }
 
@@ -43,7 +55,9 @@ final class Spectrum {
   void add(Inspection run) {
     Verdict verdict = Objects.requireNonNull(run.verdict());
     if (run.trace() != null && Bench.passes(verdict)) {
-      passing.add(marksOf(run.trace()));
+      if (run.trace().lines().stream().anyMatch(line -> line.key().startsWith(goal))) {
+        passing.add(marksOf(run.trace()));
+      }
     } else if (run.trace() != null && !verdict.findings().isEmpty()) {
       failing.add(marksOf(run.trace()));
     }

@@ -52,6 +52,8 @@ public record Explanation(
    */
   private static final int PARTS_OF_THE_TIME = 20;
 
+  private static final String CUT_SHORT =
+      "The search for a change that mends the job ran out of time. 'explain' with more --seconds may find one.";
   private static final Duration LEAST_SEARCH = Duration.ofSeconds(15);
 
   public Explanation {
@@ -99,11 +101,13 @@ public record Explanation(
     Place found =
         Locator.find(lab, shrunk.spec(), shrunk.finding(), culprit.operators(), outOfTime);
     boolean byItsTask = shrunk.finding().kind() == FindingKind.BAD_WATERMARK;
+    boolean wasCutShort = shrunk.faults() == 0 && !found.isMended() && outOfTime.getAsBoolean();
     return new Explanation(
         shrunk,
         history,
         cause == Cause.UNKNOWN ? Cause.WRONG_LOGIC.onlyIf(found.isMended()) : cause,
-        evidence,
+        Stream.concat(evidence.stream(), wasCutShort ? Stream.of(CUT_SHORT) : Stream.empty())
+            .toList(),
         found.operators().isEmpty() || byItsTask
             ? culprit
             : new Culprit(found.operators(), found.why()),

@@ -35,7 +35,7 @@ final class Members {
           List.of("plus", "minus"),
           List.of("multiply", "divide"),
           List.of("floor", "ceil"),
-          List.of("abs", "negate"),
+          List.of("abs", "negate", "negateExact"),
           List.of("get", "remove"));
 
   private final String user;

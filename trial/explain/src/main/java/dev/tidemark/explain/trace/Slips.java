@@ -3,6 +3,9 @@ package dev.tidemark.explain.trace;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.DNEG;
 import static org.objectweb.asm.Opcodes.DREM;
+import static org.objectweb.asm.Opcodes.DUP2_X1;
+import static org.objectweb.asm.Opcodes.DUP_X1;
+import static org.objectweb.asm.Opcodes.DUP_X2;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.GOTO;
@@ -23,6 +26,7 @@ import static org.objectweb.asm.Opcodes.NOP;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +90,7 @@ final class Slips {
     } else if (at instanceof MethodInsnNode call && Members.computes(call)) {
       slips.ofCall(call);
     } else if (at instanceof FieldInsnNode field) {
-      slips.ofField(field);
+      slips.ofField(field, locals);
     } else if (at instanceof VarInsnNode load && opcode >= ILOAD && opcode <= ALOAD) {
       slips.ofVariable(load, locals);
     }
@@ -131,7 +135,7 @@ final class Slips {
       if (other != sign) {
         add(
             inPlaceOf("" + SIGNS.charAt(other), "" + SIGNS.charAt(sign)),
-            other == (sign ^ 1) ? 0 : 2,
+            other == (sign ^ 1) ? 0 : 1,
             code -> code.visitInsn(instead));
       }
     }
@@ -185,7 +189,7 @@ final class Slips {
     ofValue(call, call.name + "()", result);
   }
 
-  private void ofField(FieldInsnNode field) {
+  private void ofField(FieldInsnNode field, List<Object> locals) {
     List<String> others = members.fieldsLike(field);
     for (int place = 0; place < others.size(); place++) {
       String other = others.get(place);
@@ -196,7 +200,9 @@ final class Slips {
     }
     if (field.getOpcode() == GETFIELD) {
       ofValue(field, field.name, Type.getType(field.desc));
+      ofOthersFields(field, field.name, field.desc, POP, locals);
     } else if (field.getOpcode() == PUTFIELD && !method.name.equals("<init>")) {
+      ofAssignment(field);
       add(
           "without the assignment to " + field.name,
           2,
@@ -224,7 +230,56 @@ final class Slips {
             code -> code.visitVarInsn(load.getOpcode(), other.index));
       }
     }
-    ofValue(load, own.name, Type.getType(own.desc));
+    // The frame may know a narrower type than the variable's, which no other value would have.
+    if (load.getOpcode() != ALOAD || own.desc.equals("L" + locals.get(load.var) + ";")) {
+      ofValue(load, own.name, Type.getType(own.desc));
+      ofOthersFields(load, own.name, own.desc, NOP, locals);
+    }
+  }
+
+  /**
+   * A field of some variable may have been meant.
+   *
+   * @param clearing the instruction that takes away what the written one would have used
+   */
+  private void ofOthersFields(
+      AbstractInsnNode at, String written, String descriptor, int clearing, List<Object> locals) {
+    for (int slot = 0; slot < locals.size(); slot++) {
+      LocalVariableNode holder = variableAt(method, at, slot);
+      boolean isTheSame = at.getPrevious() instanceof VarInsnNode load && load.var == slot;
+      if (holder != null
+          && locals.get(slot) instanceof String owner
+          && holder.desc.equals("L" + owner + ";")
+          && !(isTheSame && clearing == POP)) {
+        for (String name : members.fieldsLike(new FieldInsnNode(GETFIELD, owner, "", descriptor))) {
+          add(
+              inPlaceOf(holder.name + "." + name, written),
+              2,
+              code -> {
+                code.visitInsn(clearing);
+                code.visitVarInsn(ALOAD, holder.index);
+                code.visitFieldInsn(GETFIELD, owner, name, descriptor);
+              });
+        }
+      }
+    }
+  }
+
+  private void ofAssignment(FieldInsnNode field) {
+    if (field.desc.equals("J") || field.desc.equals("D") || field.desc.equals("I")) {
+      Type number = Type.getType(field.desc);
+      List<Integer> ownerOnTop =
+          number.getSize() == 2 ? List.of(DUP2_X1, POP2, DUP_X2) : List.of(SWAP, DUP_X1);
+      add(
+          inPlaceOf(field.name + " +=", field.name + " ="),
+          1,
+          code -> {
+            ownerOnTop.forEach(code::visitInsn);
+            code.visitFieldInsn(GETFIELD, field.owner, field.name, field.desc);
+            code.visitInsn(number.getOpcode(IADD));
+            field.accept(code);
+          });
+    }
   }
 
   static @Nullable LocalVariableNode variableAt(MethodNode method, AbstractInsnNode at, int slot) {

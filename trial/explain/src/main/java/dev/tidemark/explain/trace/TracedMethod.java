@@ -157,10 +157,11 @@ final class TracedMethod {
     if (at instanceof MethodInsnNode call
         && STATE_WRITE.matcher(call.owner + "." + call.name).matches()) {
       line.writesState = true;
+      int write = tracer.writeOf(receiverOf(call) + "." + call.name);
       int arguments = Type.getArgumentTypes(call.desc).length;
       code.visitInsn(List.of(Opcodes.NOP, Opcodes.DUP, Opcodes.DUP2).get(arguments));
       String descriptor = "(" + "Ljava/lang/Object;".repeat(arguments) + "I)V";
-      call("wrote", tracer.writeOf(receiverOf(call) + "." + call.name), descriptor);
+      call("wrote", write, descriptor);
     } else if (at.getOpcode() == Opcodes.ARETURN
         && type.interfaces.stream()
             .anyMatch(each -> ACCUMULATES.matcher(each + "." + method.name).matches())) {

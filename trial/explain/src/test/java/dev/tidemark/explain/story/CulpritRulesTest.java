@@ -63,44 +63,35 @@ class CulpritRulesTest {
   }
 
   @Test
-  void aWrongValueIsTracedToTheOperatorThatMadeIt() {
-    assertThat(
-            blamed(FindingKind.WRONG_TOTAL, "{key=k, sum=7}", "[k, 3, 4]", "[k, 7.00]", "[k, 7]"))
-        .containsExactly("price");
-  }
-
-  @Test
-  void anOperatorThatComputesFromAnothersResultIsNotBlamedAlone() {
+  void noOperatorIsBlamedAloneForAValueThatItMadeOrCarried() {
+    assertThat(blamed(FindingKind.WRONG_TOTAL, "{key=k, sum=7}", "[k, 3, 4]", "[k, 7]", "[k, 7]"))
+        .containsExactly("price", "total");
     assertThat(blamed(FindingKind.WRONG_TOTAL, "{key=k, sum=14}", "[k, 3, 4]", "[k, 7]", "[k, 14]"))
         .containsExactly("price", "total");
+  }
+
+  @Test
+  void aSourceThatMakesANumberAndASinkThatWritesAnotherAreSuspects() {
+    assertThat(blamed(FindingKind.WRONG_TOTAL, "{key=k, sum=7}", "[k, 3, 9]", "[k, 8]", "[k, 8]"))
+        .containsExactlyElementsOf(NAMES);
+  }
+
+  @Test
+  void aFindingThatIsNotAboutRowsHasNoSuspect() {
     assertThat(
             blamed(
-                FindingKind.WRONG_TOTAL,
-                "{key=k, sum=14}",
+                "no more rows",
+                FindingKind.WINDOW_REOPENED,
+                "{key=k, sum=7} from 1 event",
                 "[k, 3, 4]",
-                "[k, 3, -1294967296]",
-                "[k, 14]"))
-        .containsExactly("price", "total");
+                "[k, 7]",
+                "[k, 7]"))
+        .isEmpty();
   }
 
   @Test
-  void aRowThatIsNotDueHasNoWrongValue() {
-    for (FindingKind kind : List.of(FindingKind.WINDOW_REOPENED, FindingKind.WRONG_TOTAL)) {
-      assertThat(
-              blamed(
-                  "no more rows",
-                  kind,
-                  "{key=k, sum=7} from 1 event",
-                  "[k, 3, 4]",
-                  "[k, 7]",
-                  "[k, 7]"))
-          .isEmpty();
-    }
-  }
-
-  @Test
-  void aLostRowIsTracedToTheOperatorThatDroppedIt() {
-    assertThat(blamed(FindingKind.LOST, null, "[k, 3, 4]", "[k, 3, 4]")).containsExactly("total");
+  void anOperatorThatALostRowNeverReachedIsCleared() {
+    assertThat(blamed(FindingKind.LOST, null, "[k, 3, 4]")).containsExactly("price");
     assertThat(blamed(FindingKind.LOST, null, "[k, 3, 4]", "[k, 1]"))
         .containsExactly("price", "total");
   }
