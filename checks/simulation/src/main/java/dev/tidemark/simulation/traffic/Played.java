@@ -77,12 +77,14 @@ public record Played(Scenario scenario, Map<Job, Seen> seen, Starts starts) {
     return """
         %s, %d runs
           new runners a slot: %.1f, which took %.1f%% of the slots' time
+            %s
           small runs, beyond their own work: p50 %.1f s, p95 %.1f s, worst %.1f s"""
         .formatted(
             scenario,
             seen.size(),
             runnersPerSlot(),
             100 * starts.lostShare(),
+            starts.causes(scenario.cores()),
             smallRunExtraSeconds(0.5),
             smallRunExtraSeconds(0.95),
             smallRunExtraSeconds(1));

@@ -2,6 +2,9 @@ package dev.tidemark.simulation.traffic;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
+import java.util.Comparator;
+import java.util.function.ToDoubleFunction;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
 import java.util.stream.Collectors;
@@ -30,14 +33,27 @@ public final class Score {
 
   /** The same, where the ideal is the same work on the mean share of the run's real life. */
   public double factorOnMeanShare(double share) {
-    return commitFactor(
-        share,
-        (job, run) -> {
-          long ideal = requireNonNull(idealMillis.get(job));
-          return ideal
-              * Ideal.meanShare(job, (double) ideal, seen)
-              / Ideal.meanShare(job, run.millis(), seen);
-        });
+    return commitFactor(share, this::idealOnMeanShare);
+  }
+
+  private double idealOnMeanShare(Job job, Seen run) {
+    long ideal = requireNonNull(idealMillis.get(job));
+    return ideal
+        * Ideal.meanShare(job, (double) ideal, seen)
+        / Ideal.meanShare(job, run.millis(), seen);
+  }
+
+  private String furthestFromTheirMeanShare() {
+    ToDoubleFunction<Map.Entry<Job, Seen>> factor =
+        each ->
+            (each.getValue().millis() - ALLOWANCE_MILLIS)
+                / idealOnMeanShare(each.getKey(), each.getValue());
+    return seen.entrySet().stream()
+        .filter(each -> List.of(Job.Kind.COMMIT, Job.Kind.BURST).contains(each.getKey().kind()))
+        .sorted(Comparator.comparingDouble(factor).reversed())
+        .limit(6)
+        .map(each -> "%s %.2f".formatted(each.getKey().label(), factor.applyAsDouble(each)))
+        .collect(Collectors.joining(", "));
   }
 
   private double commitFactor(double share, ToDoubleBiFunction<Job, Seen> ideal) {
@@ -66,6 +82,7 @@ public final class Score {
         %s
           commits, (time - 8 s) / ideal: p50 %.2f, p95 %.2f, worst %.2f
             p95 on the mean share of its real life: %.2f; if all teams were served ideally: %.2f
+            the worst on that share: %s
           the hanging commit: %.0f s
           ends shown within 25%%, at first and half-way: %s"""
         .formatted(
@@ -75,6 +92,7 @@ public final class Score {
             commitFactor(1),
             factorOnMeanShare(0.95),
             commitFactor(0.95, (job, run) -> requireNonNull(allIdeal.get(job))),
+            furthestFromTheirMeanShare(),
             played.quantile(1, (job, run) -> run.millis(), Job.Kind.HANGS) / 1_000,
             foreseen);
   }

@@ -1,5 +1,7 @@
 package dev.tidemark.simulation.traffic;
 
+import java.util.Set;
+import java.util.HashSet;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -72,6 +74,7 @@ final class StubWorker {
 
   private final class WaitingSlot implements TrialSlot {
     private final Executions executions = new Executions(this, held, () -> this.spentMillis);
+    private final Set<String> everLoaded = new HashSet<>();
     private int process = ++runners;
     private HeldTrials.@Nullable Task task;
     private @Nullable String loaded;
@@ -113,7 +116,7 @@ final class StubWorker {
       trialsOfRunner = 0;
       loaded = id.commit();
       loading = true;
-      starts.runners++;
+      starts.began(job.kind(), !everLoaded.add(loaded));
       starts.lostMillis += LOADING * scenario.startMillis();
       unlessCancelled(Math.round(LOADING * scenario.startMillis()), () -> runWarm(next, job));
     }

@@ -1,6 +1,6 @@
 package dev.tidemark.coordinator.schedule;
 
-import dev.tidemark.coordinator.schedule.RunQueue.Lateness;
+import dev.tidemark.coordinator.schedule.Stragglers.Lateness;
 import dev.tidemark.protocol.message.Lease;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -214,13 +214,13 @@ final class LeasePlanner {
   private static Lease.@Nullable Trial next(WorkerState agent, RunQueue queue, long nowMillis) {
     boolean pastHalf = queue.freshLeft() < queue.plan.seeds().size() / 2;
     Lease.Trial trial =
-        pastHalf && queue.roster.proven(agent) ? queue.straggler(agent, STUCK, nowMillis) : null;
+        pastHalf && queue.roster.proven(agent) ? queue.stragglers.late(agent, STUCK, nowMillis) : null;
     if (trial == null) {
       trial = queue.next(agent, nowMillis);
     }
     if (trial == null) {
       trial =
-          queue.straggler(agent, queue.pace.timedTrials() > 0 ? VERY_LATE : UNHEARD_OF, nowMillis);
+          queue.stragglers.late(agent, queue.pace.timedTrials() > 0 ? VERY_LATE : UNHEARD_OF, nowMillis);
     }
     return trial;
   }
@@ -262,9 +262,9 @@ final class LeasePlanner {
       while (agent.holds.size() < agent.info.slots()
           && queue.roster.proven(agent)
           && queue.admits(agent, nowMillis)) {
-        Lease.Trial trial = queue.straggler(agent, LATE, nowMillis);
+        Lease.Trial trial = queue.stragglers.late(agent, LATE, nowMillis);
         if (trial == null) {
-          trial = queue.laggard(agent, nowMillis);
+          trial = queue.stragglers.laggard(agent, nowMillis);
         }
         if (trial == null) {
           break;

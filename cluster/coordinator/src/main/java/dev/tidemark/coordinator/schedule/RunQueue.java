@@ -30,27 +30,12 @@ import org.jspecify.annotations.Nullable;
  * fresh (never handed out), claimed by some workers, or returned and waiting for another.
  */
 final class RunQueue {
-  private static final double SLOW = 1.5;
   private static final long MOST_UPLOAD_MILLIS = 600_000;
 
   /** Quick trials are not worth leasing one by one. */
   private static final double TAIL_SLACK_MILLIS = 400;
 
   private static final int RETURNED_LOOKED_AT = 4_096;
-
-  /**
-   * @param turns how many trials its slot had to run first
-   * @param holder null if it was handed out for another run
-   * @param cold whether the holder had yet to finish a trial of the commit
-   */
-  private record Handed(long atMillis, int turns, @Nullable WorkerState holder, boolean cold) {}
-
-  /** A trial is late after so many times its expected time, and the slack. */
-  record Lateness(double factor, double slackMillis, int mostCopies) {
-    double afterMillis(double expectedMillis) {
-      return factor * expectedMillis + slackMillis;
-    }
-  }
 
   final Plan plan;
   final Roster roster;
@@ -66,6 +51,8 @@ final class RunQueue {
   final LoopWatch loops;
   final CleanRechecks clean;
   final EarlyRechecks earlyRechecks;
+  final Placement placement = new Placement(this);
+  final Stragglers stragglers;
 
   Run run;
   TeamLine line;
@@ -110,12 +97,6 @@ final class RunQueue {
   private final Map<Long, Saved> rechecks = new HashMap<>();
   private final Set<Long> returned = new LinkedHashSet<>();
 
-  /** The last handing out of each claimed seed, oldest first. */
-  private final Map<Long, Handed> handed = new LinkedHashMap<>();
-
-  /** Seeds that were handed to a slow worker; some may have left it since. */
-  private final Set<Long> lagging = new LinkedHashSet<>();
-
   private final FreshSeeds fresh;
 
   /** Seeds whose verdicts it did not have to run, and whose rechecks have yet to go out. */
@@ -157,6 +138,7 @@ final class RunQueue {
     clean.sample.ifPresent(returned::add);
 
     earlyRechecks = new EarlyRechecks(plan, fleet, clean);
+    stragglers = new Stragglers(this, claims);
     fresh = new FreshSeeds(plan.seeds());
   }
 
@@ -265,7 +247,7 @@ final class RunQueue {
     if (index < 0) {
       return;
     }
-    if (!saved.get(index) && !handed.containsKey(seed)) {
+    if (!saved.get(index) && !stragglers.isOut(seed)) {
       reused.add(seed);
     }
     saved.set(index);
@@ -286,8 +268,7 @@ final class RunQueue {
   void forgetIfUnneeded(long seed) {
     if (!needs(seed)) {
       returned.remove(seed);
-      handed.remove(seed);
-      lagging.remove(seed);
+      stragglers.forget(seed);
       quorum.close(seed);
     }
   }
@@ -333,16 +314,12 @@ final class RunQueue {
         returned.add(seed);
       }
       reused.remove(seed);
-      handed.remove(seed);
-      handed.put(seed, new Handed(nowMillis, turns, agent, !roster.proven(agent)));
+      stragglers.handed(agent, seed, turns, nowMillis);
       fresh.remove(plan.seeds().indexOf(seed));
       if (hadTurn || !loops.isProbe(seed)) {
         join(agent, nowMillis);
       }
       roster.leased(agent);
-      if (agent.slowness > SLOW) {
-        lagging.add(seed);
-      }
     }
   }
 
@@ -368,7 +345,7 @@ final class RunQueue {
 
   /** Nobody has the seed any more. */
   void unclaimed(long seed) {
-    handed.remove(seed);
+    stragglers.unclaimed(seed);
     if (needs(seed)) {
       returned.add(seed);
     }
@@ -377,8 +354,8 @@ final class RunQueue {
   /** A returned seed or a recheck if there is one for this worker, or else a fresh seed. */
   Lease.@Nullable Trial next(WorkerState agent, long nowMillis) {
     for (long seed : doubts) {
-      if (returned.contains(seed) && !isCovered(seed) && mayTake(agent, seed, nowMillis)) {
-        return trial(agent, seed);
+      if (returned.contains(seed) && !isCovered(seed) && placement.mayTake(agent, seed, nowMillis)) {
+        return placement.trial(agent, seed);
       }
     }
     int lookedAt = 0;
@@ -388,18 +365,18 @@ final class RunQueue {
       if (isCovered(seed)) {
         // It comes back here if its holders let it go.
         seeds.remove();
-        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null, false));
-      } else if (mayTake(agent, seed, nowMillis)) {
-        return trial(agent, seed);
+        stragglers.wentOutForAnotherRun(seed, nowMillis);
+      } else if (placement.mayTake(agent, seed, nowMillis)) {
+        return placement.trial(agent, seed);
       }
     }
     while (fresh.left() > 0 && quorum.trustsWithFreshSeeds(agent) && !endsSoonerWithout(agent)) {
       long seed = takeFresh();
       if (!returned.contains(seed)) {
         if (claims.copies(id(seed)) == 0) {
-          return trial(agent, seed);
+          return placement.trial(agent, seed);
         }
-        handed.putIfAbsent(seed, new Handed(nowMillis, 0, null, false));
+        stragglers.wentOutForAnotherRun(seed, nowMillis);
       }
     }
     return null;
@@ -415,7 +392,7 @@ final class RunQueue {
   }
 
   boolean hasReturnedSeedFor(WorkerState agent, long nowMillis) {
-    return uncovered().anyMatch(seed -> mayTake(agent, seed, nowMillis));
+    return uncovered().anyMatch(seed -> placement.mayTake(agent, seed, nowMillis));
   }
 
   /**
@@ -423,146 +400,34 @@ final class RunQueue {
    */
   Lease.@Nullable Trial retry(WorkerState agent, long nowMillis) {
     return uncovered()
-        .filter(seed -> quorum.doubts(agent, seed) && suits(agent, seed, nowMillis))
+        .filter(seed -> quorum.doubts(agent, seed) && placement.suits(agent, seed, nowMillis))
         .findFirst()
-        .map(seed -> trial(agent, seed))
+        .map(seed -> placement.trial(agent, seed))
         .orElse(null);
   }
 
   /** A seed whose failure waits for this worker's word. */
   Optional<Lease.Trial> toWitness(WorkerState agent, long nowMillis) {
     return uncovered()
-        .filter(seed -> findings.isUndecided(seed) && mayTake(agent, seed, nowMillis))
+        .filter(seed -> findings.isUndecided(seed) && placement.mayTake(agent, seed, nowMillis))
         .findFirst()
-        .map(seed -> trial(agent, seed));
+        .map(seed -> placement.trial(agent, seed));
   }
 
   private Stream<Long> uncovered() {
     return returned.stream().limit(RETURNED_LOOKED_AT).filter(seed -> !isCovered(seed));
   }
 
-  /**
-   * A seed that is late on another worker, counting from when its turn came, to run as well. A slow
-   * worker is the last to be given one, or it would use up the copies.
-   */
-  Lease.@Nullable Trial straggler(WorkerState agent, Lateness lateness, long nowMillis) {
-    double handicap = Math.max(1, agent.slowness / SLOW);
-    for (Map.Entry<Long, Handed> each : handed.entrySet()) {
-      Handed last = each.getValue();
-      double ageMillis = nowMillis - last.atMillis;
-      if (ageMillis < handicap * lateness.afterMillis(pace.leastExpectedMillis())) {
-        break;
-      }
-      long seed = each.getKey();
-      double coldMillis = coldMillis(seed, last, agent);
-      double takenMillis = ageMillis - last.turns * pace.meanMillis() - coldMillis;
-      if (takenMillis >= handicap * lateness.afterMillis(pace.expectedMillis(seed))
-          && mayCopy(agent, seed, lateness.mostCopies, nowMillis)) {
-        if (last.holder != null) {
-          last.holder.overtaken(takenMillis, pace.expectedMillis(seed));
-        }
-        return trial(agent, seed);
-      }
-    }
-    return null;
+  /** The seed's saved verdict, if that awaits a recheck. */
+  @Nullable Saved toRecheck(long seed) {
+    return rechecks.get(seed);
   }
 
-  /** What new runners add to the seed where it is, and would add to its copy. */
-  private double coldMillis(long seed, Handed last, WorkerState taker) {
-    double ofHolder =
-        awaitsClean(seed)
-            ? Math.max(CleanRechecks.COLD_MILLIS, startMillis())
-            : last.cold ? startMillis() : 0;
-    double unheardMillis = pace.timedTrials() == 0 ? cost.millis() : 0;
-    return ofHolder + unheardMillis + (roster.proven(taker) ? 0 : startMillis());
+  boolean isDue(Saved toRecheck) {
+    return clean.isDue(toRecheck, fresh.left());
   }
 
-  /** A seed that is not late yet, but that this worker would finish well before its slow holder. */
-  Lease.@Nullable Trial laggard(WorkerState agent, long nowMillis) {
-    for (long seed : lagging) {
-      Handed last = handed.get(seed);
-      if (last != null && last.holder != null) {
-        double millis = pace.expectedMillis(seed);
-        double theirsEndsAtMillis =
-            last.atMillis + (last.turns + 1) * last.holder.slowness * millis;
-        if (nowMillis + SLOW * agent.slowness * millis < theirsEndsAtMillis
-            && mayCopy(agent, seed, 2, nowMillis)) {
-          return trial(agent, seed);
-        }
-      }
-    }
-    return null;
-  }
-
-  private boolean mayCopy(WorkerState agent, long seed, int mostCopies, long nowMillis) {
-    TrialId id = id(seed);
-    return claims.copies(id) < (loops.hasStalled(seed) ? Math.min(2, mostCopies) : mostCopies)
-        && !claims.landing(id)
-        && mayTake(agent, seed, nowMillis);
-  }
-
-  private boolean mayTake(WorkerState agent, long seed, long nowMillis) {
-    return suits(agent, seed, nowMillis) && !quorum.wouldOnlyRepeat(agent, seed, nowMillis);
-  }
-
-  private boolean suits(WorkerState agent, long seed, long nowMillis) {
-    if (agent.holds.containsKey(id(seed))) {
-      return false;
-    }
-    if (findings.isOpen(seed)) {
-      return findings.isUndecided(seed) && findings.hasWordOf(agent, seed)
-          ? mayWitness(agent, seed, nowMillis)
-              && findings.isNextToRepeat(agent, seed, each -> mayWitness(agent, each, nowMillis))
-          : mayWitness(agent, seed, nowMillis);
-    }
-    Saved first = rechecks.get(seed);
-    if (first != null && !clean.isDue(first, fresh.left())) {
-      return false;
-    }
-    if (first != null && first.worker() == agent.machine().hashCode()) {
-      return quorum.isLeftTo(
-          agent, seed, other -> other.machine().hashCode() == first.worker(), nowMillis);
-    }
-    if (first != null && roster.mostlyFails(agent)) {
-      return quorum.isLeftTo(
-          agent,
-          seed,
-          other -> other.machine().hashCode() == first.worker() || roster.mostlyFails(other),
-          nowMillis);
-    }
-    return quorum.mayTry(agent, seed, nowMillis);
-  }
-
-  /** A party to a dispute runs the seed again only if no other machine is left to. */
-  private boolean mayWitness(WorkerState agent, long seed, long nowMillis) {
-    Confirmation known = findings.of(seed);
-    return known.needs(agent.machine())
-        ? quorum.mayTry(agent, seed, nowMillis)
-        : !findings.isDoneWith(agent, seed)
-            && quorum.isLeftTo(agent, seed, other -> !known.needs(other.machine()), nowMillis);
-  }
-
-  private Lease.Trial trial(WorkerState agent, long seed) {
-    if (findings.isUndecided(seed)) {
-      // With its own digests, a machine that disagrees with itself finds where the traces part.
-      List<Word> own = findings.of(seed).wordsOf(agent.machine());
-      return new Lease.Trial(id(seed), own.isEmpty() ? null : recheckOf(own.get(own.size() - 1)));
-    }
-    Saved first = rechecks.get(seed);
-    return new Lease.Trial(
-        id(seed),
-        first == null
-            ? null
-            : new Lease.Recheck(
-                first.process(), first.verdict().traceSha256(), first.verdict().outputSha256()));
-  }
-
-  private static Lease.Recheck recheckOf(Word word) {
-    return new Lease.Recheck(
-        word.process(), word.verdict().traceSha256(), word.verdict().outputSha256());
-  }
-
-  private TrialId id(long seed) {
+  TrialId id(long seed) {
     return new TrialId(plan.commit(), seed);
   }
 
