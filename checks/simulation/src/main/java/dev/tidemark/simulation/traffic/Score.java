@@ -2,11 +2,11 @@ package dev.tidemark.simulation.traffic;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.List;
 import java.util.Comparator;
-import java.util.function.ToDoubleFunction;
+import java.util.List;
 import java.util.Map;
 import java.util.function.ToDoubleBiFunction;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 

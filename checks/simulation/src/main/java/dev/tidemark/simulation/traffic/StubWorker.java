@@ -1,7 +1,5 @@
 package dev.tidemark.simulation.traffic;
 
-import java.util.Set;
-import java.util.HashSet;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.protocol.message.WorkerInfo;
@@ -16,8 +14,10 @@ import dev.tidemark.worker.LeaderLoops;
 import dev.tidemark.worker.TrialSlot;
 import dev.tidemark.worker.runner.Subject;
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

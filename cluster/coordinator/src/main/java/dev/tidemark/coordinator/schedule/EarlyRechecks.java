@@ -1,9 +1,12 @@
 package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.coordinator.state.Plan;
+import dev.tidemark.protocol.message.TrialId;
 import dev.tidemark.verdict.Verdict;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * In a run of few trials a core, a seed and then its recheck would take longer than all the rest.
@@ -17,6 +20,11 @@ final class EarlyRechecks {
   private final Fleet fleet;
   private final CleanRechecks clean;
   private final Map<Long, Verdict> firstResults = new HashMap<>();
+
+  /** The worker that got each such seed last. */
+  private final Map<Long, WorkerState> takers = new HashMap<>();
+
+  private final Set<Long> onOneMachine = new HashSet<>();
 
   EarlyRechecks(Plan plan, Fleet fleet, CleanRechecks clean) {
     this.clean = clean;
@@ -33,6 +41,29 @@ final class EarlyRechecks {
         && fleet.all().size() > 1
         && (clean.isSample(seed) || isShort(plan, fleet))
         && !firstResults.containsKey(seed);
+  }
+
+  void claimed(WorkerState agent, long seed) {
+    if (wanted(seed)) {
+      if (isOnMachineOf(agent, seed)) {
+        onOneMachine.add(seed);
+      }
+      takers.put(seed, agent);
+    }
+  }
+
+  /** Whether another worker of this one's machine has the seed's first execution. */
+  boolean isOnMachineOf(WorkerState agent, long seed) {
+    WorkerState other = takers.get(seed);
+    return other != null
+        && !other.equals(agent)
+        && other.holds.containsKey(new TrialId(plan.commit(), seed))
+        && other.machine().equals(agent.machine());
+  }
+
+  /** Whether no other machine could have the second execution, so that another process will do. */
+  boolean hadOneMachine(long seed) {
+    return onOneMachine.contains(seed);
   }
 
   /**

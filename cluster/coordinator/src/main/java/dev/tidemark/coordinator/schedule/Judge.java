@@ -138,6 +138,7 @@ final class Judge {
     boolean conclusive = verdict.outcome() != Outcome.INCONCLUSIVE;
     boolean gotFar = conclusive || verdict.ending().ranToEnd();
     boolean recheck = hold != null && hold.recheck;
+    boolean alone = recheck;
     boolean confirmed = false;
     boolean locating = decision != null && decision.erratic();
     // With no run to say whether the seed is owed a clean recheck, the next one must decide.
@@ -146,6 +147,7 @@ final class Judge {
     for (RunQueue queue : runsOf(new TrialId(result.commit(), seed))) {
       queue.timed(agent, result, hold, clock.epochMillis());
       locating |= result.sharedRunner() && queue.awaitsClean(seed);
+      alone |= queue.earlyRechecks.hadOneMachine(seed);
       if (gotFar) {
         queue.loops.concluded(seed);
       }
@@ -166,7 +168,7 @@ final class Judge {
         .filter(Objects::nonNull)
         .forEach(
             other -> strike(other, "Its trials are inconclusive, but other workers conclude them"));
-    return new Ruling.Save(confirmed, recheck, locating, decision);
+    return new Ruling.Save(confirmed, alone, locating, decision);
   }
 
   /** Whether the trial, and not the machine, is the cause of an inconclusive result. */

@@ -214,13 +214,16 @@ final class LeasePlanner {
   private static Lease.@Nullable Trial next(WorkerState agent, RunQueue queue, long nowMillis) {
     boolean pastHalf = queue.freshLeft() < queue.plan.seeds().size() / 2;
     Lease.Trial trial =
-        pastHalf && queue.roster.proven(agent) ? queue.stragglers.late(agent, STUCK, nowMillis) : null;
+        pastHalf && queue.roster.proven(agent)
+            ? queue.stragglers.late(agent, STUCK, nowMillis)
+            : null;
     if (trial == null) {
       trial = queue.next(agent, nowMillis);
     }
     if (trial == null) {
       trial =
-          queue.stragglers.late(agent, queue.pace.timedTrials() > 0 ? VERY_LATE : UNHEARD_OF, nowMillis);
+          queue.stragglers.late(
+              agent, queue.pace.timedTrials() > 0 ? VERY_LATE : UNHEARD_OF, nowMillis);
     }
     return trial;
   }

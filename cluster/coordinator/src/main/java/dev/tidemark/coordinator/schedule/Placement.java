@@ -35,7 +35,9 @@ final class Placement {
     }
     Saved first = queue.toRecheck(seed);
     if (first == null) {
-      return queue.quorum.mayTry(agent, seed, nowMillis);
+      return queue.earlyRechecks.isOnMachineOf(agent, seed)
+          ? mayRecheck(agent, seed, agent.machine().hashCode(), nowMillis)
+          : queue.quorum.mayTry(agent, seed, nowMillis);
     }
     return queue.isDue(first) && mayRecheck(agent, seed, first.worker(), nowMillis);
   }

@@ -1,7 +1,5 @@
 package dev.tidemark.coordinator.schedule;
 
-import dev.tidemark.coordinator.confirmation.Confirmation;
-import dev.tidemark.coordinator.confirmation.Word;
 import dev.tidemark.coordinator.state.Command;
 import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Run;
@@ -14,9 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -313,6 +309,9 @@ final class RunQueue {
       } else {
         returned.add(seed);
       }
+      if (unsaved(seed)) {
+        earlyRechecks.claimed(agent, seed);
+      }
       reused.remove(seed);
       stragglers.handed(agent, seed, turns, nowMillis);
       fresh.remove(plan.seeds().indexOf(seed));
@@ -354,7 +353,9 @@ final class RunQueue {
   /** A returned seed or a recheck if there is one for this worker, or else a fresh seed. */
   Lease.@Nullable Trial next(WorkerState agent, long nowMillis) {
     for (long seed : doubts) {
-      if (returned.contains(seed) && !isCovered(seed) && placement.mayTake(agent, seed, nowMillis)) {
+      if (returned.contains(seed)
+          && !isCovered(seed)
+          && placement.mayTake(agent, seed, nowMillis)) {
         return placement.trial(agent, seed);
       }
     }

@@ -311,7 +311,8 @@ final class SubmitRule {
                 options,
                 command.nowMillis(),
                 submission.uploadMillis(),
-                Plan.suffixOf(change, command, label)));
+                Plan.suffixOf(change, command, label),
+                Plan.sampleShiftOf(change, firstSeed)));
     Run origin = endedWithTheAnswer(book, run.plan.seeds());
     if (origin == null) {
       start(run, book);
