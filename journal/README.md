@@ -158,6 +158,8 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 - [Labels with equal content share their verdicts](shared-verdicts.md)
 - [Dividing the fleet among teams](fair-share.md)
 - [Charging for a change of commit](charging-for-a-change-of-commit.md)
+- [The tail of a run with one trial a core](tail-of-a-short-run.md)
+- [A day's traffic, on one machine](a-days-traffic.md)
 - [Workers that leave](leaving-workers.md)
 - [One stream for each worker](one-stream.md)
 - [Busy cores and large fleets](busy-cores-and-large-fleets.md)

@@ -58,7 +58,52 @@ I also began the burst with losses against three real coordinators, which shared
 
 I tried a narrower width for a run with others of its team behind it, so that each slot has 3, 6 or 12 starts' worth of work. The time lost was 34, 31 and 31%, and the p95 2.15, 2.54 and 2.25. It was not kept. For such cheap commits only a cheaper start will help, or runs that overlap while teams compete, which [failed before](fair-share.md).
 
-On a fleet of three slots, with real trials and more work than it could do, a begun run once had no core for about four minutes while five later runs of other teams ended. That fits turns of ten starts, but was not traced. Long turns are the price of few starts on a small fleet.
+The day now says what its runners were for. Of 84 a slot, 40 are for the burst's commits, 27 for the other commits, 14 for small runs and 3 for the soak. So a third of the commits' and nearly all of the small runs' are the price of giving a newcomer its share at once.
+The worst on their mean share are the burst's first five, with 2.1 to 2.9, whose ideal is short and has no start in it.
+
+The burst's last 25 commits have the fleet to themselves, and still do not overlap, since a run stays "contested" once any other team has had work during its wait.
+
+| Runs overlap | New runners a slot | Time lost | p95 on the mean share |
+|---|---|---|---|
+| Never after a contest, as now | 83 | 32.8% | 2.18 |
+| Unless contested since the run began | 68 | 28.4% | 2.15 |
+| Always | 66 | 27.5% | 2.32 |
+| Always, and twice as much | 68 | 28.3% | 2.31 |
+
+The second line is better here. But with starts of 1.5 s it raised the p95 of `TrafficTest` from 1.18 to 1.21, over that test's limit of 1.2, and I did not trace why. It was not kept, so **this day is not mended.** It is one line of `WorkerShare.keepOnly`.
+
+## On a few workers
+
+On three slots, a begun run once had no core for four minutes. I had put that down to long turns, and it was the opposite. `SmallFleetTest` has four teams submit eight runs at once, twice, with starts of 15 s. Its worker changed commit after every start, and ran two to four trials each time.
+
+- **A start seemed to cost nothing.** Only a worker's first trials of a run counted as cold. When it came back, its cold trials counted as warm, the measured start fell to under 0.1 s, and turns fell to 10 s. That caused more returns. A runner's name now tells which trial is its first, also for one that had warmed up.
+- **Teams' small runs took the worker from each other,** whenever the teams' order changed. In a fleet of up to three workers, a run now keeps its last worker if that can end it within a turn, and a small run keeps all.
+- **A run's last seeds were left to a quicker worker** that did not exist.
+
+| Added in this order | New runners a slot, for 16 runs of 48 trials | Of 96 | Seconds to the end, with 96 |
+|---|---|---|---|
+| Before | 69 | 89 | 2,561 |
+| A run keeps its last worker | 49 | 46 | 1,922 |
+| Also while its trials are cold, and it gets its last seeds | 44 | 43 | 1,866 |
+| Returns count as starts | 28 | 30 | 1,673 |
+
+A begun run now pauses for less than two starts. With only the last change it paused for 378 and 590 s. The price is that on such a fleet a new small run may wait for up to ten starts.
+A stream of small runs then kept two workers from a run that it had overtaken, which `ElasticFleetTest` caught. So while another run of its team is due, only a run that has been timed warm keeps its worker.
+I first let runs keep their workers in any fleet. That took the p95 of `TrafficTest` to 1.34, and gained the burst nothing.
+
+## The burst over several seeds
+
+These had the wider rule, and gave the same figures as the first seed had without it.
+
+| Workers, trials and starts | Seeds | p95 over the trials' time | Small runs beyond their own work, worst |
+|---|---|---|---|
+| 400, 4.7 s, 11 s | 1, 3 | 1.071, 1.071 | 24, 27 s |
+| The same, with losses | 2 | 1.130 | 23 s |
+| 40, 4.7 s, 11 s | 1, 2, 3 | 1.071, 1.071, 1.068 | 26, 32, 22 s |
+| The same, with losses | 1, 2, 3 | 1.135, 1.132, 1.136 | 26, 32, 22 s |
+| 40, with this release's 27 s, dear seeds of 1.8 times that, and 50 s | 1, 2, 3 | 1.065, 1.066, 1.066 | 128, 104, 120 s |
+
+The worst is over all 16 small runs, of which four have 1,000 trials on 400 workers. With real costs a single start is more than the 30 s that such a run is allowed.
 
 The silent workers, 9,000 stubs and the stop of 46 s [were traced later](busy-cores-and-large-fleets.md).
 
@@ -87,7 +132,7 @@ The first end that a burst's commit is shown is almost never right, since the ot
 
 ## Dear seeds
 
-They go out first already: at three times the pace of the rest, so all are gone after a third of the run. In [the gate on 400 workers](where-the-time-goes.md) none began in the second half, and the tail was one ordinary trial. A small run on few slots has two or three turns, so its dear seeds are in the first. Nothing was changed.
+They go out first already: at three times the pace of the rest, so all are gone after a third of the run. In [the gate on 400 workers](where-the-time-goes.md) none began in the second half, and the tail was one ordinary trial. A small run on few slots has two or three turns, so its dear seeds are in the first. Nothing was changed. [The tail of a short run](tail-of-a-short-run.md) had another cause.
 
 ## Tests that changed
 
@@ -97,4 +142,4 @@ They go out first already: at three times the pace of the rest, so all are gone 
 
 `--fail-fast` is an option of one run, and the cluster knows neither a command's other runs nor its list of known problems. So the command watches its runs, and cancels them all once its exit code must be 1. Under `--known` it reads the verdicts whenever there are new failures, since the run's few examples could hide a new output behind a listed one. Sending the list to the cluster would spare those reads, but would put the rules of a client's file into the log.
 
-The examples also pass `--explain-seconds 0`, or a report would wait up to two minutes for a cause. With real workers and two pipelines of 20,000 trials, the command exited 0.1 s after the first saved failure, and 0.7 s after it under `--known`. Each is one run.
+The examples also pass `--explain-seconds 0`, or a report would wait up to two minutes for a cause. With real workers and two pipelines of 20,000 trials, the command exited 0.1 s after the first saved failure, and 0.7 s after it under `--known`. Each is one run. Three later runs of one pipeline, with an HTML report and on a crowded machine, took 1.5, 1.6 and 1.8 s.

@@ -110,4 +110,4 @@ The client started once the machine was quiet, or after 70 s. That was 9 s on 0.
 The first two runs of 0.8.0 each had a failed seed to confirm. In the third all passed, and the verdict came 2 s after the last trial.
 
 I did not trace the cause. It looks as if the one recheck starts only late, and cold. The cores were also far busier than one recheck explains, probably with idle runners that warm up again, which would slow it on a shared machine.
-The next step is to log when the recheck is handed out, and to repeat this with `--no-warm-up`. A commit of 12.5 trials a core was not timed.
+It was [traced later](tail-of-a-short-run.md). A commit of 12.5 trials a core was not timed.

@@ -138,7 +138,7 @@ final class LeasePlanner {
 
   /** Gives a sound worker one trial of a run that it has joined ahead of its turn. */
   private void probe(WorkerState agent, List<Lease.Trial> dealt, long nowMillis, long epochMillis) {
-    if (!agent.isCredible()) {
+    if (!agent.isCredible() || (agent.serving != null && agent.serving.keepsItsWorkers())) {
       return;
     }
     for (RunQueue queue : probes.wanting(agent)) {

@@ -4,8 +4,10 @@ import dev.tidemark.protocol.message.Report;
 import dev.tidemark.protocol.message.WorkerInfo;
 import dev.tidemark.verdict.Shortcuts;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 
 /** How long a run's trials take. It follows the last few dozen, and so forgets the cold ones. */
 final class Pace {
@@ -32,14 +34,27 @@ final class Pace {
   private final Mean settledCheap = new Mean();
   private final Mean settledCostly = new Mean();
   private final Map<String, Integer> trialsByWorker = new HashMap<>();
+  private final Set<Integer> runners = new HashSet<>();
+  private boolean knowsAllRunners = true;
+  private boolean anySaidShared;
+
+  /** Runners may have served the run before this leader knew of them. */
+  void inherited() {
+    knowsAllRunners = false;
+  }
 
   /**
    * @param slotMillis for how long the trial held its slot, with any start of a runner
    */
-  void timed(WorkerInfo worker, Report.Result result, long slotMillis, boolean isWorkersFirst) {
+  void timed(
+      WorkerInfo worker,
+      Report.Result result,
+      long slotMillis,
+      boolean isWorkersFirst,
+      boolean isAside) {
     long seed = result.verdict().seed();
     long wallMillis = result.wallMillis();
-    if (!timedIfFirst(worker, result, slotMillis)) {
+    if (!timedIfFirst(worker, result, slotMillis, isAside)) {
       (Shortcuts.takenBy(seed) ? settledCheap : settledCostly).add(wallMillis);
     }
     if (!isWorkersFirst) {
@@ -50,13 +65,21 @@ final class Pace {
   }
 
   /**
-   * Times the trial if it was its runner's first, and says so. Not every worker says which runners
-   * are shared, and a new leader finds them all warm, so it takes both signs.
+   * Times the trial if it was its runner's first of the run, and says so. A worker that comes back
+   * to the run has new runners, and their trials must not count as warm. Or a start would seem to
+   * cost nothing, and the worker would be moved all the more.
+   *
+   * <p>A runner that has only warmed up says that it is shared, as do all that a new leader finds.
+   * And a program other than the worker may never say so, and then only its first trials count.
+   *
+   * @param isAside whether it was a recheck or a clean trial, whose runner no move has caused
    */
-  boolean timedIfFirst(WorkerInfo worker, Report.Result result, long slotMillis) {
+  boolean timedIfFirst(WorkerInfo worker, Report.Result result, long slotMillis, boolean isAside) {
+    boolean isNew = runners.add(result.process()) && !isAside;
+    boolean isEarly = trialsByWorker.merge(worker.id(), 1, Integer::sum) <= worker.slots();
+    anySaidShared |= result.sharedRunner();
     boolean isFirst =
-        trialsByWorker.merge(worker.id(), 1, Integer::sum) <= worker.slots()
-            && !result.sharedRunner();
+        result.sharedRunner() ? isNew && knowsAllRunners : isEarly || (isNew && anySaidShared);
     if (isFirst) {
       (Shortcuts.takenBy(result.verdict().seed()) ? firstCheap : firstCostly)
           .add(result.wallMillis());

@@ -35,6 +35,14 @@ final class RunOrder {
         }
       }
     }
+    RunQueue present = agent.serving;
+    if (present != null
+        && present.keepsItsWorkers()
+        && active.divisionOf(present).equals(division)
+        && early.add(present)
+        && taker.test(present)) {
+      return true;
+    }
     // In the worker's own team, a small run has its place in the line.
     for (TeamLine line : lines.subList(Math.min(1, lines.size()), lines.size())) {
       RunQueue express = line.express;

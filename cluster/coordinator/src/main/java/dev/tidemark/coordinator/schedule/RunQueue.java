@@ -182,6 +182,24 @@ final class RunQueue {
         || servingSlots * startMillis() < trialsLeft() * cost.millis();
   }
 
+  /**
+   * Whether a worker that serves it stays, whatever else has come. In a fleet of a few workers, one
+   * that leaves may leave the run with no core for minutes. So there a small run keeps them all,
+   * and any other keeps its last if that can end it within a turn. Cold trials do not tell, and the
+   * worker has just paid for their runners.
+   */
+  boolean keepsItsWorkers() {
+    if (fleet.all().size() > WorkerShare.FEWEST_WORKERS || !run.running() || !isHungry()) {
+      return false;
+    }
+    // A stream of small runs must not keep the workers from those that they have overtaken.
+    boolean mayGoOn = line.due().isEmpty() || arrears.isDue();
+    double turnMillis = Fleet.STARTS_PER_TURN * startMillis();
+    boolean mayEndSoon =
+        pace.isSettled() ? trialsLeft() * cost.millis() <= turnMillis * servingSlots : mayGoOn;
+    return (equals(line.express) && mayGoOn) || (servingWorkers == 1 && mayEndSoon);
+  }
+
   /** Never 0, so that a fleet which scales on it keeps a worker. A run that loops is soon ended. */
   double neededMillis() {
     return cost.millis() * (isLooping() ? 1 : Math.max(1, run.remaining() + rechecks.size()));
@@ -213,13 +231,14 @@ final class RunQueue {
     double millis = pace.warmMillis() / share.typicalSlowness();
     int turns = agent.holds.size() / agent.info.slots() + 1;
     double ownMillis = turns * millis * agent.slowness;
-    return share.slots() > 0
+    return share.hasOtherThan(agent)
         && heldTrials() > 0
         && ownMillis > freshMillis() + share.quickSlowness() * millis + TAIL_SLACK_MILLIS;
   }
 
   void avoidEarlierLeases() {
     fresh.avoidEarlierLeases();
+    pace.inherited();
   }
 
   /** A pass that came first does not outrank a failure, so even a saved seed goes out again. */
@@ -275,14 +294,15 @@ final class RunQueue {
     long seed = result.verdict().seed();
     long wallMillis = result.wallMillis();
     long slotMillis = hold == null ? wallMillis : hold.slotMillis(wallMillis);
+    boolean isAside = hold != null && (hold.recheck || hold.clean);
     arrears.used(wallMillis);
     if (!loops.isProbe(seed) && (hold == null || !hold.clean)) {
       agent.compared(wallMillis, pace.expectedMillis(seed));
-      pace.timed(agent.info, result, slotMillis, !roster.proven(agent));
+      pace.timed(agent.info, result, slotMillis, !roster.proven(agent), isAside);
     } else {
       probeMillis = wallMillis;
       probeWasCostly = !Shortcuts.takenBy(seed);
-      pace.timedIfFirst(agent.info, result, slotMillis);
+      pace.timedIfFirst(agent.info, result, slotMillis, isAside);
     }
     begunAtMillis = begunAtMillis == 0 ? epochMillis - wallMillis : begunAtMillis;
   }

@@ -131,6 +131,10 @@ final class WorkerShare {
     return slots == 0 ? 1 : Math.min(1, slots / teamSlots.getAsDouble());
   }
 
+  boolean hasOtherThan(WorkerState agent) {
+    return members.size() > (members.contains(agent) ? 1 : 0);
+  }
+
   int slots() {
     return slots;
   }

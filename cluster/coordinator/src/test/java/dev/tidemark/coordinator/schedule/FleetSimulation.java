@@ -25,10 +25,12 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
@@ -63,6 +65,11 @@ final class FleetSimulation implements AutoCloseable {
     private final Queue<String> idleRunners = new ArrayDeque<>();
 
     int starts;
+
+    /** If it keeps one runner a slot, the trials that are the first of theirs. */
+    final Set<Lease.Trial> firstOfTheirRunners = new HashSet<>();
+
+    final Map<String, Integer> lastRunnerOf = new HashMap<>();
 
     /** For so long, each trial stands still after its first step. */
     long longStepMillis;
@@ -103,6 +110,9 @@ final class FleetSimulation implements AutoCloseable {
         cold = !idleRunners.remove(trial.id().commit());
         if (cold && idleRunners.size() + endsAtMillis.size() >= info.slots()) {
           idleRunners.poll();
+        }
+        if (cold) {
+          firstOfTheirRunners.add(trial);
         }
       }
       starts += cold ? 1 : 0;
@@ -264,8 +274,14 @@ final class FleetSimulation implements AutoCloseable {
   }
 
   private void report(Model worker, Lease.Trial trial) {
+    boolean isNew = worker.firstOfTheirRunners.remove(trial) || trial.clean();
     int process =
-        trial.clean() || trial.recheck() != null ? ++runners : worker.info.id().hashCode();
+        isNew || trial.recheck() != null
+            ? ++runners
+            : worker.lastRunnerOf.getOrDefault(trial.id().commit(), worker.info.id().hashCode());
+    if (isNew && worker.keepsOneRunner) {
+      worker.lastRunnerOf.put(trial.id().commit(), process);
+    }
     LongFunction<Verdict> verdict =
         trial.clean() && worker.cleanVerdict != null ? worker.cleanVerdict : worker.verdict;
     var result =
@@ -278,7 +294,7 @@ final class FleetSimulation implements AutoCloseable {
             worker.tookMillis.remove(trial),
             null,
             false,
-            worker.cleanVerdict != null && !trial.clean(),
+            (worker.cleanVerdict != null || worker.keepsOneRunner) && !isNew,
             true,
             null);
     Report report = new Report(worker.info, List.of(result), List.of(), List.of());

@@ -1,0 +1,34 @@
+# The tail of a run with one trial a core
+
+**Problem.** With 32 full-size trials of `exposure` on 32 cores, all trials had ended after about 91 s, and the run then said "rechecking" for [90 s or more](where-the-time-goes.md). In its run with no failure, 0.8.0 had its verdict 2 s after the last trial.
+
+## The trace
+
+My first guess was the idle runners, which warm up beside the last trials. They may slow a trial on a shared machine, but they do not add one.
+
+A run's first sampled seed goes to two workers at once, one of them with a clean runner, and the later result is the recheck. Since [a machine has an id](one-rule-confirms-a-failure.md), a result from the machine of the saved verdict counts only if the leader had asked for it as a recheck. The early copy is not asked for as one.
+The eight workers of that measurement shared one machine and had no names. So neither copy counted, and a third execution began when both had ended. It was cold, and of the first seed, which takes no shortcuts and plays the scenes.
+
+I found that by reading, and `ShortRunTest` then showed it. A run on three real workers of one runner had that seed alone at work for its last 47 s of 161, but a look each second could not tell one execution from the next. Workers on machines of their own were never hit.
+
+## The changes
+
+The figures are simulated seconds of `ShortRunTest`: 32 trials on eight workers of four slots, with trials of 3 s, dear seeds of 9 s, and 5 s more for a clean runner.
+
+| Change | One machine, or two | Eight machines |
+|---|---|---|
+| Before | 28 | Under 14.5 |
+| The copy goes to another machine if there is one, and otherwise counts where it is | Under 14.5 | Under 14.5 |
+| The sample also begins at any of 16 seeds | Not timed | Under 9.5 in 15 runs of 16 |
+
+What is left is one warm dear seed. **The full-size run was not timed again,** so whether it now meets 0.55 of 0.8.0 is not known.
+
+**The sample.** It began at the first seed, so a run of up to 100 trials rechecked only a dear seed. It now begins up to 15 seeds later, by the first seed's number. Dear seeds have one sixteenth of the sample over many runs, as they always had in a long one.
+The cost is that a short run now seldom rechecks the scenes or a trial without shortcuts, and mostly one with them, which it never did before. A first seed below 16,336 has no shift, so `--seed 0` is as it was.
+The shift is stored in the run's plan, since the state machine counts the rechecks that are due, and older logs must be applied as they were.
+
+## Not changed
+
+- **Dear seeds** are all handed out in the first third of a run, so up to three trials a core they are all in the first turn.
+- **A lone worker** cannot hold one seed twice, so its recheck still follows the first execution.
+- **Runners still warm up** beside another worker's last trials, if the machine is less than half busy.
