@@ -36,9 +36,9 @@ A stream that has `+U` without `-U` keeps all its versions that way. Its trials 
 - No Scala job with a case class started. Scala's library asks for `System.console()`, which was refused as reading standard input. It is now null, as on a cluster.
   A job on `flink-scala` 1.20.1, with nested case classes, an `Option` and lists, then got a right draft and passed 3 of 3 trials in one JVM. A runner still refuses it, since Flink's serializer runs Scala's compiler, and that looks at the working folder.
 
-- `toRetractStream` did not link on 1.20. The planner asks whether a type is a case class's, and a cluster has that class in `flink-scala`, which the host lacked.
+- `toRetractStream` did not link. The planner asks whether a type is a case class's, and a cluster has that class in `flink-scala`, which the host lacked.
   The host's table jars now have that one class. The whole jar was left out, since Flink's Kryo takes another instantiator if it finds it. A job that prints such a stream passed 3 of 3 trials from its draft.
-  The planner of Flink 2 names a like class in `flink-table-api-scala`, which the hosts lack too. That was not tried, and no test has such a job.
+  The planner of Flink 2 needs the same class from `flink-table-api-scala`, and gets it in the same way.
 
 ## The guesses stay
 

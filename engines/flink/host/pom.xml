@@ -237,6 +237,13 @@
                   <artifactId>scala-library</artifactId>
                   <version>2.12.20</version>
                 </artifactItem>
+                <artifactItem>
+                  <groupId>org.apache.flink</groupId>
+                  <artifactId>flink-table-api-scala_2.12</artifactId>
+                  <version>${flink.version}</version>
+                  <outputDirectory>${project.build.directory}</outputDirectory>
+                  <destFileName>flink-scala.zip</destFileName>
+                </artifactItem>
                 <!-- What a script finds in its cluster's lib folder. -->
                 <artifactItem>
                   <groupId>org.apache.flink</groupId>
@@ -252,6 +259,26 @@
                 </artifactItem>
               </artifactItems>
               <outputDirectory>${project.build.directory}/runtime/table</outputDirectory>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
+        <!-- The planner asks whether a type is a case class's. The rest of that jar would change how Kryo starts. -->
+        <artifactId>maven-antrun-plugin</artifactId>
+        <version>3.2.0</version>
+        <executions>
+          <execution>
+            <phase>package</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <target>
+                <zip destfile="${project.build.directory}/runtime/table/flink-scala-types-${flink.version}.jar" filesonly="true" modificationtime="2024-01-01T00:00:00">
+                  <zipfileset src="${project.build.directory}/flink-scala.zip" includes="**/typeutils/CaseClassTypeInfo*,META-INF/LICENSE,META-INF/NOTICE"/>
+                </zip>
+              </target>
             </configuration>
           </execution>
         </executions>
