@@ -134,6 +134,7 @@ public final class HeapStorage<K> implements Storage<K> {
       long checkpoint, long timestamp, CheckpointStreamFactory streams, CheckpointOptions options)
       throws Exception {
     if (heap.numKeyValueStateEntries() < DeferredSnapshot.FEWEST_ENTRIES
+        || tables.stream().anyMatch(table -> table.hasHeldANull)
         || !HeapInternals.serializersOf(heap).stream().allMatch(DeferredSnapshot::isPlain)) {
       return heap.snapshot(checkpoint, timestamp, pagedStreams(), options);
     }

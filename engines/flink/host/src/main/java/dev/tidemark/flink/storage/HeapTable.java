@@ -9,6 +9,7 @@ import org.apache.flink.runtime.state.heap.AbstractHeapState;
 import org.apache.flink.runtime.state.heap.StateMap;
 import org.apache.flink.runtime.state.heap.StateTable;
 import org.apache.flink.runtime.state.internal.InternalValueState;
+import org.apache.flink.runtime.state.ttl.TtlValue;
 import org.jspecify.annotations.Nullable;
 
 /** A table in Flink's heap backend. */
@@ -19,6 +20,9 @@ final class HeapTable<N, V> implements Table<N, V> {
   private final StateTable<?, ?, ?> entries;
   private final boolean hasNamespaces;
   private int lastNamespaceHash;
+
+  /** With a time to live, Flink keeps a null, and its serializer then throws at a checkpoint. */
+  boolean hasHeldANull;
 
   HeapTable(InternalValueState<?, N, Cell<V>> state) {
     this.state = state;
@@ -70,6 +74,11 @@ final class HeapTable<N, V> implements Table<N, V> {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  @Override
+  public void changed(N namespace, Cell<V> cell) {
+    hasHeldANull |= cell.value instanceof TtlValue<?> timed && timed.getUserValue() == null;
   }
 
   @Override

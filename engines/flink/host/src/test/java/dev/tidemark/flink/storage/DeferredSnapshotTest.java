@@ -1,6 +1,7 @@
 package dev.tidemark.flink.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.tidemark.flink.lineage.Cell;
 import dev.tidemark.flink.lineage.CellSerializer;
@@ -22,6 +23,8 @@ import org.apache.flink.runtime.state.KeyedStateBackendParametersImpl;
 import org.apache.flink.runtime.state.KeyedStateHandle;
 import org.apache.flink.runtime.state.LocalRecoveryConfig;
 import org.apache.flink.runtime.state.TaskStateManager;
+import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
+import org.apache.flink.runtime.state.ttl.TtlValue;
 import org.apache.flink.util.SimpleUserCodeClassLoader;
 import org.apache.flink.util.concurrent.FutureUtils;
 import org.junit.jupiter.api.Test;
@@ -62,6 +65,21 @@ class DeferredSnapshotTest {
     table(storage, "arrays", LongPrimitiveArraySerializer.INSTANCE);
 
     assertThat(snapshot(storage)).isNotInstanceOf(DeferredSnapshot.class);
+  }
+
+  @Test
+  void aNullWithATimeToLiveFailsTheCheckpointThatHoldsIt() throws Exception {
+    HeapStorage<Integer> storage = filled();
+    Table<Integer, TtlValue<Long>> table =
+        table(
+            storage,
+            "expiring",
+            new TtlSerializer<>(LongSerializer.INSTANCE, LongSerializer.INSTANCE));
+    Cell<TtlValue<Long>> cell = new Cell<>(new TtlValue<>(null, 1));
+    table.put(0, cell);
+    table.changed(0, cell);
+
+    assertThatThrownBy(() -> snapshot(storage)).hasRootCauseInstanceOf(NullPointerException.class);
   }
 
   private static HeapStorage<Integer> filled() throws Exception {
