@@ -19,13 +19,12 @@ The figures are simulated seconds of `ShortRunTest`: 32 trials on eight workers 
 |---|---|---|
 | Before | 28 | Under 14.5 |
 | The copy goes to another machine if there is one, and otherwise counts where it is | Under 14.5 | Under 14.5 |
-| The sample also begins at any of 16 seeds | Not timed | Under 9.5 in 15 runs of 16 |
+| The sample also begins at any of 16 seeds; **not kept** | Not timed | Under 9.5 in 15 runs of 16 |
 
-What is left is one warm dear seed. **The full-size run was not timed again,** so whether it now meets 0.55 of 0.8.0 is not known.
+What is left is the dear first seed in a cold runner, which cost [about 106 CPU-s](new-runners.md) for `exposure`. That is more than 0.55 of the 158 s of 0.8.0, so the goal is probably still missed. **The full-size run was not timed again.**
 
-**The sample.** It began at the first seed, so a run of up to 100 trials rechecked only a dear seed. It now begins up to 15 seeds later, by the first seed's number. Dear seeds have one sixteenth of the sample over many runs, as they always had in a long one.
-The cost is that a short run now seldom rechecks the scenes or a trial without shortcuts, and mostly one with them, which it never did before. A first seed below 16,336 has no shift, so `--seed 0` is as it was.
-The shift is stored in the run's plan, since the state machine counts the rechecks that are due, and older logs must be applied as they were.
+**The sample.** It begins at the first seed, so a run of up to 100 trials rechecks only a dear seed. I built a shift of up to 15 seeds, by the first seed's number, and took it out again.
+A model that read the change pointed out that the first seed is the only one to play the scenes, and in a short run one of very few without shortcuts. Fifteen runs in 16 would then compare neither with a clean runner, and checking less is no gain in speed. The shift is in commit `0e51c162f`.
 
 ## Not changed
 

@@ -4,7 +4,6 @@ import dev.tidemark.coordinator.state.Plan;
 import dev.tidemark.coordinator.state.Saved;
 import dev.tidemark.protocol.message.Report;
 import dev.tidemark.verdict.Outcome;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -19,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * other trial. Warm runners have much the same history, so they agree even if an earlier trial has
  * left something behind that changes a verdict.
  *
- * <p>The run's first sampled seed gets such an execution, and so do its first failure and some
- * rechecks that are spread over it. A cold JVM is slow, so that seed goes out at the start, to two
+ * <p>The run's first seed gets such an execution, and so do its first failure and some rechecks
+ * that are spread over it. A cold JVM is slow, so the first seed goes out at the start, to two
  * workers at once. In a long run on a large fleet the others go out then too, and their rechecks
  * wait for runners that have grown old.
  */
@@ -52,12 +51,12 @@ final class CleanRechecks {
 
   CleanRechecks(Plan plan, Fleet fleet, Supplier<Optional<Long>> firstFailure) {
     this.firstFailure = firstFailure;
+    sample = Optional.of(plan.seeds().at(0)).filter(plan::samples);
     long[] sampled =
         IntStream.range(0, plan.seeds().size())
             .mapToLong(plan.seeds()::at)
             .filter(plan::samples)
             .toArray();
-    sample = Arrays.stream(sampled).boxed().findFirst();
     boolean goAhead =
         fleet.slots() >= FEWEST_SLOTS_TO_GO_AHEAD && !EarlyRechecks.isShort(plan, fleet);
     for (int part = 0; part < PARTS && sampled.length > 0; part++) {

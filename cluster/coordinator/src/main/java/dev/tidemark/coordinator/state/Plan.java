@@ -6,8 +6,6 @@ import dev.tidemark.coordinator.store.Rows;
 import dev.tidemark.protocol.jar.Digests;
 import dev.tidemark.protocol.message.ClusterVersion;
 import dev.tidemark.protocol.message.RunOptions;
-import dev.tidemark.verdict.PlannedSeeds;
-import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +14,6 @@ import org.jspecify.annotations.Nullable;
  * What is fixed about a run when it is accepted.
  *
  * @param suffix ends its id; null before cluster version 0.8, where the commit's id does
- * @param sampleShift where its sample of rechecks begins; null before cluster version 0.9
  */
 public record Plan(
     long number,
@@ -29,11 +26,7 @@ public record Plan(
     RunOptions options,
     long acceptedAtMillis,
     long uploadMillis,
-    @Nullable String suffix,
-    @Nullable Integer sampleShift) {
-
-  /** The period of the dear seeds. The log depends on it, so it stays if that changes. */
-  private static final int SAMPLE_SHIFTS = 16;
+    @Nullable String suffix) {
 
   private static final int SUFFIX_DIGITS = 6;
   private static final Pattern ID = Pattern.compile("r(\\d{1,18})-[0-9a-f]{6}");
@@ -54,18 +47,6 @@ public record Plan(
     return Digests.of(request.getBytes(UTF_8)).substring(0, SUFFIX_DIGITS);
   }
 
-  /**
-   * A run's first seed is a dear one, and a short run would always wait for its cold recheck. So
-   * the sample begins at any seed of a period, and dear seeds have their share of it over many
-   * runs. The shift goes by the first seed alone, so runs that share verdicts share their rechecks
-   * too.
-   */
-  static @Nullable Integer sampleShiftOf(Rows rows, long firstSeed) {
-    return Versions.load(rows).isAtLeast(ClusterVersion.V0_9)
-        ? Math.floorMod(firstSeed / PlannedSeeds.ROUND, SAMPLE_SHIFTS)
-        : null;
-  }
-
   /** Returns -1 for what is not a run's id. */
   public static long numberOf(String id) {
     Matcher matcher = ID.matcher(id);
@@ -83,8 +64,7 @@ public record Plan(
       return false;
     }
     int stride = Math.max(1, size * 3 / 4 / wanted);
-    int room = size - (wanted - 1) * stride;
-    int index = seeds.indexOf(seed) - Objects.requireNonNullElse(sampleShift, 0) % room;
-    return index >= 0 && index % stride == 0 && index / stride < wanted;
+    int index = seeds.indexOf(seed);
+    return index % stride == 0 && index / stride < wanted;
   }
 }

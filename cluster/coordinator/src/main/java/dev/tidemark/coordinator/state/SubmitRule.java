@@ -311,8 +311,7 @@ final class SubmitRule {
                 options,
                 command.nowMillis(),
                 submission.uploadMillis(),
-                Plan.suffixOf(change, command, label),
-                Plan.sampleShiftOf(change, firstSeed)));
+                Plan.suffixOf(change, command, label)));
     Run origin = endedWithTheAnswer(book, run.plan.seeds());
     if (origin == null) {
       start(run, book);

@@ -8,14 +8,10 @@ import dev.tidemark.coordinator.schedule.FleetSimulation.Model;
 import dev.tidemark.protocol.message.RunOptions;
 import dev.tidemark.protocol.message.RunStatus;
 import dev.tidemark.protocol.message.WorkerInfo;
-import dev.tidemark.verdict.PlannedSeeds;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,9 +47,9 @@ class ShortRunTest {
     fleet.runFor(5_000);
   }
 
-  private long millisToPass(long firstSeed) {
+  private long millisToPass() {
     long startMillis = fleet.nowMillis;
-    RunStatus run = fleet.state.submit("from-" + firstSeed, RunOptions.of(32, firstSeed, 0.01));
+    RunStatus run = fleet.state.submit("a", RunOptions.of(32, 0L, 0.01));
     assertThat(fleet.finish(run).outcome()).isEqualTo(RunStatus.Result.PASS);
     return fleet.nowMillis - startMillis;
   }
@@ -63,19 +59,7 @@ class ShortRunTest {
   void theRecheckRunsBesideTheFirstExecution_thoughWorkersShareMachines(int machines) {
     addEightWorkersOn(machines);
 
-    assertThat(millisToPass(0)).isLessThan(COLD_MILLIS + DEAR_MILLIS + 500);
+    assertThat(millisToPass()).isLessThan(COLD_MILLIS + DEAR_MILLIS + 500);
     assertThat(fleet.executions()).isEqualTo(33);
-  }
-
-  @Test
-  void onlyOneRunInSixteenWaitsForADearSeedInAColdRunner() {
-    addEightWorkersOn(8);
-
-    List<Long> millis =
-        LongStream.range(0, 16).mapToObj(run -> millisToPass(run * PlannedSeeds.ROUND)).toList();
-
-    assertThat(millis).filteredOn(each -> each > DEAR_MILLIS + 500).hasSize(1);
-    assertThat(fleet.workers.stream().mapToInt(worker -> worker.cleanExecutions).sum())
-        .isEqualTo(16);
   }
 }
