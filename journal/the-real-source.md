@@ -38,6 +38,10 @@ It announces watermarks only after some reader has reported one. This hides a ra
 **A backfill that does not end fails with `deadlock`.** The trial knows that all is read, that the enumerator has no look ahead, and that no event is on its way. So it needs no time-out.
 A checkpoint in which all readers had ended is exempt, since Flink would not start that source again. `bounded-sources-end` stays as an assumption, because no connector for Flink 1.20 has the fix.
 
+**A run owes both restores.** When the interim rule went, a short run could pass FLINK-31006 or the rollback, if none of its seeds had that restore. So each is a target.
+A backfill must have ended under a restored enumerator in some trial. Where two releases' enumerators have different formats, the older must have read the newer's, unless rollbacks are excluded.
+With default faults, 12 of 16 trials of such a backfill fail on connector 5.0.0, and 4 of 16 of the move from 4.0.1.
+
 **The enumerator's admin client is an ordinary class.** The one for `main` is completed at run time, and defining a class costs each trial new class loaders.
 So the overlay is compiled against a short `Admin` of its own, which its jar leaves out.
 

@@ -2,9 +2,13 @@ package dev.tidemark.sinks;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.tidemark.verdict.Outcome;
+import dev.tidemark.verdict.Scope;
 import dev.tidemark.verdict.Verdict;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +28,8 @@ class OlderConnectorsIT {
 
   private static final List<Long> TWO_SEEDS = List.of(1L, 16L);
   private static final List<Long> FOUR_SEEDS = List.of(0L, 16L, 32L, 48L);
+
+  private static final int USUAL_SEEDS = 8;
 
   /** Seeds that have an outage. */
   private static final List<Long> OUTAGES = List.of(3L, 7L, 11L, 15L);
@@ -71,6 +77,48 @@ class OlderConnectorsIT {
     try (Job job = backfill("bounded", Job.FLINK_2, NEWEST, NO_FAULTS, lost)) {
       assertThat(TWO_SEEDS).map(job::run).allSatisfy(Job::assertPass);
     }
+  }
+
+  @Test
+  void withTheUsualFaults_noRunOfThatBackfillCanPass() {
+    String target = "the end of the backfill of payments after a restore";
+    try (Job job = backfill("bounded", Job.FLINK_2, Job.jars(2))) {
+      cannotPass(job.verdicts(USUAL_SEEDS).toList(), "deadlock", target);
+    }
+    try (Job job = backfill("bounded", Job.FLINK_2, NEWEST)) {
+      List<Verdict> verdicts = job.verdicts(USUAL_SEEDS).toList();
+      assertThat(verdicts).allSatisfy(Job::assertPass);
+      assertThat(shortfall(verdicts)).doesNotContain(target);
+    }
+  }
+
+  @Test
+  void withTheUsualFaults_noRunOfThatMoveCanPassUnlessItIsNeverRolledBack() {
+    String target = "a restore of the newer Kafka connector's state";
+    String previous = "pipeline.previous.jars=" + OLDER.formatted("4.0.1-2.0", 2);
+    try (Job job = Job.open("files", Job.FLINK_2, Job.jars(2), previous)) {
+      cannotPass(job.verdicts(2 * USUAL_SEEDS).toList(), "crash-loop", target);
+    }
+    try (Job job =
+        Job.open("files", Job.FLINK_2, Job.jars(2), previous, "faults.exclude=[rollback]")) {
+      List<Verdict> verdicts = job.verdicts(USUAL_SEEDS).toList();
+      assertThat(verdicts).allSatisfy(Job::assertPass);
+      assertThat(shortfall(verdicts)).doesNotContain(target);
+    }
+  }
+
+  /** Some seeds fail, and a run of only the others would be inconclusive. */
+  private static void cannotPass(List<Verdict> verdicts, String finding, String target) {
+    assertThat(verdicts).anyMatch(verdict -> Job.has(verdict, finding));
+    List<Verdict> passes =
+        verdicts.stream().filter(each -> each.outcome() == Outcome.PASS).toList();
+    assertThat(shortfall(passes)).contains(target);
+  }
+
+  private static String shortfall(List<Verdict> run) {
+    Map<String, Integer> trialsByCell = new HashMap<>();
+    run.forEach(each -> each.coverage().forEach(cell -> trialsByCell.merge(cell, 1, Integer::sum)));
+    return String.valueOf(Scope.ofRun(trialsByCell).shortfall());
   }
 
   @Test

@@ -10,6 +10,7 @@ import dev.tidemark.flink.kafka.registry.RegistryApi;
 import dev.tidemark.flink.kafka.registry.RegistryUrls;
 import dev.tidemark.flink.kafka.registry.Subjects;
 import dev.tidemark.flink.kafka.source.LogSource;
+import dev.tidemark.flink.kafka.source.Restores;
 import dev.tidemark.flink.kafka.source.Seeker;
 import dev.tidemark.flink.kafka.source.SourceEnd;
 import dev.tidemark.sim.spi.Hazards;
@@ -35,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  * run, and the overlay replaces the clients underneath them. A FlinkKafkaConsumer is replaced.
  */
 public final class KafkaBinding
-    implements Binding, SourceEnd.Owner, Seeker.Owner, RegistryApi.Owner {
+    implements Binding, SourceEnd.Owner, Seeker.Owner, Restores.Owner, RegistryApi.Owner {
   private final Spec spec;
   private final ClassLoader userCode;
   private final Topics topics;
@@ -43,6 +44,7 @@ public final class KafkaBinding
   private final TopicUses uses = new TopicUses();
   private final SourceEnd.Table ends = new SourceEnd.Table();
   private final Seeker.Memory offsets = new Seeker.Memory();
+  private final Restores restores = new Restores();
   private final Set<String> descriptions = new LinkedHashSet<>();
   private final List<SourceHazards> sources = new ArrayList<>();
   private final Map<String, String> topicsInUse = new HashMap<>();
@@ -82,6 +84,7 @@ public final class KafkaBinding
     ConsumerSettings settings = new ConsumerSettings(source);
     boolean stops = KafkaSources.hasStoppingOffsets(source);
     sources.add(new SourceHazards(site.name(), bound, settings.heeded(), stops));
+    restores.add(bound);
     TopicUses.Place place = TopicUses.Place.of(settings.get(TopicMoves.SETTING, ""));
     bound.topics().forEach(input -> uses.moves.add(input, site.job(), place));
     uses.read(site.name(), place, KafkaSources.subscription(source).asMatchPredicate())
@@ -150,6 +153,11 @@ public final class KafkaBinding
   }
 
   @Override
+  public Restores restores() {
+    return restores;
+  }
+
+  @Override
   public Seeker.Memory offsets() {
     return offsets;
   }
@@ -189,6 +197,7 @@ public final class KafkaBinding
     sources.forEach(source -> source.report(spec, hazards));
     sinks.report(hazards);
     uses.moves.report(hazards);
+    restores.report(spec, hazards);
     if (registry != null) {
       registry.report(hazards);
     }

@@ -39,6 +39,7 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
   private static final long STALL_MILLIS = 5_000;
 
   private final ConnectorParts parts;
+  private final List<String> inputs;
   private final boolean backfill;
   private final boolean endIsAssumed;
   private final boolean mayStall;
@@ -57,6 +58,7 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
       throws Exception {
     super(setting);
     parts = enumeration.parts();
+    inputs = setting.inputs();
     backfill = setting.lifetime() == Lifetime.BOUNDED;
     endIsAssumed = enumeration.endIsAssumed();
     committedOnly = setting.fetching().committedOnly();
@@ -236,6 +238,9 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
     }
     if (!ownHasEnded && !fetchers.anyIsStalled()) {
       task.host().neverEnds(noMoreSplits ? A_LAST_RECORD : NO_MORE_SPLITS);
+    }
+    if (ownHasEnded && !task.enumerator().hadFinished()) {
+      Restores.current().readerEnds(inputs);
     }
     return ownHasEnded;
   }

@@ -96,6 +96,10 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
     return lifetime != Lifetime.ENDLESS;
   }
 
+  boolean isBackfill() {
+    return lifetime == Lifetime.BOUNDED;
+  }
+
   @Override
   public boolean startMoves() {
     return inputsByTopic.keySet().stream().anyMatch(fetching.start()::moves);
@@ -126,16 +130,19 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
   @Override
   public SplitEnumerator<SourceSplit, Object> createEnumerator(
       SplitEnumeratorContext<SourceSplit> context) throws Exception {
-    return isEnumerated() ? preparedSource().createEnumerator(context) : new NoEnumerator();
+    return isEnumerated() ? preparedSource(false).createEnumerator(context) : new NoEnumerator();
   }
 
   @Override
   public SplitEnumerator<SourceSplit, Object> restoreEnumerator(
       SplitEnumeratorContext<SourceSplit> context, Object state) throws Exception {
-    return isEnumerated() ? preparedSource().restoreEnumerator(context, state) : new NoEnumerator();
+    return isEnumerated()
+        ? preparedSource(true).restoreEnumerator(context, state)
+        : new NoEnumerator();
   }
 
-  private Source<?, SourceSplit, Object> preparedSource() {
+  private Source<?, SourceSplit, Object> preparedSource(boolean restored) {
+    Restores.current().enumeratorStarts(topics(), restored);
     Enumeration enumeration = Objects.requireNonNull(fetching.enumeration());
     enumeration.prepare(inputsByTopic, seeker(RunningTask.current()));
     return enumeration.parts().source();
@@ -144,7 +151,9 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
   @Override
   public SimpleVersionedSerializer<Object> getEnumeratorCheckpointSerializer() {
     ConnectorParts parts = parts();
-    return parts == null ? new NoEnumerator() : parts.source().getEnumeratorCheckpointSerializer();
+    return parts == null
+        ? new NoEnumerator()
+        : new Restores.Watched(parts.source().getEnumeratorCheckpointSerializer());
   }
 
   @Override
@@ -157,7 +166,7 @@ public final class LogSource<T> implements BoundSource<T, SourceSplit> {
     RunningTask task = RunningTask.current();
     Enumeration enumeration = fetching.enumeration();
     // The reader's known bugs are all at stopping offsets, so a backfill never goes without it.
-    if (enumeration != null && (!task.takesShortcuts() || lifetime == Lifetime.BOUNDED)) {
+    if (enumeration != null && (!task.takesShortcuts() || isBackfill())) {
       return new ConnectorReader<>(setting(task), enumeration, context);
     }
     decoder.open(
