@@ -43,6 +43,9 @@ So the answer depends on how far the search gets in its time. Where it ran out, 
 - A filter behind a window ranks first in each failure of that window. The passing cases are too small to get through it, so it is the line that tells them apart.
 - The two mistakes with state in a field name that field's line, and yet have the cause `unknown`.
 
+The fallback was then deleted, and the search was given more kinds of change. The five misses ran again, and each now has its operator, and its line first.
+That fix was made with these five in view, so the counts above remain the estimate for other mistakes. The other fifteen did not run again.
+
 ## The log, and state that grows
 
 A replay's log had 307 lines of the job's own, each with its time, task and attempt. The digests equalled those of a replay with no log.
