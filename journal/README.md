@@ -143,6 +143,7 @@ day, and it may name modules and classes as they then were. [The manual](../READ
 
 - [A client that can leave a silent leader, and TLS everywhere](client-failover-and-tls.md)
 - [Checking the promises from outside](fault-suite.md)
+- [An outside record of 0.9.0](an-outside-record-of-0.9.0.md)
 - [Leaving nothing behind](leaving-nothing-behind.md)
 - [One bad machine](one-bad-machine.md)
 - [A commit that was only refused gives up its label](refused-labels.md)
