@@ -132,3 +132,5 @@ Twenty verdicts of the corpus's Kafka, SQL and alignment jobs were the same byte
 - A `FlinkKafkaConsumer`'s state is still the trial's own, and nothing now asks about a change of its connector in an upgrade.
 - No trial checks that a source of preloaded records ends, and no poll or admin call fails.
 - The fallback for a `KafkaSource` of Flink 1.14 or older has no test.
+- No fault is aimed at a team's own source, and no target asks for one. A model, testing an enumerator that takes no splits back, saw it pass 12 of 12 trials, and fail 3 of 64.
+  A plain target would leave every source that ends at once, such as `fromData`, inconclusive.

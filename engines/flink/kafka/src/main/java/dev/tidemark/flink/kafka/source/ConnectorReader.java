@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import org.apache.flink.api.common.eventtime.Watermark;
+import org.apache.flink.api.connector.source.Boundedness;
 import org.apache.flink.api.connector.source.ReaderOutput;
 import org.apache.flink.api.connector.source.SourceEvent;
 import org.apache.flink.api.connector.source.SourceOutput;
@@ -31,7 +32,10 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
   private static final String WRAPPING = "Failed to deserialize consumer record";
 
   private static final String NO_MORE_SPLITS =
-      "its enumerator to say that no more splits come, so the job never ends. No enumerator says that under setUnbounded, and before Kafka connector 5.1.0 a restored one does not (FLINK-31006)";
+      "its enumerator to say that no more splits come, so the job never ends. ";
+  private static final String UNBOUNDED = "No enumerator says that under setUnbounded";
+  private static final String RESTORED =
+      "Before Kafka connector 5.1.0, a restored enumerator does not say that (FLINK-31006)";
   private static final String A_LAST_RECORD =
       "a record at its stopping offset, so the job never ends. Before Kafka connector 3.3.0, a reader does not see that a transaction's marker has taken that place (FLINK-34470)";
 
@@ -237,7 +241,8 @@ final class ConnectorReader<T> extends LogReader<T> implements ConsumersBroker {
       // All has been read, so this only lets the connector find that out.
     }
     if (!ownHasEnded && !fetchers.anyIsStalled()) {
-      task.host().neverEnds(noMoreSplits ? A_LAST_RECORD : NO_MORE_SPLITS);
+      String why = parts.source().getBoundedness() == Boundedness.BOUNDED ? RESTORED : UNBOUNDED;
+      task.host().neverEnds(noMoreSplits ? A_LAST_RECORD : NO_MORE_SPLITS + why);
     }
     if (ownHasEnded && !task.enumerator().hadFinished()) {
       Restores.current().readerEnds(inputs);
