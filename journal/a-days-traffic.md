@@ -32,7 +32,7 @@ The first two columns ran together, and so did the last two.
 
 - **Reuse by itself** halves the sum: 0.35 against 0.73. All eight pipelines of the version's commit answered within 3.7 s, with their clients on eight cores.
 - **All else together** gives 0.73. The scheduler and the faster runners cannot be switched apart.
-- **Warming up by itself** saves about 3 s a commit. Its CPU time is not known here, and is [79 s a core](new-runners.md) each time that a worker falls idle, so it may well cost the goal for CPU time.
+- **Warming up by itself** saves about 3 s a commit. Its CPU time is not known here, and was then [about 80 s a core](new-runners.md) each time that a worker falls idle, so it may well cost the goal for CPU time.
 - **The 0.35 is not the day's p95.** One of the two commits that were cut off changes a class that all load. It is one commit in ten, so it decides the p95, and nothing of it can be reused. By the first commits and the column without reuse, it takes 0.6 to 0.8 of 0.8.0's time unless 0.8.0 has a long queue. So the goal of 0.4 is probably missed.
 
 On 0.9.0 the runs of `flink-risk` were inconclusive, since four trials do not test each of its upgrades. Their trials all ran, and they are timed like the rest.

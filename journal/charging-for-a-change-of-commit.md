@@ -91,6 +91,8 @@ A begun run now pauses for less than two starts. With only the last change it pa
 A stream of small runs then kept two workers from a run that it had overtaken, which `ElasticFleetTest` caught. So while another run of its team is due, only a run that has been timed warm keeps its worker.
 I first let runs keep their workers in any fleet. That took the p95 of `TrafficTest` to 1.34, and gained the burst nothing.
 
+The metrics of new runners had a like mistake. They counted every heartbeat of a trial that had made no step, in a warm runner too, and never counted a runner that had warmed up. They now go by the runner's name as well (`LoadsTest`).
+
 ## The burst over several seeds
 
 These had the wider rule, and gave the same figures as the first seed had without it.

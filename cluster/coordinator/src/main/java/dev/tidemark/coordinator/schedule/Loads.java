@@ -2,9 +2,9 @@ package dev.tidemark.coordinator.schedule;
 
 import dev.tidemark.protocol.message.Heartbeat;
 import dev.tidemark.protocol.message.Report;
+import dev.tidemark.protocol.message.TrialId;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -64,18 +64,33 @@ public final class Loads {
     return new Line(queue.line.team, queue.plan.harness());
   }
 
-  /** A trial has made no step while its runner starts and opens the job. */
-  void heard(List<Heartbeat.Running> trials) {
-    trials.stream()
-        .filter(trial -> trial.steps() == 0)
-        .flatMap(trial -> runOf(trial.id().commit()))
-        .forEach(queue -> add(queue, new Starts(0, HEARTBEAT_MILLIS)));
+  /**
+   * A trial has made no step while its runner starts and opens the job, and also for a moment in a
+   * warm runner. If the worker has finished a trial of the run, only the result tells which it was.
+   */
+  void heard(WorkerState agent) {
+    for (Heartbeat.Running trial : agent.running) {
+      RunQueue queue = runOf(trial.id().commit()).findFirst().orElse(null);
+      if (queue == null || trial.steps() > 0) {
+        continue;
+      }
+      WorkerState.Hold hold = agent.holds.get(trial.id());
+      if (!queue.roster.proven(agent)) {
+        add(queue, new Starts(0, HEARTBEAT_MILLIS));
+      } else if (hold != null) {
+        hold.heartbeatsBeforeAStep++;
+      }
+    }
   }
 
-  void reported(Report.Result result) {
-    if (!result.sharedRunner() && !result.locating()) {
-      runOf(result.commit()).forEach(queue -> add(queue, new Starts(1, beyondWarm(queue, result))));
-    }
+  /** It must come before the result is timed, which makes its runner known. */
+  void reported(WorkerState agent, Report.Result result) {
+    WorkerState.Hold hold = agent.holds.get(new TrialId(result.commit(), result.verdict().seed()));
+    double openingMillis = hold == null ? 0 : hold.heartbeatsBeforeAStep * HEARTBEAT_MILLIS;
+    runOf(result.commit())
+        .filter(queue -> !result.locating())
+        .filter(queue -> !result.sharedRunner() || queue.pace.isOfAnUnseenRunner(result))
+        .forEach(queue -> add(queue, new Starts(1, openingMillis + beyondWarm(queue, result))));
   }
 
   private double beyondWarm(RunQueue queue, Report.Result result) {

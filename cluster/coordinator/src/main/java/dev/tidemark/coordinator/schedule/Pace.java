@@ -88,6 +88,10 @@ final class Pace {
     return isFirst;
   }
 
+  boolean isOfAnUnseenRunner(Report.Result result) {
+    return knowsAllRunners && !runners.contains(result.process());
+  }
+
   /** Empty until both new and warm runners have been timed. */
   Optional<StartCost> start() {
     Mean first = firstCheap.count > 0 ? firstCheap : firstCostly;

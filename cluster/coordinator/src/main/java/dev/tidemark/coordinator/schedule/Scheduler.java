@@ -151,12 +151,12 @@ public final class Scheduler {
     long nowMillis = clock.monotonicMillis();
     WorkerState agent = fleet.hearHeartbeat(heartbeat.worker(), nowMillis);
     agent.runs(heartbeat.running());
-    loads.heard(heartbeat.running());
     loopLimit.noteStalls(agent);
     Set<TrialId> has = new HashSet<>(heartbeat.waiting());
     heartbeat.running().forEach(running -> has.add(running.id()));
     agent.leaving |= heartbeat.leaving();
     active.reconcile(agent, has, heartbeat.leaving() ? 0 : LEASE_IN_FLIGHT_MILLIS, nowMillis);
+    loads.heard(agent);
     List<TrialId> drop = new ArrayList<>(loopLimit.toStop(agent, nowMillis));
     has.stream().filter(trial -> !closed && !active.needs(trial)).forEach(drop::add);
     active.letGo(agent, trial -> has.contains(trial) && !active.needs(trial));
@@ -195,8 +195,10 @@ public final class Scheduler {
     long nowMillis = clock.monotonicMillis();
     WorkerState agent = fleet.hear(report.worker(), nowMillis);
     List<Ruling> rulings = new ArrayList<>();
-    report.results().forEach(loads::reported);
-    report.results().forEach(result -> rulings.add(judge.rule(agent, result)));
+    for (Report.Result result : report.results()) {
+      loads.reported(agent, result);
+      rulings.add(judge.rule(agent, result));
+    }
     for (Report.Problem problem : report.problems()) {
       active.letGo(agent, trial -> trial.commit().equals(problem.commit()));
 

@@ -27,6 +27,7 @@ final class WorkerState {
     final long sinceMillis;
     final boolean recheck;
     final boolean clean;
+    int heartbeatsBeforeAStep;
     private int heartbeatsRunning;
 
     Hold(long sinceMillis, boolean recheck, boolean clean) {
