@@ -50,6 +50,8 @@ A model that read the code then found two holes that the seeded model could not,
 - With a *majority* declared gone, one old disk waited for nobody, and took its own log for a floor. A round must now hear at least half of the members, so that one of them is no old disk.
 - A member of 0.8.0 stores no return, and so contradicted no stale declaration. Beside such a member only the declarations of this start count, as before.
 
-`DeparturesTest` has both. The long sweeps are from before those two rules, which only make a node wait longer.
+`DeparturesTest` has both. The model later gained a third story for the first of them: a node comes back on a disk that holds all the others gone, and meets the laggards first. Without the rule, that breaks 1,000 of 1,000 histories on three nodes, and 839 on five.
+
+With both rules, and with [the one for a last removal](bugs/unapplied-last-removal-is-waited-for.md), none of 135,000 histories broke. They were 40,000 with the first two stories and 10,000 with the third, on three nodes and again on five, and 5,000 each of seven groups that have four members or change their size.
 
 The model brings a name back only once all the others have heard that it is gone. A machine that returns sooner was declared gone wrongly, and the operator has given up what only it holds. The model declares nobody while members change; `LostSiteTest` does that with real nodes.

@@ -21,4 +21,5 @@ No verdict was lost, changed or doubled, no progress fell, and no run passed fal
 
 `rolling-upgrade` from 0.8.0 needed no change, and held every rule on 797a1662d. It had 362 repeated submissions, 32 commits gated meanwhile and 22 pauses of the leader. 12 old passes and 18 old failures replayed with their saved digests, 4 old cases showed their bugs, and both releases' backups were restored. It took 82 minutes on shared cores.
 
-`old-data` is new, since the fixtures of `ReleasedDataTest` have no real jar and so cannot replay. Its first runs on 0.4.0 to 0.6.0 broke two of its own rules. Four trials did not show those releases the Flink bug, so it now runs twelve. And it compared a verdict's `contract`, which is not stored: each release words it from the coverage, and 0.7.0 changed one phrase.
+`old-data` is new, since the fixtures of `ReleasedDataTest` have no real jar and so cannot replay. Its first runs on 0.4.0 to 0.6.0 broke two of its own rules. Four trials did not show those releases the Flink bug, so it now runs twelve. And it compared a verdict's `contract`, which is not stored: each release words it from the coverage, and 0.7.0 changed one phrase. A model that had not written those two changes found them sound.
+It then held for 0.4.0, 0.5.0 and 0.6.0. It had held for 0.7.0 and 0.8.0 in its first form. Each had three runs, nine replays and, from 0.7.0 on, a mark.
