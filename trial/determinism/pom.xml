@@ -11,6 +11,10 @@
   <artifactId>tidemark-determinism</artifactId>
   <description>Loads a user's code so that it replays.</description>
 
+  <properties>
+    <forkCount>0.07C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>org.ow2.asm</groupId>

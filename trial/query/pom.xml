@@ -12,6 +12,7 @@
   <description>Runs a contract's SQL query on a trial's true events, with Calcite.</description>
 
   <properties>
+    <forkCount>0.125C</forkCount>
     <flink.version>2.3.0</flink.version>
   </properties>
 

@@ -11,6 +11,10 @@
   <artifactId>tidemark-workload</artifactId>
   <description>The seeded true events of a trial, and their record formats.</description>
 
+  <properties>
+    <forkCount>0.125C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.tidemark</groupId>
