@@ -23,3 +23,16 @@ No verdict was lost, changed or doubled, no progress fell, and no run passed fal
 
 `old-data` is new, since the fixtures of `ReleasedDataTest` have no real jar and so cannot replay. Its first runs on 0.4.0 to 0.6.0 broke two of its own rules. Four trials did not show those releases the Flink bug, so it now runs twelve. And it compared a verdict's `contract`, which is not stored: each release words it from the coverage, and 0.7.0 changed one phrase. A model that had not written those two changes found them sound.
 It then held for 0.4.0, 0.5.0 and 0.6.0. It had held for 0.7.0 and 0.8.0 in its first form. Each had three runs, nine replays and, from 0.7.0 on, a mark.
+
+## `--operations --from` 0.8.0
+
+**It failed, and must be run again on free cores.** It ran beside a whole CI run and three other checks, at a load average of up to 141.
+It upgraded the three coordinators, tried rights and limits, and added two members, with 347,764 stub verdicts saved. None was lost, changed or doubled. Then:
+
+| Broken | What the record shows |
+|---|---|
+| The cluster recovers | Two wiped members were still refilling after 120 s, so the run stopped there. It made no backup, which broke the two rules for a restore too. Removals, `declare-gone` and retention were not reached |
+| Saving resumes within 3 s | Two of five losses of the leader took 4.7 and 6.6 s |
+| A real run ends, and with its right outcome | One stood at 0 of 12 trials for three minutes. Its two workers, of 0.8.0, were killed seven times meanwhile, and sent no report at all. The run completed once they were left alone |
+
+`one-sick-worker` was stopped before its first sickness, to leave the cores to CI.
