@@ -49,9 +49,9 @@ class PlantedCausesIT {
     "quiet-offset-forgotten, unknown offset-replayed",
     "split-counts-once-heard, unknown slowest-partition-ignored",
     "idle-until-watermark, unknown false-idleness",
-    "decoder-poisoned, unknown event-filtered",
+    "decoder-poisoned, unknown event-filtered wrong-logic",
     "state-dealt-round, unknown",
-    "old-versions-cleaned, unknown",
+    "old-versions-cleaned, unknown wrong-logic",
     "union-state-kept, unknown restore-rewrites-committed",
     "retry-finds-no-rows, unknown",
     "watermark-one-ahead, unknown watermark-ahead"

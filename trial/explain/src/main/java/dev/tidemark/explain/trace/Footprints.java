@@ -52,6 +52,7 @@ final class Footprints implements Trail.Follower {
   private final BitSet ranSites = new BitSet();
   private final long mostLines;
   long linesRun;
+  private int turnsOfTheJob;
 
   Footprints(
       Tracer tracer, Tweak tweak, long mostLines, Function<@Nullable Object, String> spelling) {
@@ -66,9 +67,8 @@ final class Footprints implements Trail.Follower {
   public void reached(int line) {
     if (SpecCalls.ofThisThread().isInside()) {
       return;
-    } else if (++linesRun > mostLines) {
-      throw new Progress.Cancelled();
     }
+    countALine();
     if (observes) {
       Seen own = seen.computeIfAbsent(line, any -> new Seen());
       // A line that the contract alone has run so far may still be the job's too.
@@ -134,9 +134,22 @@ final class Footprints implements Trail.Follower {
       ranSites.set(site);
       changedSites.set(site, tracer.sites.get(site).site().key().equals(tweak.site()));
     }
-    return changedSites.get(site)
-        && !SpecCalls.ofThisThread().isInside()
-        && !entry().equals(NOT_THE_JOBS);
+    if (!changedSites.get(site) || SpecCalls.ofThisThread().isInside()) {
+      return false;
+    }
+    // A loop within one line passes no other hook that counts.
+    countALine();
+    if (turnsOfTheJob < LOOKS_AT_A_LINE && entry().equals(NOT_THE_JOBS)) {
+      return false;
+    }
+    turnsOfTheJob = Math.min(LOOKS_AT_A_LINE, turnsOfTheJob + 1);
+    return true;
+  }
+
+  private void countALine() {
+    if (++linesRun > mostLines) {
+      throw new Progress.Cancelled();
+    }
   }
 
   /** The team's method that the engine has called, and that has led to the running line. */
