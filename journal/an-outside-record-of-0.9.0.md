@@ -51,9 +51,10 @@ A *heavy* one has only stubs and fewer faults, and submits 700 to 850 made-up co
 | `5db6adf3` | [The whole gate](the-whole-gate-under-faults.md), on 66 machines | 51,622 | All held. Four rules had no case |
 | `e0a6f20d` | Heavy | 7,794 | All held |
 | `e0a6f20d` | Campaign | 5,326 | All held |
+| `972efcc1` | Campaign | 5,155 | All held |
 
 On the gate's machines, saving resumed 1.1 s after each loss of the leader. The campaigns' times were not judged, since their coordinators lacked the cores that the manual asks for.
-There a lost leader cost 1.1 to 3.4 s, and a kill of all with their restart 8 to 11 s. A team of weight 3 beside one of weight 1 had 74, 78 and 84% of the time, over half a minute. `--fail-fast` was red within 0.3 s of the first saved failure.
+There a lost leader cost 1.1 to 3.4 s, and a kill of all with their restart 6 to 11 s. A team of weight 3 beside one of weight 1 had 74 to 84% of the time, over half a minute. `--fail-fast` was red within 0.3 s of the first saved failure.
 
 A real job also read its jar in 19 ways, such as a relative URL, a bundle, its package's version and a multi-release entry, and the thing that it read was then changed.
 Eleven ways ran again, and five were refused or threw. Three were reused, and replayed to their digests, since a trial learns nothing by them.
