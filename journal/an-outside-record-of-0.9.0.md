@@ -71,7 +71,7 @@ Finds 1 to 3 came from reading the code, and 4 and 5 from the record. Each was s
 | 3 | A failure reached no alike commit if a trial of its run had timed out before it | Mended |
 | 4 | A failure that a trusted machine had found was dropped for new commits, once the machine that confirmed it was distrusted | Mended |
 | 5 | One run of a commit echoed a lender, and another executed the same seed. Different digests raised no alarm | Mended in the two orders that were shown |
-| 6 | `tidemark_team_new_runner_seconds_total` rose by 1,446 s in three minutes of the gate in which no new runner was counted. It counts each heartbeat of a trial that has made no step, a warm one's too | It changes no verdict. Seen on `5db6adf3` |
+| 6 | `tidemark_team_new_runner_seconds_total` rose by 1,446 s in three minutes of the gate in which no new runner was counted. It counted each heartbeat of a trial that had made no step, a warm one's too | Changed in `b2a236be`, and not recorded again |
 
 Finds 1 to 4 have one cause. The search for lenders was built on the rule that what it leaves out only costs a run. That is true of a pass, and not of a failure.
 
