@@ -155,7 +155,9 @@ final class Slips {
     Type[] arguments = Type.getArgumentTypes(call.desc);
     Type result = Type.getReturnType(call.desc);
     boolean isStatic = call.getOpcode() == INVOKESTATIC;
-    List<String> others = members.methodsLike(call);
+    // A method that called itself would only overflow the stack.
+    List<String> others =
+        members.methodsLike(call).stream().filter(name -> !name.equals(method.name)).toList();
     for (int place = 0; place < others.size(); place++) {
       String other = others.get(place);
       add(
