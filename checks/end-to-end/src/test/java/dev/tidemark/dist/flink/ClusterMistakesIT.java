@@ -156,7 +156,9 @@ class ClusterMistakesIT {
     try (Harness harness = open(mistake, set)) {
       Explanation found = explainFirstFailure(harness);
 
-      assertThat(found.cause()).isEqualTo(Cause.UNKNOWN);
+      // A change that mends the job is evidence of its own, and no likeness to another mistake.
+      assertThat(found.cause())
+          .isEqualTo(found.place().isMended() ? Cause.WRONG_LOGIC : Cause.UNKNOWN);
       assertThat(found.evidence()).anyMatch(line -> line.contains(fact));
     }
   }
