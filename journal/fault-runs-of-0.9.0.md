@@ -35,4 +35,4 @@ It upgraded the three coordinators, tried rights and limits, and added two membe
 | Saving resumes within 3 s | Two of five losses of the leader took 4.7 and 6.6 s |
 | A real run ends, and with its right outcome | One stood at 0 of 12 trials for three minutes. Its two workers, of 0.8.0, were killed seven times meanwhile, and sent no report at all. The run completed once they were left alone |
 
-`one-sick-worker` was stopped before its first sickness, to leave the cores to CI.
+`one-bad-machine` held every rule on the same busy machine. `one-sick-worker` was stopped before its first sickness, to leave the cores to CI.
