@@ -54,6 +54,7 @@ So the trial's thread gained 8%, and the compilers took half of that back in thi
 Seed 16 of `exposure` at full size went from 87.6 to 77.3 CPU-s, and its collector from 15.0 to 10.3. Those two runs were a few minutes apart.
 
 `flink-changelog` ends at full size, since its spec now draws owners from all keys. A plain seed took 46 CPU-s and seed 16 took 58. Without the compilers that is 7.3 times a trial of 200,000 events.
+`flink-risk` with 20 million events took 77 CPU-s without the compilers, which is about 11 times its standard trial. The other jobs were not run at that size.
 
 ## What did not pay
 
