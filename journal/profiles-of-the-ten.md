@@ -3,7 +3,7 @@
 **Problem.** A warm full-size trial of `exposure` was 1.49 times as fast as on 0.8.0, and the goal is 1.6 for it and for the geometric mean of [the ten](the-ten.md).
 Only two of the ten had been timed, and [the host](the-hosts-share-of-a-trial.md) and [the oracle](the-oracles-path.md) had been profiled on three.
 
-**Result.** Seven changes remove 3 to 13% of a trial, by the profiles. **That does not show that either goal is met,** and by the estimate below the mean misses it. No change alters a digest of the seeds that were timed.
+**Result.** Seven changes remove 3 to 13% of a trial, by the profiles. [On an idle machine](#on-an-idle-machine) both goals are met by the medians, with 1.72 and 1.65, but not in every round. The aim of 2.2 is missed. No change alters a digest of the seeds that were timed.
 
 **Method.** async-profiler at 4 ms, JDK 17, 3 GiB, 1 million events and 25,000 keys. Each job ran seed 13 to warm up, and then seeds 14 and 15, of which the second copies state.
 The machine was a virtual Intel Xeon whose load moved one trial's cost by 40% within minutes. So a change is judged by its share of the profile, and times compare only if they were taken side by side. Each figure is of one run.
@@ -55,6 +55,44 @@ Seed 16 of `exposure` at full size went from 87.6 to 77.3 CPU-s, and its collect
 
 `flink-changelog` ends at full size, since its spec now draws owners from all keys. A plain seed took 46 CPU-s and seed 16 took 58. Without the compilers that is 7.3 times a trial of 200,000 events.
 `flink-risk` with 20 million events took 77 CPU-s without the compilers, which is about 11 times its standard trial. The other jobs were not run at that size.
+
+## On an idle machine
+
+`5a2b513e7`, which also has the release's other changes, took turns with 0.8.0 on 32 AMD EPYC cores. There were three rounds, from seeds 741,001,602, 741,003,202 and 741,004,802, and no run is left out.
+Each release built its own jobs. The four heaviest had six JVMs each, two others two, and the rest one. Each JVM was pinned, and ran one warm-up. These are the mean CPU-s of 16 consecutive seeds at full size.
+
+| Job | 0.9.0 | 0.8.0 | Times as fast, by the medians | Floor |
+|---|---|---|---|---|
+| `exposure`: Avro, deduplication, as-of joins, a window | 24.2, 35.5, 27.7 | 50.8, 44.3, 47.7 | 1.72 | 13 |
+| `breach-alerts` | 9.6, 13.0, 11.0 | 20.3, 17.3, 19.8 | 1.81 |  |
+| `desk-pnl`, in SQL, under `compare` | 22.1, 30.3, 23.1 | 49.5, 43.7, 48.1 | 2.08 | 13 |
+| `flink-visits` | 9.8, 13.3, 11.3 | 15.6, 14.7, 15.4 | 1.36 |  |
+| `flink-desks` | 32.9, 48.7, 37.5 | 51.8, 50.0, 56.9 | 1.38 | 15 |
+| `flink-sql` with a query | 19.5, 26.2, 22.1 | 43.8, 36.6, 38.6 | 1.75 | 12 |
+| `flink-sql` | 7.9, 10.6, 8.5 | 14.6, 12.0, 13.9 | 1.63 |  |
+| `flink-json` under `compare` | 12.5, 17.5, 13.4 | 25.3, 21.7, 24.0 | 1.78 |  |
+| `flink-json` | 6.6, 9.0, 7.0 | 13.5, 12.2, 12.3 | 1.75 |  |
+| `flink-risk` | 6.5, 9.0, 7.3 | 9.9, 8.8, 9.8 | 1.34 |  |
+
+The geometric mean of the medians is 1.65, and that of each round 1.91, 1.22 and 1.66. For `exposure` the rounds give 2.10, 1.25 and 1.72.
+**The host's noise is larger than the margin.** The machine's cores waited for the host for 1.5, 70 and 8 s in the runs of 0.9.0, and for 18, 5 and 35 s in those of 0.8.0. The two quietest runs, which have different seeds, give 1.83 for `exposure`.
+The busy machine's estimate of 1.5 was lower. It had shorter trials, in which the compilers weigh more. A limit of 290 s cut the last seed from four figures of 0.8.0: `flink-visits` in rounds 1 and 3, `flink-sql` in 1, and `flink-desks` in 3.
+0.7.0 was not timed, so it is not shown that no job is slower than there.
+
+The seed without shortcuts gained little or nothing in five of the ten. In 0.9.0 it also runs the connector's real reader.
+
+| That seed, in CPU-s | 0.9.0 | 0.8.0 |
+|---|---|---|
+| `exposure` | 50.0, 83.0, 65.0 | 104.6, 107.3, 113.2 |
+| `breach-alerts` | 20.0, 37.2, 23.8 | 33.1, 33.1, 35.3 |
+| `desk-pnl`, in SQL, under `compare` | 44.4, 62.0, 48.8 | 87.9, 88.0, 78.5 |
+| `flink-visits` | 14.0, 19.5, 15.8 | 13.7, 17.1, 17.7 |
+| `flink-desks` | 65.9, 157.4, 91.8 | 85.2, 156.0, 105.7 |
+| `flink-sql` with a query | 34.1, 49.4, 40.3 | 55.4, 53.1, 46.2 |
+| `flink-sql` | 13.8, 18.1, 13.6 | 14.1, 14.9, 14.1 |
+| `flink-json` under `compare` | 18.6, 28.9, 18.1 | 23.9, 22.6, 30.6 |
+| `flink-json` | 12.0, 16.6, 11.3 | 12.8, 12.2, 12.7 |
+| `flink-risk` | 13.1, 25.3, 17.2 | 15.8, 13.9, 20.4 |
 
 ## What did not pay
 
