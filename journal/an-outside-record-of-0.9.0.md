@@ -90,3 +90,15 @@ And its rebuild added a `git.properties` to a jar that had none, which is anothe
 - Whether a real verdict is right, beyond that the right jobs passed and the wrong one failed.
 - Retention, backups, upgrades, changes of members or authorities, full or slow disks, and one-way cuts. The fault suite has most of those.
 - Reuse with a real Flink job, beyond one unread resource in `exposure`.
+
+## What a second reader found
+
+Another model read the changed fault tests and this record's three corrections, and ran nothing. These are not tightened yet:
+
+| Where | Looser in that | Cure |
+|---|---|---|
+| The record | It always accepts `chunks-missing`, and never uploads again | Upload again, and require acceptance |
+| The record | After a distrust it excuses the last 3 s, and results that are kept beside a verdict | Check every result that is reported in that span |
+| The record | It no longer adds a `git.properties` to a jar that had none | Expect a refusal, and say in the manual that this is another build |
+| `StubMachines` | Only 12 stubs dial at once, so `stub-fleet` no longer tests a fleet that starts all at once | Make it an option |
+| The traffic's `Job` | It declares its events, which gives the scheduler a hint that it lacked | Run the two old rows without it too |

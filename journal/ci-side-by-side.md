@@ -61,3 +61,14 @@ Next: give the simulation forks, and run the corpus as soon as the product is pa
 
 One run of the units failed, and nobody could tell why, since only the end of the output was kept. The same commit then passed. So the script now repeats the failures at its end.
 A nearly full disk may have been the cause: it later failed three tests in another run. A run needs about 7 GB.
+
+## Breaking the chain
+
+| Change | Why |
+|---|---|
+| The corpus is a third part, with a copy of its own | It needs only a build, and had waited for every unit test |
+| The simulation's planted mistakes are an `*IT` | They now start with the product's tests, and leave the quick tier five minutes shorter |
+| The tests of `query`, `workload` and `determinism` have several forks | On a busy machine `workload` took 7 minutes and `query` 14, in one fork each, and the oracle's tests waited for both |
+
+A Maven extension that starts a module once those before it are packaged would remove the chain altogether. The one that I tried could not be fetched, so it was not tested.
+None of this lessens the CPU time, which the real source's tests and the search for a faulty line have raised.
