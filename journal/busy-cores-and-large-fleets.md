@@ -46,3 +46,19 @@ The machine allowed a process 20,000 descriptors, and so a coordinator just unde
 
 My first run never got to its load. With three cores for each coordinator and five for the stubs, a third of the 27,000 connections at most were open after two minutes. The stubs' cores were full of handshakes that ended too late or were turned away, while each coordinator used one core.
 Real machines bring their own cores, so that measured the benchmark. A process of stubs now lets only twelve dials be under way.
+
+I then ran `checks/bench/stub-fleet --workers 8950 --coordinators 3 --cores-each 6 --seconds 30` three times on eb4eb3c71, on an idle machine of 32 virtual AMD EPYC cores. The stubs had 14 of them.
+
+| Run | Join | Saved a second | Of the ideal | Acknowledged: median; p99 | Cores of the leader; a follower; the stubs |
+|---|---|---|---|---|---|
+| 1 | 34 s | 6,683 | **87.7%** | 1.2 s; 1.7 s | 4.3; 0.8; 5.7 |
+| 2 | 32 s | 7,082 | 93.0% | 0.8 s; 1.0 s | 4.3; 0.8; 5.6 |
+| 3 | 28 s | 7,306 | 95.9% | 0.7 s; 1.0 s | 4.3; 0.8; 5.4 |
+
+The goal is 90%. The median meets it, and the first run does not; in that one the virtual cores also waited longest for the host's. No live stub was called silent, and the slowest read took 0.8 s. An idle leader used 1.5 cores.
+
+So the 38% was a lack of cores: this load takes about 11, and that run had five. I did not time the earlier code here, so these runs show no gain of `Pulse`, which only acts once calls take three seconds.
+
+Acknowledgements of 0.7 s and more, against 0.1 s at p99 with 5,000 stubs, say that the leader is at its limit with cores to spare. I took no profile at this size. The scheduler's one lock and the two entries that may be in flight are where I would look first.
+
+The burst of 40 commits was not played on real coordinators. It takes 47 minutes.
