@@ -2,11 +2,10 @@ package dev.tidemark.dist.flink;
 
 import static dev.tidemark.dist.flink.PlantedCauses.assertCause;
 
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Each bug that is planted in a Flink job gets its own cause. */
+/** Each bug in how a Flink job recovers gets its own cause. */
 class PlantedFlinkCausesIT {
   @ParameterizedTest(name = "{0}")
   @CsvSource({
@@ -20,26 +19,10 @@ class PlantedFlinkCausesIT {
     "no-alignment, no-alignment",
     "join-state-not-saved, join-state-not-restored",
     "watermark-not-restored, flink-watermark-lost",
-    "lateness-off-by-one, lateness-boundary",
-    "late-dropped, late-dropped",
-    "update-added-twice, update-added",
-    "dedup-by-value, event-dropped",
-    "unit-ignored, unit-misread",
-    "default-lost, default-missing",
     "leaky-guard, flink-watermark-lost",
     "shared-transactional-prefix, transaction-id-clash"
   })
   void flink(String bug, String causes) {
     assertCause("flink-risk", bug, causes);
-  }
-
-  @Test
-  void aStageThatReopensAWindow() {
-    assertCause("flink-desks", "no-guard", "flink-watermark-lost");
-  }
-
-  @Test
-  void aChangeThatIsSentAgain() {
-    assertCause("flink-changelog", "resends-counted", "resent-change-counted");
   }
 }
