@@ -10,6 +10,7 @@
 
   <modules>
     <module>avro</module>
+    <module>shop</module>
     <module>sql</module>
   </modules>
 
