@@ -186,6 +186,11 @@ final class HistoryExport implements Witness {
     }
 
     @Override
+    public void mayRegainItsWatermark() {
+      next.mayRegainItsWatermark();
+    }
+
+    @Override
     public void inherited(long watermark) {
       next.inherited(watermark);
     }

@@ -121,6 +121,21 @@ class RestoredJoinTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
+  void norTakenThoughItHasNoPartnerUnlessTheWatermarkIsGrantedBack(boolean granted) {
+    Join join = new Join("kind: interval, from: -1d, to: -23h");
+    join.takeRecordsAndRestart(NEITHER);
+    if (granted) {
+      join.task.mayRegainItsWatermark();
+    }
+    join.job.forEach(1, partner -> join.step(Step.PARTNER_ARRIVED, partner));
+
+    assertThat(join.finish().stream().map(Finding::message))
+        .hasSize(granted ? 0 : 1)
+        .allMatch(message -> message.contains("was too late, but was taken"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
   void anAsOfJoinThatDropsLatePartnersTakesOneOnlyOfAnIdleInput(boolean idle) {
     Join join = new Join("kind: as-of, ties: last, drop-late-partners: true");
     join.takeRecordsAndRestart(idle ? SIDE : NEITHER);

@@ -160,6 +160,14 @@ final class Taps implements EngineTap {
   }
 
   @Override
+  public void mayRegainItsWatermark() {
+    TaskTap witness = witness();
+    if (witness != null) {
+      witness.mayRegainItsWatermark();
+    }
+  }
+
+  @Override
   public void staysWhileAllInputsAreIdle() {
     TaskTap witness = witness();
     if (witness != null) {

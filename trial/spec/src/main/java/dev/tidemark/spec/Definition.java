@@ -171,7 +171,7 @@ final class Definition {
           optional(
               "late",
               SHARE,
-              "By default the workload's for the window's input and an as-of stage's partners, and 0 for another."),
+              "By default the workload's for the window's input and the partners of an as-of or interval stage, and 0 for another."),
           optional(
               "too-late",
               SHARE,

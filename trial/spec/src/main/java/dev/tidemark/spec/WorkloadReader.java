@@ -170,7 +170,7 @@ final class WorkloadReader {
     boolean table = input.changelog() != null;
     boolean mayBeLate = !table && !isSampledInOrder(input);
     boolean windowed = mayBeLate && (main || reaches(name, Stage.Kind.WINDOW));
-    boolean partners = mayBeLate && isAnAsOfPartner(name);
+    boolean partners = mayBeLate && isAPartnerByTime(name);
     double lateAsAsked = setting(name, "late", Node::asDouble, windowed ? usualLate : 0);
     double late = setting(name, "late", Node::asDouble, windowed || partners ? usualLate : 0);
     double tooLate = setting(name, "too-late", Node::asDouble, windowed ? usualTooLate : 0);
@@ -255,9 +255,11 @@ final class WorkloadReader {
   }
 
   /** Such a join says what becomes of a late partner, so some must be. */
-  private boolean isAnAsOfPartner(String input) {
-    return Stream.ofNullable(contract.graph())
-        .anyMatch(graph -> !graph.joinsWith(input, Stage.JoinKind.AS_OF).isEmpty());
+  private boolean isAPartnerByTime(String input) {
+    Graph graph = contract.graph();
+    return graph != null
+        && Stream.of(Stage.JoinKind.AS_OF, Stage.JoinKind.INTERVAL)
+            .anyMatch(kind -> !graph.joinsWith(input, kind).isEmpty());
   }
 
   /** Whether an input's events reach a stage of this kind, and not only as a join's partners. */

@@ -31,6 +31,14 @@ class LatePartnersTest {
   }
 
   @Test
+  void andSomeOfAnIntervalJoins() {
+    assertThat(
+            lateRates(
+                "contract.stages.value.join={with: rates, kind: interval, from: -10s, to: 0s}"))
+        .isEqualTo(0.02);
+  }
+
+  @Test
   void unlessTheSpecSaysThatNoneIs() {
     assertThat(lateRates("workload.late=0%")).isZero();
     assertThat(lateRates("workload.inputs.rates.late=0%")).isZero();

@@ -26,6 +26,9 @@ public interface StageTap {
    */
   default void takesPartnersFrom(int input) {}
 
+  /** Said after that, if the trial may give an interval join its watermark back for a straggler. */
+  default void mayRegainItsWatermark() {}
+
   /** Said as the task starts, if it may drop or hold records before it makes watermarks of them. */
   default void dropsBeforeItsAssigner() {}
 

@@ -74,6 +74,7 @@ final class TaskMonitor implements TaskTap {
   private List<Long> inputFloors = List.of();
 
   private int partnerInput;
+  private boolean regainsWatermark;
   int replayedFrom = FRESH;
   private WatermarkDuty duty = WatermarkDuty.USUAL;
   private @Nullable AssignerClaims assigner;
@@ -175,6 +176,11 @@ final class TaskMonitor implements TaskTap {
   }
 
   @Override
+  public void mayRegainItsWatermark() {
+    regainsWatermark = true;
+  }
+
+  @Override
   public void staysWhileAllInputsAreIdle() {
     input.stayWhileIdle();
   }
@@ -254,6 +260,9 @@ final class TaskMonitor implements TaskTap {
     long passed = step == Step.FIRED ? sent : Math.max(sent, inputActedOn());
     int side = step == Step.PARTNER_ARRIVED ? partnerInput : 1 - partnerInput;
     boolean spared = step.isArrival() && !inputFloors.isEmpty() && time >= inputFloors.get(side);
+    if (regainsWatermark && step.isArrival() && !spared) {
+      passed = Math.max(passed, met);
+    }
     log.stepped(this, stage, step, lineage, time, key, met, passed, spared);
   }
 

@@ -10,11 +10,7 @@ import dev.tidemark.spec.stages.Graph;
 import dev.tidemark.spec.stages.Stage;
 import dev.tidemark.spec.stages.StageCode;
 import dev.tidemark.taps.Step;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -28,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * of an inner join stems from the record that completed it, and has that one's time.
  *
  * <p>After a restore, Flink's join takes records that the lost watermark would have made late. One
- * that is {@linkplain Seen#spared spared} may be paired or late. To pair any other is wrong.
+ * that is {@linkplain Seen#spared spared} may be paired or late. To take any other is wrong, even
+ * if this trial has no partner for it.
  */
 final class PairingRule extends Rule {
   /** One stream's records by key, each with the times of the other's that it matches. */
@@ -53,12 +50,6 @@ final class PairingRule extends Rule {
 
   private final List<TrueRecord> owed = new ArrayList<>();
   private final LongArrayList unemitted = new LongArrayList();
-
-  /** By their lineages, those of its pairs that have a record which was too late, with that one. */
-  private final Long2ObjectMap<TrueRecord> forbidden = new Long2ObjectOpenHashMap<>();
-
-  /** The places of the kept records that were too late. */
-  private final LongSet tooLate = new LongOpenHashSet();
 
   private int emitted;
   private long arrivals;
@@ -119,11 +110,22 @@ final class PairingRule extends Rule {
     }
     if (mayBeTaken && (arrival.spared || record.values() != null)) {
       if (!arrival.spared) {
-        tooLate.add(arrivals);
+        reportStraggler(record);
       }
       pairAndKeep(record, isOwn, arrival);
     }
     return isOwn ? Route.TOO_LATE : Route.LATE_PARTNER;
+  }
+
+  private void reportStraggler(TrueRecord record) {
+    reports.add(
+        WRONG_JOIN,
+        name,
+        () ->
+            reports.about(
+                record,
+                "was too late, but was taken to be paired, since the join had lost its watermark in a restore."
+                    + " Drop late records before the join, in a guarded function on each input."));
   }
 
   private void pairAndKeep(TrueRecord record, boolean isOwn, Seen arrival) {
@@ -151,10 +153,6 @@ final class PairingRule extends Rule {
         unemitted.add(pair.lineage());
         if (sure) {
           owed.add(pair);
-        } else if (tooLate.contains(arrivals)) {
-          forbidden.put(pair.lineage(), record);
-        } else if (tooLate.contains(other.kept.place(index))) {
-          forbidden.put(pair.lineage(), match);
         }
       }
     }
@@ -182,17 +180,7 @@ final class PairingRule extends Rule {
     if (emission.step != Step.EMITTED || record == null) {
       return;
     }
-    TrueRecord straggler = forbidden.get(emission.lineage);
-    if (straggler != null) {
-      reports.add(
-          WRONG_JOIN,
-          name,
-          () ->
-              reports.about(
-                  straggler,
-                  "was too late, but was paired, since the join had lost its watermark in a restore."
-                      + " Drop late records before the join, in a guarded function on each input."));
-    } else if (!unemitted.rem(emission.lineage)) {
+    if (!unemitted.rem(emission.lineage)) {
       reports.add(
           WRONG_JOIN,
           name,
@@ -216,7 +204,6 @@ final class PairingRule extends Rule {
     inHand = null;
     owed.clear();
     unemitted.clear();
-    forbidden.clear();
     emitted = 0;
   }
 

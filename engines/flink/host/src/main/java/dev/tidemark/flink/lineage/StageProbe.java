@@ -10,6 +10,7 @@ import java.util.function.LongSupplier;
 import org.apache.flink.api.java.functions.KeySelector;
 import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
 import org.apache.flink.streaming.api.operators.Output;
+import org.apache.flink.streaming.api.operators.co.IntervalJoinOperator;
 import org.apache.flink.streaming.api.watermark.Watermark;
 import org.apache.flink.streaming.runtime.operators.windowing.WindowOperator;
 import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
@@ -59,12 +60,14 @@ public final class StageProbe {
    * Call it once the task has made its operators, and before it opens them.
    *
    * @param partnerInput Flink's number for the input of a join's partners
+   * @param granted whether the trial may give an operator the watermark that it has lost
    */
   public static void attach(
       StreamTask<?, ?> task,
       int node,
       int stage,
       int partnerInput,
+      boolean granted,
       Register register,
       StageTap tap) {
     if (partnerInput > 0) {
@@ -72,6 +75,9 @@ public final class StageProbe {
     }
     for (AbstractStreamOperator<?> operator : Internals.operatorsOf(task)) {
       if (operator.getOperatorConfig().getVertexID() == node) {
+        if (granted && operator instanceof IntervalJoinOperator<?, ?, ?, ?>) {
+          tap.mayRegainItsWatermark();
+        }
         StageProbe probe = new StageProbe(operator, stage, register, tap);
         register.probe = probe;
         KeyedInternals.wrapKeySelectors(

@@ -92,6 +92,11 @@ public final class LostWatermarks {
     return assumedAway ? Long.MAX_VALUE : leftBehind.getOrDefault(operator, Long.MIN_VALUE);
   }
 
+  /** Whether a late event may find the watermark of some operator back. */
+  public boolean grantsAny() {
+    return assumedAway || onNewTimeline || !leftBehind.isEmpty();
+  }
+
   /** Whether the inputs may not show the mistake, so that the operators must be watched for it. */
   boolean untested() {
     return (compared || deployedUnnamed) && !onNewTimeline;

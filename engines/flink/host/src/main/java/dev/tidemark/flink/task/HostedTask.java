@@ -157,7 +157,13 @@ public final class HostedTask implements SimTask {
                 StagePlan.Tapped own = stage.tapped();
                 if (own != null) {
                   StageProbe.attach(
-                      created, own.node(), own.stage(), own.partnerInput(), register, host.tap());
+                      created,
+                      own.node(),
+                      own.stage(),
+                      own.partnerInput(),
+                      trial.lostWatermarks().grantsAny(),
+                      register,
+                      host.tap());
                 }
                 UnkeyedOperators.trace(created, stage.tracing(), register);
                 FlushBeforeIdle.attach(created, job.buffers().emptiedBeforeIdle());
