@@ -22,10 +22,12 @@ import java.util.Locale;
  * Runs seeds from 1 in this JVM, and prints one line on what they cost. CPU time is the whole
  * process's, with its collector and compilers. A trial that does not pass ends the measurement.
  * With the property {@code weigh}, the last seed then runs again for its live heap. The property
- * {@code skip} leaves out that many seeds after the warm-up, so that JVMs can share a range.
+ * {@code skip} leaves out that many seeds after the warm-up, so that JVMs can share a range. With
+ * {@code listed}, each seed gets a line of its own, and any outcome is taken.
  */
 public final class TimedTrials implements Recording {
   private static final int WEIGHINGS = 20;
+  private static final boolean LISTED = Boolean.getBoolean("listed");
 
   private long rowsCommitted;
   private int executions;
@@ -84,9 +86,17 @@ public final class TimedTrials implements Recording {
 
   private void run(Harness harness, int seed, Duration betweenWeighings) {
     Progress progress = new Progress();
+    double before = cpuSeconds();
     try (Onlooker onlooker = new Onlooker(progress, betweenWeighings)) {
       Verdict verdict = harness.run(seed, progress, this);
-      if (verdict.outcome() != Outcome.PASS) {
+      if (LISTED) {
+        System.out.printf(
+            Locale.ROOT,
+            "seed %d: %s, %.3f CPU-s%n",
+            seed,
+            verdict.outcome(),
+            cpuSeconds() - before);
+      } else if (verdict.outcome() != Outcome.PASS) {
         throw new IllegalStateException("A trial did not pass: " + verdict);
       }
       executions += onlooker.executions();
