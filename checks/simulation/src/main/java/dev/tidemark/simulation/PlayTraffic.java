@@ -2,6 +2,8 @@ package dev.tidemark.simulation;
 
 import dev.tidemark.simulation.traffic.Burst;
 import dev.tidemark.simulation.traffic.BurstScore;
+import dev.tidemark.simulation.traffic.FullSize;
+import dev.tidemark.simulation.traffic.FullSizeScore;
 import dev.tidemark.simulation.traffic.Playback;
 import dev.tidemark.simulation.traffic.Played;
 import dev.tidemark.simulation.traffic.RealSite;
@@ -15,9 +17,11 @@ public final class PlayTraffic {
   private static final String USAGE =
       """
       Usage: traffic day SEED WORKERS START_MILLIS MINUTES TRIALS_PER_CORE steady|churn [DIR]
-             traffic burst SEED WORKERS START_MILLIS TRIAL_MILLIS DEAR_FACTOR steady|losses [DIR]""";
+             traffic burst SEED WORKERS START_MILLIS TRIAL_MILLIS DEAR_FACTOR steady|losses [DIR]
+             traffic five SEED WORKERS START_MILLIS GAP_MILLIS SLOWEST steady|losses [DIR]
+             traffic gate SEED WORKERS START_MILLIS 0 SLOWEST steady [DIR]""";
   private static final String FORM =
-      "(day( \\d+){4} [\\d.]+ (steady|churn)|burst( \\d+){4} [\\d.]+ (steady|losses))( .+)?";
+      "(day( \\d+){4} [\\d.]+ (steady|churn)|(burst|five|gate)( \\d+){4} [\\d.]+ (steady|losses))( .+)?";
 
   private PlayTraffic() {}
 
@@ -35,7 +39,7 @@ public final class PlayTraffic {
     System.out.println(
         scenario instanceof Burst burst
             ? new BurstScore(burst, played)
-            : new Score((Traffic) scenario, played));
+            : scenario instanceof Traffic day ? new Score(day, played) : new FullSizeScore(played));
     System.exit(played.onlySoundRunsPassed() ? 0 : 1);
   }
 
@@ -46,8 +50,11 @@ public final class PlayTraffic {
     int length = Integer.parseInt(args[4]);
     double factor = Double.parseDouble(args[5]);
     boolean troubled = !args[6].equals("steady");
-    return args[0].equals("burst")
-        ? new Burst(seed, workers, length, startMillis, factor, troubled)
-        : new Traffic(seed, length, workers, factor, startMillis, troubled, true);
+    return switch (args[0]) {
+      case "burst" -> new Burst(seed, workers, length, startMillis, factor, troubled);
+      case "five" -> FullSize.burst(seed, workers, startMillis, factor, length, troubled);
+      case "gate" -> FullSize.gate(seed, workers, startMillis, factor);
+      default -> new Traffic(seed, length, workers, factor, startMillis, troubled, true);
+    };
   }
 }

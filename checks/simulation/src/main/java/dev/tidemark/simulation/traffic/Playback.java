@@ -27,6 +27,7 @@ public final class Playback {
   private final Map<String, Job> byCommit = new HashMap<>();
   private final List<StubWorker> workers = new ArrayList<>();
   private final Map<Job, Seen> ended = new LinkedHashMap<>();
+  private final Map<Job, Long> nearlyDoneMillis = new HashMap<>();
   private final CompletableFuture<Played> score = new CompletableFuture<>();
   private final Starts starts = new Starts();
   private final long ending;
@@ -101,8 +102,11 @@ public final class Playback {
     if (queue != null && queue.endsInMillis() != null) {
       shownMillis.put(nowMillis() - job.atMillis(), queue.endsInMillis());
     }
+    if (100L * run.saved() < 99L * job.trials()) {
+      nearlyDoneMillis.put(job, nowMillis() - job.atMillis());
+    }
     if (run.ended()) {
-      ended.put(job, new Seen(run, shownMillis));
+      ended.put(job, new Seen(run, shownMillis, nearlyDoneMillis.getOrDefault(job, 0L)));
       if (ended.size() == ending) {
         score.complete(new Played(scenario, ended, starts));
       }

@@ -1,6 +1,9 @@
 package dev.tidemark.simulation.traffic;
 
+import dev.tidemark.protocol.message.TrialId;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -8,16 +11,28 @@ import java.util.stream.Collectors;
 public final class Starts {
   long runners;
   double lostMillis;
-  double trialMillis;
+  private double trialMillis;
+  private double repeatedMillis;
+  private final Set<TrialId> begun = new HashSet<>();
 
   private final Map<String, Integer> runnersByCause = new TreeMap<>();
 
   /**
    * @param again whether the slot has had a runner for this run before
    */
-  void began(Job.Kind kind, boolean again) {
+  void began(Job.Kind kind, boolean clean, boolean again) {
     runners++;
-    runnersByCause.merge(kind + (again ? " again" : ""), 1, Integer::sum);
+    runnersByCause.merge(kind + (clean ? " clean" : again ? " again" : ""), 1, Integer::sum);
+  }
+
+  /** A copy counts in full, though it may be cancelled. */
+  void ran(TrialId trial, double millis) {
+    trialMillis += millis;
+    repeatedMillis += begun.add(trial) ? 0 : millis;
+  }
+
+  double repeatedShare() {
+    return repeatedMillis / (lostMillis + trialMillis);
   }
 
   double lostShare() {
@@ -26,7 +41,7 @@ public final class Starts {
 
   String causes(int slots) {
     return runnersByCause.entrySet().stream()
-        .map(each -> "%s %.1f".formatted(each.getKey(), (double) each.getValue() / slots))
+        .map(each -> "%s %.2f".formatted(each.getKey(), (double) each.getValue() / slots))
         .collect(Collectors.joining(", "));
   }
 }

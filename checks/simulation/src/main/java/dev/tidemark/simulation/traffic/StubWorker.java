@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -50,7 +49,7 @@ final class StubWorker {
     machine = site.startMachine();
     loop = machine.loop();
     runners = number << 16;
-    held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, Scenario.SLOTS));
+    held = new HeldTrials(new WorkerInfo("worker-" + number, Job.HARNESS, scenario.slots()));
     loops =
         new LeaderLoops(
             held,
@@ -59,7 +58,7 @@ final class StubWorker {
             commit -> new Subject(commit, List.of()),
             task -> loop.after(FETCH_MILLIS, task));
     loops.start(() -> {});
-    for (int i = 0; i < Scenario.SLOTS; i++) {
+    for (int i = 0; i < scenario.slots(); i++) {
       new WaitingSlot().takeNext();
     }
   }
@@ -116,7 +115,7 @@ final class StubWorker {
       trialsOfRunner = 0;
       loaded = id.commit();
       loading = true;
-      starts.began(job.kind(), !everLoaded.add(loaded));
+      starts.began(job.kind(), clean, !everLoaded.add(loaded));
       starts.lostMillis += LOADING * scenario.startMillis();
       unlessCancelled(Math.round(LOADING * scenario.startMillis()), () -> runWarm(next, job));
     }
@@ -126,7 +125,7 @@ final class StubWorker {
       double dear = scenario.dearFactor();
       double millis =
           job.trialMillis()
-              * new SplittableRandom(seed).nextDouble(0.8, 1.2)
+              * scenario.spread(seed)
               * (Shortcuts.takenBy(seed) ? 1 : dear)
               / (1 + (dear - 1) / Shortcuts.PERIOD);
       double warming =
@@ -136,7 +135,7 @@ final class StubWorker {
       trialsOfRunner++;
       loading = false;
       starts.lostMillis += warming;
-      starts.trialMillis += millis;
+      starts.ran(next.trial().id(), millis);
       hangs = job.kind() == Job.Kind.HANGS;
       takesMillis = hangs ? WATCHDOG_MILLIS : Math.round(millis + warming);
       unlessCancelled(takesMillis, () -> finish(next));
