@@ -61,6 +61,8 @@ public final class HeldTrials {
 
   private final Map<String, Subject> subjectsByLastUse = new LinkedHashMap<>(16, 0.75f, true);
 
+  private final SlotWarmth warmth = new SlotWarmth();
+  private boolean keepsRunners;
   private int overtakings;
   private boolean leaving;
   private CompletableFuture<Boolean> nextChange = new CompletableFuture<>();
@@ -125,6 +127,16 @@ public final class HeldTrials {
     return waiting.isEmpty() && running.isEmpty();
   }
 
+  /** As the leader last said. */
+  synchronized void keepRunners(boolean areStillOfUse) {
+    keepsRunners = areStillOfUse;
+  }
+
+  /** Whether it is idle, and no run may yet need the runners that it has. */
+  synchronized boolean isDoneWithItsRunners() {
+    return isIdle() && !keepsRunners;
+  }
+
   synchronized void awaitIdle() throws InterruptedException {
     while (!isIdle()) {
       wait();
@@ -164,18 +176,26 @@ public final class HeldTrials {
       wait();
       task = poll(slot);
     }
+    if (task == null) {
+      warmth.turnsToOtherWork(slot);
+    }
     return task;
   }
 
   /**
-   * The first trial that is ready. A recheck of what this slot's runner computed is left to another
-   * slot. A lone slot must change its runner for it, and so takes the commit's other trials first.
+   * The first trial that is ready, unless a slot that is warm for it is looking for one too. A slot
+   * that gets none must look again at the next change.
+   *
+   * <p>A recheck of what this slot's runner computed is left to another slot. A lone slot must
+   * change its runner for it, and so takes the commit's other trials first.
    */
   public synchronized @Nullable Task poll(TrialSlot slot) {
     Task chosen = null;
     for (Lease.Trial trial : waiting.values()) {
       Subject subject = subjectsByLastUse.get(trial.id().commit());
-      if (subject == null || running.containsKey(trial.id())) {
+      if (subject == null
+          || running.containsKey(trial.id())
+          || warmth.isLeftToAnother(trial, slot)) {
         continue;
       }
       if (!avoids(trial, slot)) {
@@ -188,7 +208,10 @@ public final class HeldTrials {
         chosen = new Task(trial, subject);
       }
     }
-    if (chosen != null) {
+    if (chosen == null) {
+      warmth.looks(slot);
+    } else {
+      warmth.takes(slot, chosen.trial());
       overtakings = avoids(chosen.trial(), slot) ? 0 : overtakings;
       waiting.remove(chosen.trial().id());
       running.put(chosen.trial().id(), slot);

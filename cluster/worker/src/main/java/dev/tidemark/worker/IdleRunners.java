@@ -8,13 +8,14 @@ import java.util.function.DoubleSupplier;
 
 /**
  * Decides when a worker's slots start new runners and warm them up for the next commit. That costs
- * each core about a minute, so it waits until neither the worker nor its machine has other work.
- * All warm-ups pause while any slot has work, since a new runner's compilers need the spare cores.
+ * each core about a minute, so it waits until the runs that the worker has served have ended, and
+ * neither it nor its machine has other work. All warm-ups pause while any slot has work, since a
+ * new runner's compilers need the spare cores.
  */
 final class IdleRunners {
   static final int TICK_MILLIS = 1_000;
 
-  /** A run's last rechecks, and the search for its causes, come within so many ticks. */
+  /** The search for the causes of a run's failures comes within so many ticks. */
   private static final int IDLE_TICKS = 3;
 
   private static final double MOST_LOAD = 0.5;

@@ -112,6 +112,7 @@ public final class LeaderLoops {
         .thenApply(
             reply -> {
               held.drop(reply.drop());
+              held.keepRunners(reply.keepRunners());
               if (reply.inquests()) {
                 onInquests.run();
               }

@@ -71,7 +71,7 @@ public final class Worker implements AutoCloseable {
     explainer = new Explainer(info, client, held, leaderLoops::fetch);
     idleRunners =
         new IdleRunners(
-            held::isIdle,
+            held::isDoneWithItsRunners,
             Machine::recentLoad,
             holds -> slots.forEach(slot -> slot.pauseWarmUp(holds)));
   }

@@ -61,6 +61,32 @@ class HeldTrialsTest {
   }
 
   @Test
+  void aTrialIsLeftToAnIdleSlotThatIsWarmForIt() {
+    lease(trial("a", 1));
+    finishOne();
+    assertThat(held.poll(slot)).isNull();
+    lease(trial("a", 2), trial("a", 3));
+
+    assertThat(held.poll(other)).isNull();
+    assertThat(held.poll(slot)).isNotNull();
+    assertThat(held.poll(other)).as("the warm slot is busy now").isNotNull();
+  }
+
+  @Test
+  void noTrialWaitsForAWarmSlotThatAvoidsItOrHasOtherWork() throws InterruptedException {
+    lease(trial("a", 2));
+    finishOne();
+    assertThat(held.poll(slot)).isNull();
+    lease(recheckOf(slot));
+    TrialId recheck = held.poll(other).trial().id();
+    assertThat(recheck.seed()).isEqualTo(1);
+
+    assertThat(held.take(slot, () -> true)).isNull();
+    lease(trial("a", 3));
+    assertThat(held.poll(new RunnerSlot(new Slot(neverUsed)))).isNotNull();
+  }
+
+  @Test
   void aRecheckIsLeftToAnotherRunner() {
     lease(recheckOf(slot));
 

@@ -27,8 +27,8 @@ public record FullSize(
   private static final double SLOW_SHARE = 0.005;
 
   /**
-   * Three teams submit five jobs in a drawn order, up to {@code gapMillis} apart. On 32 workers each
-   * has 1,000 trials, and the dearest 100.
+   * Three teams submit five jobs in a drawn order, up to {@code gapMillis} apart. On 32 workers
+   * each has 1,000 trials, and the dearest 100.
    *
    * @param losses whether the leader and a worker in 20 are lost after five minutes
    */

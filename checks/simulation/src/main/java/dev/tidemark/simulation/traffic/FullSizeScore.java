@@ -15,7 +15,8 @@ public record FullSizeScore(Played played) {
 
   /** The longest that a run took from 99% saved to its verdict. */
   public double tailSeconds() {
-    return played.seen().values().stream().mapToDouble(Seen::tailMillis).max().orElseThrow() / 1_000;
+    return played.seen().values().stream().mapToDouble(Seen::tailMillis).max().orElseThrow()
+        / 1_000;
   }
 
   /** The time that was left over the time that was shown, at the median of the looks at a tail. */

@@ -42,6 +42,10 @@ final class Roster {
     heardFrom.add(agent.id);
   }
 
+  boolean hasHeard(WorkerState agent) {
+    return heardFrom.contains(agent.id);
+  }
+
   void concluded(WorkerState agent) {
     tried(agent, true);
     troublesInARow.remove(agent.id);

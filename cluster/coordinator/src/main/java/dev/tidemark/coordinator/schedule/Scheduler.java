@@ -165,7 +165,9 @@ public final class Scheduler {
     return new Heartbeat.Reply(
         drop,
         agent.setAside(nowMillis),
-        agent.leaving ? List.of() : planner.upcoming(agent, nowMillis));
+        agent.leaving ? List.of() : planner.upcoming(agent, nowMillis),
+        agent.holds.isEmpty()
+            && active.begun().stream().anyMatch(queue -> queue.roster.hasHeard(agent)));
   }
 
   /** The worker's trials go out again at once, and nothing counts against it. */

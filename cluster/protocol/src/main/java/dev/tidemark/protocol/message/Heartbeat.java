@@ -30,19 +30,25 @@ public record Heartbeat(
    * @param setAside why the worker is set aside, if it is
    * @param upcoming the commits whose trials come next, so that their jars are worth fetching now
    * @param inquests whether failures wait for an idle worker to ask for them
+   * @param keepRunners whether a run that the worker has served goes on, and so may need them again
    */
   public record Reply(
-      List<TrialId> drop, @Nullable String setAside, List<String> upcoming, boolean inquests) {
+      List<TrialId> drop,
+      @Nullable String setAside,
+      List<String> upcoming,
+      boolean inquests,
+      boolean keepRunners) {
 
     @JsonCreator
     public Reply {}
 
-    public Reply(List<TrialId> drop, @Nullable String setAside, List<String> upcoming) {
-      this(drop, setAside, upcoming, false);
+    public Reply(
+        List<TrialId> drop, @Nullable String setAside, List<String> upcoming, boolean keepRunners) {
+      this(drop, setAside, upcoming, false, keepRunners);
     }
 
     public Reply withInquests(boolean waiting) {
-      return new Reply(drop, setAside, upcoming, waiting);
+      return new Reply(drop, setAside, upcoming, waiting, keepRunners);
     }
   }
 }

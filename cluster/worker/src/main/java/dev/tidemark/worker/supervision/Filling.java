@@ -17,11 +17,13 @@ record Filling(JarFiller filler) {
 
   /** No watchdog runs during a fetch, so a trial is never blamed for waiting on one. */
   Reply ask(Runner runner, Request request) throws IOException, InterruptedException {
+    runner.log.isAsked();
     Reply reply = runner.ask(request);
     while (reply instanceof Reply.Lacks lack) {
       filler.fill(Path.of(lack.jar()), lack.entry());
       reply = runner.ask(new Request.Filled(lack));
     }
+    runner.log.answered(request, reply);
     return reply;
   }
 }

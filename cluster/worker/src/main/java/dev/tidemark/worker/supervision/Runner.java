@@ -38,6 +38,8 @@ public final class Runner implements AutoCloseable {
 
   private static final int DELETE_TRIES = 20;
 
+  final RunnerLog log;
+
   private final RunnerProcess process;
   private final Path folder;
   private final Launcher launcher;
@@ -61,6 +63,7 @@ public final class Runner implements AutoCloseable {
 
   Runner(Process child, Path folder, Launcher launcher, Heap heap, PatchFiles patch) {
     process = new RunnerProcess(child, launcher.confinement().isolation() != null);
+    log = new RunnerLog(process);
     this.folder = folder;
     this.launcher = launcher;
     this.heap = heap;
@@ -99,6 +102,7 @@ public final class Runner implements AutoCloseable {
 
   /** Returns at once. The next request ends the warm-up. */
   void warmUp(Request.WarmUp jobs) {
+    log.warmsUp();
     send(jobs);
   }
 
@@ -134,6 +138,11 @@ public final class Runner implements AutoCloseable {
 
   boolean isAlive() {
     return !closed && process.isAlive() && seesTheWorkersFolders();
+  }
+
+  /** Whether this side has ended it. */
+  boolean wasKilled() {
+    return closed;
   }
 
   private boolean seesTheWorkersFolders() {
@@ -306,6 +315,7 @@ public final class Runner implements AutoCloseable {
 
   /** Any thread may call this. Whoever is waiting in {@link #ask} gets a MachineException. */
   void kill() {
+    log.ends();
     closed = true;
     process.kill();
   }

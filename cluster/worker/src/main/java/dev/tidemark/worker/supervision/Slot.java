@@ -49,6 +49,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   private volatile @Nullable Runner runner;
   private volatile boolean closed;
   private @Nullable Subject lastSubject;
+  private StartCause causeOfNext = StartCause.FIRST;
   private boolean used;
   private boolean awaited;
 
@@ -107,7 +108,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     if (memory.heap(heapMebibytes, Lifespan.LASTING).isLean() || (used && lastSubject == null)) {
       return;
     }
-    park();
+    park(StartCause.WARM_UP);
     // The examples' own code is not worth compiling sooner than a commit's is.
     liveRunner(launcher.awaited(), heapMebibytes).warmUp(jobs);
     used = true;
@@ -133,7 +134,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** Uses time in which no trial is known yet. If it goes wrong, the first trial will say so. */
   public void rehearse(Subject subject) throws IOException, InterruptedException {
     if (!(ask(subject, new Request.Rehearse(subject)) instanceof Reply.Opened)) {
-      retire();
+      retire(StartCause.WRECKED);
     }
   }
 
@@ -248,15 +249,20 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   }
 
   /** Ends the current runner. The next request starts another. */
-  public synchronized void retire() {
+  public void retire() {
+    retire(StartCause.SECOND_OPINION);
+  }
+
+  private synchronized void retire(StartCause cause) {
     Runner current = runner;
     if (current != null) {
-      vacate();
+      vacate(cause);
       current.close();
     }
   }
 
-  private void vacate() {
+  private void vacate(StartCause cause) {
+    causeOfNext = cause;
     runner = null;
     process = ThreadLocalRandom.current().nextInt();
     lastSubject = null;
@@ -267,14 +273,14 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   /** Until {@link #rejoin}, requests go to a runner that has run no trial. */
   public synchronized void isolate(Subject subject) {
     if (used || hasLoadedOtherThan(subject)) {
-      park();
+      park(StartCause.CLEAN_TRIAL);
     }
   }
 
   public synchronized void rejoin() {
     Parked warm = unparkIfOf(lastSubject);
     if (warm != null) {
-      retire();
+      retire(StartCause.CLEAN_TRIAL);
       resume(warm);
     }
   }
@@ -283,7 +289,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   private synchronized void turnTo(Subject subject) {
     if (!mixesSubjects && (hasLoadedOtherThan(subject) || isParked(subject))) {
       Parked warm = unparkIfOf(subject);
-      park();
+      park(StartCause.OTHER_COMMIT);
       if (warm != null) {
         resume(warm);
       }
@@ -291,18 +297,18 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   }
 
   /** The runner waits for its subject's next trial, if the machine has room for one more. */
-  private void park() {
+  private void park(StartCause cause) {
     if (lastSubject == null) {
-      retire();
+      retire(cause);
       return;
     }
     endParked();
     Runner current = runner;
     if (current != null && lastSubject != null && !closed && memory.reserveSpare()) {
       parked = new Parked(current, process, lastSubject);
-      vacate();
+      vacate(cause);
     } else {
-      retire();
+      retire(cause);
     }
   }
 
@@ -409,6 +415,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
   private Reply askWith(Launcher starter, int heapMebibytes, Subject subject, Request request)
       throws IOException, InterruptedException {
     boolean keep = false;
+    StartCause cause = StartCause.MACHINE;
     try {
       memory.ledger().claim(this, memory.claimFor(heapMebibytes));
       Runner current = runnerFor(starter, heapMebibytes, subject);
@@ -441,12 +448,20 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
         throw new MachineException(wreck.get().reason());
       }
       keep = wreck.isEmpty() && heapMebibytes == memory.usualHeapMebibytes();
+      cause = wreck.map(Wreck::lackedMemory).orElse(true) ? StartCause.MEMORY : StartCause.WRECKED;
       return reply;
+    } catch (CrowdedException crowded) {
+      cause = StartCause.MEMORY;
+      throw crowded;
+    } catch (MachineException failure) {
+      Runner current = runner;
+      cause = current != null && current.wasKilled() ? StartCause.CANCELLED : cause;
+      throw failure;
     } finally {
       if (keep) {
         memory.ledger().rest(this);
       } else {
-        retire();
+        retire(cause);
         memory.ledger().release(this);
       }
     }
@@ -458,7 +473,7 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     if (lastSubject != null
         && !subject.equals(lastSubject)
         && current.residentMebibytes() > current.limits().residentMebibytes() * RETIREMENT_SHARE) {
-      retire();
+      retire(StartCause.MEMORY);
       return liveRunner(starter, heapMebibytes);
     }
     return current;
@@ -470,7 +485,9 @@ public final class Slot implements AutoCloseable, MemoryLedger.Holder {
     }
     Runner current = runner;
     if (current == null || !current.isAlive()) {
-      retire();
+      // The ledger ends an idle runner whose memory another needs.
+      retire(current != null && current.wasKilled() ? StartCause.MEMORY : StartCause.MACHINE);
+      RunnerLog.starts(causeOfNext, heapMebibytes, launcher.lifespan());
       current = (awaited ? starter.awaited() : starter).start(heapMebibytes);
       runner = current;
     }
