@@ -6,6 +6,7 @@ import static dev.tidemark.flink.internals.Reflection.get;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +49,16 @@ final class AvroCopier implements Copier {
     return first;
   }
 
+  @Override
+  @SuppressWarnings("NonApiType")
+  public void copyEach(ArrayList<@Nullable Object> values) {
+    if (records == null) {
+      Copier.super.copyEach(values);
+    } else {
+      records.copyEach(values);
+    }
+  }
+
   private Copier ofRecordsLike(Object copy) {
     Class<?> type = copy.getClass();
     boolean generic = type.getName().endsWith(AVRO + "generic.GenericData$Record");
@@ -77,7 +88,7 @@ final class AvroCopier implements Copier {
     }
     return parts.size() < fields.size()
         ? flinks::copy
-        : Copiers.byConstructor(type, flinks, made -> PojoCopier.of(flinks, made, parts));
+        : FieldCopiers.of(flinks, type, parts, CompiledCopiers.Way.COPIED_UNLESS_NULL);
   }
 
   /** If one string or symbol is shared then all are, and none need be fetched to see its class. */

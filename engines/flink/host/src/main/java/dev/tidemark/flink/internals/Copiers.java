@@ -1,17 +1,22 @@
 package dev.tidemark.flink.internals;
 
 import static dev.tidemark.flink.internals.Reflection.get;
+import static java.util.Objects.requireNonNull;
 
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.function.Function;
+import java.util.Map;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.ListSerializer;
-import org.apache.flink.api.java.tuple.Tuple;
+import org.apache.flink.api.common.typeutils.base.MapSerializer;
 import org.apache.flink.api.java.typeutils.runtime.PojoSerializer;
 import org.apache.flink.api.java.typeutils.runtime.TupleSerializer;
+import org.apache.flink.runtime.state.ttl.TtlStateFactory.TtlSerializer;
+import org.apache.flink.runtime.state.ttl.TtlValue;
+import org.apache.flink.streaming.api.operators.co.IntervalJoinOperator.BufferEntry;
+import org.apache.flink.streaming.api.operators.co.IntervalJoinOperator.BufferEntrySerializer;
+import org.apache.flink.util.CollectionUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +27,6 @@ public final class Copiers {
   /** Flink's serializer hands such a value back too, but its cast reads the object. */
   static final Copier SHARED = value -> value;
 
-  private static final Object[] NO_ARGUMENTS = {};
-
   private Copiers() {}
 
   /** Does what the serializer's {@code copy} does. */
@@ -31,7 +34,7 @@ public final class Copiers {
   public static Copier of(TypeSerializer<?> serializer) {
     TypeSerializer<Object> flinks = (TypeSerializer<Object>) serializer;
     if (serializer instanceof PojoSerializer<?>) {
-      return byConstructor(get(serializer, "clazz"), flinks, made -> PojoCopier.of(flinks, made));
+      return FieldCopiers.ofPojos(flinks);
     }
     if (TableInternals.isRowSerializer(serializer)) {
       return RowCopies.of(serializer);
@@ -40,56 +43,60 @@ public final class Copiers {
       return new AvroCopier(flinks);
     }
     if (serializer.getClass() == TupleSerializer.class) {
-      return byConstructor(get(serializer, "tupleClass"), flinks, made -> ofTuples(flinks, made));
+      return FieldCopiers.ofTuples(flinks);
     }
-    return serializer instanceof ListSerializer<?> lists
-        ? ofLists(of(lists.getElementSerializer()))
-        : flinks::copy;
+    if (serializer instanceof ListSerializer<?> lists) {
+      return ofLists(of(lists.getElementSerializer()));
+    }
+    if (serializer instanceof MapSerializer<?, ?> maps) {
+      return ofMaps(of(maps.getKeySerializer()), of(maps.getValueSerializer()));
+    }
+    if (serializer.getClass() == BufferEntrySerializer.class) {
+      return ofJoinEntries(of(get(serializer, "elementSerializer")));
+    }
+    if (serializer.getClass() == TtlSerializer.class && !serializer.isImmutableType()) {
+      TypeSerializer<?>[] timeAndValue = get(serializer, "fieldSerializers");
+      return ofExpiring(of(timeAndValue[1]));
+    }
+    return flinks::copy;
   }
 
-  static Copier byConstructor(
-      Class<?> type, TypeSerializer<Object> flinks, Function<Constructor<?>, Copier> copier) {
-    if (type.isRecord()) {
-      return flinks::copy;
-    }
-    try {
-      Constructor<?> constructor = type.getConstructor();
-      constructor.setAccessible(true);
-      return copier.apply(constructor);
-    } catch (NoSuchMethodException abstractOrHidden) {
-      return flinks::copy;
-    }
-  }
-
-  private static Copier ofTuples(TypeSerializer<Object> flinks, Constructor<?> constructor) {
-    TypeSerializer<?>[] serializers = get(flinks, "fieldSerializers");
-    Copier[] fields = Arrays.stream(serializers).map(Copiers::of).toArray(Copier[]::new);
-    return from -> {
-      if (from == null) {
-        return null;
-      }
-      Tuple to = (Tuple) newInstance(constructor);
-      for (int i = 0; i < fields.length; i++) {
-        to.setField(fields[i].copy(((Tuple) from).getField(i)), i);
-      }
-      return to;
-    };
-  }
-
-  @SuppressWarnings("NullAway") // Flink's throws too when the list is null.
+  // Here and below, Flink's throws too when the value is null.
   private static Copier ofLists(Copier elements) {
     return from -> {
-      List<?> list = (List<?>) from;
-      List<@Nullable Object> to = new ArrayList<>(list.size());
-      for (Object element : list) {
-        to.add(elements.copy(element));
+      ArrayList<@Nullable Object> to = new ArrayList<>((List<?>) requireNonNull(from));
+      elements.copyEach(to);
+      return to;
+    };
+  }
+
+  /** The order of a hash map's entries depends on its capacity, so that is Flink's too. */
+  private static Copier ofMaps(Copier keys, Copier values) {
+    return from -> {
+      Map<?, ?> map = (Map<?, ?>) requireNonNull(from);
+      Map<@Nullable Object, @Nullable Object> to =
+          CollectionUtil.newHashMapWithExpectedSize(map.size());
+      for (Map.Entry<?, ?> entry : map.entrySet()) {
+        Object key = keys.copy(entry.getKey());
+        to.put(key, entry.getValue() == null ? null : values.copy(entry.getValue()));
       }
       return to;
     };
   }
 
-  static Object newInstance(Constructor<?> constructor) {
-    return newInstance(constructor, NO_ARGUMENTS);
+  /** Flink's copy shares the record, which a backend that keeps bytes does not. */
+  private static Copier ofJoinEntries(Copier elements) {
+    return from -> {
+      BufferEntry<?> entry = (BufferEntry<?>) requireNonNull(from);
+      return new BufferEntry<>(elements.copy(entry.getElement()), entry.hasBeenJoined());
+    };
+  }
+
+  private static Copier ofExpiring(Copier values) {
+    return from -> {
+      TtlValue<?> timed = (TtlValue<?>) requireNonNull(from);
+      return new TtlValue<>(values.copy(timed.getUserValue()), timed.getLastAccessTimestamp());
+    };
   }
 
   static Object newInstance(Constructor<?> constructor, Object... arguments) {

@@ -30,18 +30,21 @@ final class TracedList<K, N, T> extends TracedMerging<K, N, T, List<T>, Iterable
     if (!elements.isEmpty()) {
       // The elements may be ones that the call has read, so the tracer must see the whole list.
       List<T> list = read();
-      write(append(list == null ? new ArrayList<>() : list, elements));
+      List<T> added = withoutNulls(elements);
+      write(list == null ? added : merge(list, added));
     }
   }
 
   @Override
   public void update(List<T> elements) {
-    write(elements.isEmpty() ? null : append(new ArrayList<>(elements.size()), elements));
+    write(elements.isEmpty() ? null : withoutNulls(elements));
   }
 
-  private List<T> append(List<T> list, List<T> elements) {
-    for (T element : elements) {
-      list.add(Objects.requireNonNull(element, NO_NULLS));
+  /** A list of the state's own. */
+  private List<T> withoutNulls(List<T> elements) {
+    List<T> list = new ArrayList<>(elements);
+    if (list.contains(null)) {
+      throw new NullPointerException(NO_NULLS);
     }
     return list;
   }

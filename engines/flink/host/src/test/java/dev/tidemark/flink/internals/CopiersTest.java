@@ -3,7 +3,10 @@ package dev.tidemark.flink.internals;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.apache.flink.api.common.serialization.SerializerConfigImpl;
 import org.apache.flink.api.common.typeinfo.TypeInformation;
 import org.apache.flink.api.common.typeinfo.Types;
@@ -97,6 +100,37 @@ public class CopiersTest {
     assertThatThrownBy(() -> serializer.copy(Tuple1.of(1))).isInstanceOf(ClassCastException.class);
     assertThatThrownBy(() -> Copiers.of(serializer).copy(Tuple1.of(1)))
         .isInstanceOf(ClassCastException.class);
+  }
+
+  @Test
+  void whenATupleHoldsNull_itsFieldsSerializerDecides() {
+    var texts = Types.TUPLE(Types.STRING).createSerializer(new SerializerConfigImpl());
+    var lists = Types.TUPLE(Types.LIST(Types.LONG)).createSerializer(new SerializerConfigImpl());
+
+    assertThat(Copiers.of(texts).copy(new Tuple1<>())).isEqualTo(texts.copy(new Tuple1<>()));
+    assertThatThrownBy(() -> lists.copy(new Tuple1<>())).isInstanceOf(NullPointerException.class);
+    assertThatThrownBy(() -> Copiers.of(lists).copy(new Tuple1<>()))
+        .isInstanceOf(NullPointerException.class);
+  }
+
+  @Test
+  void whenAMapIsCopied_itHasFlinksOrderAndValuesOfItsOwn() {
+    var serializer =
+        Types.MAP(Types.INT, Types.POJO(Base.class)).createSerializer(new SerializerConfigImpl());
+    Map<Integer, Base> from = new LinkedHashMap<>();
+    for (int key = 0; key < 40; key++) {
+      from.put(key * 37, new Base());
+      Map<?, ?> copy = (Map<?, ?>) Objects.requireNonNull(Copiers.of(serializer).copy(from));
+
+      assertThat(List.copyOf(copy.keySet())).isEqualTo(List.copyOf(serializer.copy(from).keySet()));
+      assertThat(copy.get(0)).isInstanceOf(Base.class).isNotSameAs(from.get(0));
+    }
+  }
+
+  @Test
+  void aClassIsCompiledOnce() {
+    assertThat(Copiers.of(serializer(Everything.class)))
+        .hasSameClassAs(Copiers.of(serializer(Everything.class)));
   }
 
   private static <T extends Everything> T filled(T value) {

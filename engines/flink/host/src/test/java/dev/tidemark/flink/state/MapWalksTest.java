@@ -2,11 +2,6 @@ package dev.tidemark.flink.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.tidemark.flink.bind.RunningTask;
-import dev.tidemark.flink.doubt.Doubts;
-import dev.tidemark.flink.lineage.Register;
-import java.io.File;
-import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.AbstractMap;
@@ -16,33 +11,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
-import org.apache.flink.api.common.ExecutionConfig;
-import org.apache.flink.api.common.JobID;
 import org.apache.flink.api.common.state.MapStateDescriptor;
 import org.apache.flink.api.common.state.StateTtlConfig;
 import org.apache.flink.api.common.typeutils.TypeSerializer;
 import org.apache.flink.api.common.typeutils.base.IntSerializer;
 import org.apache.flink.api.java.tuple.Tuple1;
 import org.apache.flink.api.java.typeutils.runtime.TupleSerializer;
-import org.apache.flink.configuration.Configuration;
-import org.apache.flink.core.fs.CloseableRegistry;
-import org.apache.flink.metrics.groups.UnregisteredMetricsGroup;
-import org.apache.flink.runtime.execution.Environment;
-import org.apache.flink.runtime.io.disk.iomanager.IOManager;
-import org.apache.flink.runtime.io.disk.iomanager.IOManagerAsync;
 import org.apache.flink.runtime.state.CheckpointableKeyedStateBackend;
-import org.apache.flink.runtime.state.KeyGroupRange;
-import org.apache.flink.runtime.state.KeyedStateBackendParametersImpl;
-import org.apache.flink.runtime.state.LocalRecoveryConfig;
-import org.apache.flink.runtime.state.StateBackend.KeyedStateBackendParameters;
-import org.apache.flink.runtime.state.TaskStateManager;
 import org.apache.flink.runtime.state.internal.InternalMapState;
 import org.apache.flink.runtime.state.ttl.TtlStateFactory;
-import org.apache.flink.runtime.taskmanager.TaskManagerRuntimeInfo;
-import org.apache.flink.state.rocksdb.EmbeddedRocksDBStateBackend;
-import org.apache.flink.util.SimpleUserCodeClassLoader;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -55,18 +32,6 @@ class MapWalksTest {
   private static final int STEPS = 40_000;
 
   @TempDir private Path folder;
-
-  private IOManager disks;
-
-  @BeforeEach
-  void open() {
-    disks = new IOManagerAsync(folder.toString());
-  }
-
-  @AfterEach
-  void close() throws Exception {
-    disks.close();
-  }
 
   @ParameterizedTest
   @CsvSource({
@@ -88,14 +53,12 @@ class MapWalksTest {
         reusesItsKey
             ? new TupleSerializer(Tuple1.class, new TypeSerializer[] {IntSerializer.INSTANCE})
             : (TypeSerializer) IntSerializer.INSTANCE;
-    var task = task(serializer, onTheHeap);
-    var real = new EmbeddedRocksDBStateBackend();
-    real.setDbStoragePath(folder.toString());
-    real.getMemoryConfiguration().setUseManagedMemory(false);
-
-    List<String> expected = new Walks(real.createKeyedStateBackend(task), keys, expires).run(seed);
-    List<String> seen =
-        new Walks(new TracedKeyedBackend<>(task, Keeping.BYTES), keys, expires).run(seed);
+    List<String> expected;
+    List<String> seen;
+    try (Backends backends = new Backends(folder)) {
+      expected = new Walks(backends.rocksDb(serializer), keys, expires).run(seed);
+      seen = new Walks(backends.copying(serializer, onTheHeap), keys, expires).run(seed);
+    }
 
     for (int step = 0; step < expected.size(); step++) {
       assertThat(seen.get(step)).as("step %d", step).isEqualTo(expected.get(step));
@@ -187,60 +150,5 @@ class MapWalksTest {
       }
       return seen;
     }
-  }
-
-  private KeyedStateBackendParameters<Object> task(TypeSerializer<Object> keys, boolean onTheHeap) {
-    File directory = folder.toFile();
-    Object environment =
-        answering(
-            Map.of(
-                "getUserCodeClassLoader",
-                SimpleUserCodeClassLoader.create(getClass().getClassLoader()),
-                "getExecutionConfig",
-                new ExecutionConfig(),
-                "getIOManager",
-                disks,
-                "getJobID",
-                new JobID(1, 1),
-                "getTaskManagerInfo",
-                answering(
-                    Map.of(
-                        "getTmpWorkingDirectory",
-                        directory,
-                        "getConfiguration",
-                        new Configuration()),
-                    TaskManagerRuntimeInfo.class),
-                "getTaskStateManager",
-                answering(
-                    Map.of(
-                        "createLocalRecoveryConfig",
-                        LocalRecoveryConfig.BACKUP_AND_RECOVERY_DISABLED),
-                    TaskStateManager.class),
-                "register",
-                new Register(new RunningTask(null, List.of(), new Doubts(true))),
-                "usesHeapBackend",
-                onTheHeap),
-            Environment.class,
-            StateSite.class);
-    return new KeyedStateBackendParametersImpl<>(
-        (Environment) environment,
-        new JobID(1, 1),
-        "walks",
-        keys,
-        1,
-        KeyGroupRange.of(0, 0),
-        null,
-        () -> 0,
-        new UnregisteredMetricsGroup(),
-        List.of(),
-        new CloseableRegistry());
-  }
-
-  /** Gives null to any other call. */
-  private static Object answering(Map<String, Object> answers, Class<?>... kinds) {
-    return Proxy.newProxyInstance(
-        MapWalksTest.class.getClassLoader(),
-        kinds,
-        (proxy, method, arguments) -> answers.get(method.getName()));
   }
 }
