@@ -50,10 +50,6 @@ final class Copies extends Tracer {
 
   @Override
   public <V> V lookedUp(Cell<V> cell) {
-    if (elements != null) {
-      tracer.read(cell);
-      return (V) new LazyCopies((List<?>) cell.value, element -> copy(elements, element));
-    }
     return withCopy(cell, copy -> tracer.lookedUp(cell));
   }
 
