@@ -45,7 +45,21 @@ final class CompiledCopiers {
     COPIED_UNLESS_NULL
   }
 
-  record Part(Field field, Way way) {}
+  record Part(Field field, Way way) {
+    /** Fractions go as whole numbers, which tell 0 from -0. */
+    Type bits() {
+      return switch (field.getType().getName()) {
+        case "float" -> Type.INT_TYPE;
+        case "double" -> Type.LONG_TYPE;
+        default -> field.getType().isPrimitive() ? Type.getType(field.getType()) : OBJECT;
+      };
+    }
+
+    String accessor(String verb) {
+      String kind = bits().equals(OBJECT) ? "Object" : bits().getClassName();
+      return verb + Character.toUpperCase(kind.charAt(0)) + kind.substring(1);
+    }
+  }
 
   private static final Type OBJECT = Type.getType(Object.class);
   private static final Type COPIER = Type.getType(Copier.class);
@@ -97,6 +111,7 @@ final class CompiledCopiers {
     writeConstructor();
     writeCopy(parts);
     writeCopyEach();
+    writeStandsFor(parts);
     return new Loader(type).define(writer.toByteArray()).getConstructors()[0];
   }
 
@@ -121,10 +136,7 @@ final class CompiledCopiers {
     Label other = code.newLabel();
     code.loadArg(0);
     code.ifNull(other);
-    code.loadArg(0);
-    code.invokeVirtual(OBJECT, Method.getMethod("Class getClass()"));
-    code.push(copied);
-    code.ifCmp(OBJECT, GeneratorAdapter.NE, other);
+    unlessOfTheClass(code, 0, other);
 
     code.newInstance(copied);
     code.dup();
@@ -144,20 +156,18 @@ final class CompiledCopiers {
     code.endMethod();
   }
 
-  private void writePart(GeneratorAdapter code, Part part, int to, int copier) {
-    long offset = UNSAFE.objectFieldOffset(part.field);
-    Class<?> held = part.field.getType().isPrimitive() ? part.field.getType() : Object.class;
-    String name = held.getSimpleName();
-    String kind = Character.toUpperCase(name.charAt(0)) + name.substring(1);
+  private void unlessOfTheClass(GeneratorAdapter code, int argument, Label other) {
+    code.loadArg(argument);
+    code.invokeVirtual(OBJECT, Method.getMethod("Class getClass()"));
+    code.push(Type.getType(type));
+    code.ifCmp(OBJECT, GeneratorAdapter.NE, other);
+  }
 
+  private void writePart(GeneratorAdapter code, Part part, int to, int copier) {
     code.getStatic(Type.getType(MemoryUtils.class), "UNSAFE", MEMORY);
-    code.dup();
     code.loadLocal(to);
-    code.swap();
-    code.loadArg(0);
-    code.checkCast(Type.getType(type));
-    code.push(offset);
-    code.invokeVirtual(MEMORY, Method.getMethod(name + " get" + kind + "(Object, long)"));
+    code.push(UNSAFE.objectFieldOffset(part.field));
+    read(code, 0, part);
     Label done = code.newLabel();
     if (part.way == Way.COPIED_UNLESS_NULL) {
       code.dup();
@@ -167,10 +177,17 @@ final class CompiledCopiers {
       copyTheTop(code, copier);
     }
     code.mark(done);
-    code.push(offset);
-    code.swap(Type.getType(held), Type.LONG_TYPE);
-    code.invokeVirtual(
-        MEMORY, Method.getMethod("void put" + kind + "(Object, long, " + name + ")"));
+    Type[] arguments = {OBJECT, Type.LONG_TYPE, part.bits()};
+    code.invokeVirtual(MEMORY, new Method(part.accessor("put"), Type.VOID_TYPE, arguments));
+  }
+
+  private void read(GeneratorAdapter code, int argument, Part part) {
+    code.getStatic(Type.getType(MemoryUtils.class), "UNSAFE", MEMORY);
+    code.loadArg(argument);
+    code.checkCast(Type.getType(type));
+    code.push(UNSAFE.objectFieldOffset(part.field));
+    Type[] arguments = {OBJECT, Type.LONG_TYPE};
+    code.invokeVirtual(MEMORY, new Method(part.accessor("get"), part.bits(), arguments));
   }
 
   /** Replaces the value on top of the stack with its copy. */
@@ -209,6 +226,28 @@ final class CompiledCopiers {
     code.goTo(next);
 
     code.mark(end);
+    code.returnValue();
+    code.endMethod();
+  }
+
+  /**
+   * Each field must have the same bits. A copy and a value hold the same object only if the field's
+   * copier shares it, and so would again.
+   */
+  private void writeStandsFor(List<Part> parts) {
+    GeneratorAdapter code = begin(Method.getMethod("boolean standsFor(Object, Object)"));
+    Label differs = code.newLabel();
+    unlessOfTheClass(code, 0, differs);
+    unlessOfTheClass(code, 1, differs);
+    for (Part part : parts) {
+      read(code, 0, part);
+      read(code, 1, part);
+      code.ifCmp(part.bits(), GeneratorAdapter.NE, differs);
+    }
+    code.push(true);
+    code.returnValue();
+    code.mark(differs);
+    code.push(false);
     code.returnValue();
     code.endMethod();
   }

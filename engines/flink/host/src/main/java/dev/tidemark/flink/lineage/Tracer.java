@@ -68,6 +68,11 @@ public class Tracer {
   /** The operator has replaced a value. */
   public void written(Cell<?> cell) {}
 
+  /** The operator has appended so many elements to a list, which counts as read and written. */
+  public void extended(Cell<?> cell, int count) {
+    written(cell);
+  }
+
   /** A cell's contents have gone into another, which takes its place in state. */
   public void moved(Cell<?> from, Cell<?> to) {}
 

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings({"unchecked", "NullAway"})
 final class Copies extends Tracer {
   private final Tracer tracer;
-  private final Copier values;
+  private final Copier reads;
+  private final Copier writes;
 
   /** Null unless it is list state. */
   private final @Nullable Copier elements;
@@ -29,11 +30,16 @@ final class Copies extends Tracer {
   private Copies(Tracer tracer, TypeSerializer<Object> values, boolean listState) {
     super(tracer);
     this.tracer = tracer;
-    this.values = Copiers.of(values);
-    elements =
-        listState && (Object) values instanceof ListSerializer<?> lists
-            ? Copiers.of(lists.getElementSerializer())
-            : null;
+    if (listState && (Object) values instanceof ListSerializer<?> serializer) {
+      elements = Copiers.of(serializer.getElementSerializer());
+      ListCopies lists = new ListCopies(elements);
+      reads = lists::forTheJob;
+      writes = lists::forTheState;
+    } else {
+      elements = null;
+      reads = Copiers.of(values);
+      writes = reads;
+    }
   }
 
   /** A tracer for one state that also makes its copies. */
@@ -48,6 +54,12 @@ final class Copies extends Tracer {
             tracer, (TypeSerializer<Object>) values, state.getType() == StateDescriptor.Type.LIST);
   }
 
+  /** The job is shown nothing, so nothing is copied. */
+  @Override
+  public void read(Cell<?> cell) {
+    tracer.read(cell);
+  }
+
   @Override
   public <V> V lookedUp(Cell<V> cell) {
     return withCopy(cell, copy -> tracer.lookedUp(cell));
@@ -60,7 +72,7 @@ final class Copies extends Tracer {
 
   private <V> V withCopy(Cell<V> cell, UnaryOperator<V> use) {
     V stored = cell.value;
-    cell.value = (V) copy(values, stored);
+    cell.value = (V) copy(reads, stored);
     try {
       return use.apply(cell.value);
     } finally {
@@ -71,17 +83,29 @@ final class Copies extends Tracer {
   @Override
   public void written(Cell<?> cell) {
     tracer.written(cell);
-    ((Cell<Object>) cell).value = copy(values, cell.value);
+    ((Cell<Object>) cell).value = copy(writes, cell.value);
   }
 
   @Override
   public void added(Cell<?> cell) {
     tracer.added(cell);
     if (elements == null) {
-      ((Cell<Object>) cell).value = copy(values, cell.value);
+      ((Cell<Object>) cell).value = copy(writes, cell.value);
     } else {
-      List<Object> list = (List<Object>) cell.value;
-      list.set(list.size() - 1, copy(elements, list.get(list.size() - 1)));
+      copyTheLast(1, cell);
+    }
+  }
+
+  @Override
+  public void extended(Cell<?> cell, int count) {
+    tracer.extended(cell, count);
+    copyTheLast(count, cell);
+  }
+
+  private void copyTheLast(int count, Cell<?> cell) {
+    List<Object> list = (List<Object>) cell.value;
+    for (int i = list.size() - count; i < list.size(); i++) {
+      list.set(i, copy(elements, list.get(i)));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.tidemark.flink.state;
 
+import dev.tidemark.flink.lineage.Cell;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -27,12 +28,22 @@ final class TracedList<K, N, T> extends TracedMerging<K, N, T, List<T>, Iterable
 
   @Override
   public void addAll(List<T> elements) throws Exception {
-    if (!elements.isEmpty()) {
-      // The elements may be ones that the call has read, so the tracer must see the whole list.
-      List<T> list = read();
-      List<T> added = withoutNulls(elements);
-      write(list == null ? added : merge(list, added));
+    if (elements.isEmpty()) {
+      return;
     }
+    List<T> added = withoutNulls(elements);
+    deeds.isUsed(null);
+    Cell<List<T>> cell = table.get(namespace);
+    if (cell == null) {
+      write(added);
+      return;
+    }
+    // The elements may be ones that the call has read, so the tracer must see the whole list.
+    tracer.read(cell);
+    cell.value.addAll(added);
+    deeds.isWritten(null);
+    tracer.extended(cell, added.size());
+    table.changed(namespace, cell);
   }
 
   @Override
